@@ -23,10 +23,10 @@ final class HashMarks {
   private static final String KEY_PREFIX = "\1\0";
 
   /** The least recently used sessions lose their hashes beyond this many, which bounds a token. */
-  private static final int MAX_HASH_COUNT = 2 * WriteHashes.MAX_COUNT;
+  private static final int MAX_HASH_COUNT = 2 * (WriteHashes.MAX_COUNT + 1);
 
   /** Keeps a mark's session within the 128 bytes that release 0.1.0 accepts. */
-  private static final int MAX_HASHES_PER_MARK = 16;
+  private static final int MAX_HASHES_PER_MARK = 14;
 
   private HashMarks() {}
 

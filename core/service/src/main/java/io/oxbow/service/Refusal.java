@@ -84,6 +84,15 @@ public record Refusal(ErrorCode code, String message, @Nullable String field, lo
         0);
   }
 
+  public static Refusal createVerdictAmbiguous(long sequence) {
+    return new Refusal(
+        ErrorCode.SEQUENCE_REUSED,
+        "another client uses this session, so the verdict of sequence %d may be another write's; resend the write to get its own"
+            .formatted(sequence),
+        "session",
+        0);
+  }
+
   public static Refusal createVerdictExpired(long sequence) {
     return new Refusal(
         ErrorCode.EXPIRED, "the verdict of sequence " + sequence + " is past its retention");

@@ -5,6 +5,8 @@ import io.oxbow.engine.CredentialSelector;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteRequest;
+import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,36 @@ public record RequestContext(
   /** Returns {@code status}, or what it implies for the client's write if it is another write's. */
   public WriteStatus getOwnStatus(WriteStatus status) {
     return isOtherWrite(status) ? status.forOtherContent() : status;
+  }
+
+  /**
+   * Refuses one session's {@code statuses} if one may be the verdict of another client's write: the
+   * token omits its hash, and has one that shows that another client uses the session.
+   *
+   * @param findResult returns what this node knows about a sequence of that session
+   */
+  public @Nullable Refusal checkAmbiguousVerdicts(
+      List<WriteStatus> statuses, LongFunction<@Nullable WriteResult> findResult) {
+    SessionToken.Mark mark =
+        statuses.isEmpty()
+            ? null
+            : token.findMark(SessionKey.of(caller.principal(), statuses.getFirst().session()));
+    if (mark == null) {
+      return null;
+    }
+    for (WriteStatus status : statuses) {
+      if (!status.isTentative() && mark.hashes().omitsHash(status.sequence())) {
+        boolean isShared =
+            statuses.stream().anyMatch(this::isOtherWrite)
+                || mark.hashes().hashesBySequence().keySet().stream()
+                    .anyMatch(
+                        sequence ->
+                            findResult.apply(sequence) instanceof WriteStatus known
+                                && isOtherWrite(known));
+        return isShared ? Refusal.createVerdictAmbiguous(status.sequence()) : null;
+      }
+    }
+    return null;
   }
 
   /** Returns whether the client shows that it has the verdict of the write's predecessor. */

@@ -9,11 +9,11 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * The content hashes of the last writes that sites have acknowledged to one client in one session.
- * They tell its writes from others that have the same ids. Immutable.
+ * The content hashes of the first and the last writes that sites have acknowledged to one client in
+ * one session. They tell its writes from others that have the same ids. Immutable.
  */
 public record WriteHashes(NavigableMap<Long, Integer> hashesBySequence) {
-  /** The window of sequences that is kept, which ends at the highest. */
+  /** The window of sequences that is kept, which ends at the highest. The lowest is kept too. */
   public static final int MAX_COUNT = 20;
 
   public static final WriteHashes EMPTY = new WriteHashes(Collections.emptyNavigableMap());
@@ -30,6 +30,13 @@ public record WriteHashes(NavigableMap<Long, Integer> hashesBySequence) {
     return hash != null && hash != shortenHash(contentHash);
   }
 
+  /** Returns whether {@code sequence} lies between two that have a hash, and has none. */
+  boolean omitsHash(long sequence) {
+    return hashesBySequence.lowerKey(sequence) != null
+        && hashesBySequence.higherKey(sequence) != null
+        && !hashesBySequence.containsKey(sequence);
+  }
+
   /** Returns the union, in which {@code newer} wins. */
   public WriteHashes merge(WriteHashes newer) {
     if (getCount() == 0 || newer.getCount() == 0) {
@@ -37,7 +44,7 @@ public record WriteHashes(NavigableMap<Long, Integer> hashesBySequence) {
     }
     NavigableMap<Long, Integer> merged = new TreeMap<>(hashesBySequence);
     merged.putAll(newer.hashesBySequence);
-    return new WriteHashes(merged).dropThrough(merged.lastKey() - MAX_COUNT);
+    return createBounded(merged);
   }
 
   public WriteHashes dropThrough(long sequence) {
@@ -66,7 +73,7 @@ public record WriteHashes(NavigableMap<Long, Integer> hashesBySequence) {
     return parts;
   }
 
-  /** Writes at most {@code 9 + 5 * getCount()} bytes. */
+  /** Writes at most {@code 18 + 5 * getCount()} bytes. */
   void writeTo(ByteWriter output) {
     long previous = 0;
     for (var entry : hashesBySequence.entrySet()) {
@@ -83,8 +90,13 @@ public record WriteHashes(NavigableMap<Long, Integer> hashesBySequence) {
       sequence = Math.max(sequence, sequence + SessionToken.readCounter(input));
       hashes.put(sequence, shortenHash(input.readVarint()));
     }
-    return hashes.isEmpty()
-        ? EMPTY
-        : new WriteHashes(hashes).dropThrough(hashes.lastKey() - MAX_COUNT);
+    return hashes.isEmpty() ? EMPTY : createBounded(hashes);
+  }
+
+  private static WriteHashes createBounded(NavigableMap<Long, Integer> hashes) {
+    long firstSequence = hashes.firstKey();
+    long lastOmittedSequence = Math.max(firstSequence, hashes.lastKey() - MAX_COUNT);
+    hashes.subMap(firstSequence, false, lastOmittedSequence, true).clear();
+    return new WriteHashes(hashes);
   }
 }

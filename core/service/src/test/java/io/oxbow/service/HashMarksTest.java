@@ -11,7 +11,7 @@ class HashMarksTest {
   @Test
   void marksFitTheSessionNamesOfRelease010() {
     long last = (1L << 53) - 1;
-    WriteHashes hashes = WriteHashes.EMPTY;
+    WriteHashes hashes = WriteHashes.of(last / 2, -1);
     for (long sequence = last - 100; sequence <= last; sequence++) {
       hashes = hashes.merge(WriteHashes.of(sequence, -1));
     }

@@ -26,7 +26,7 @@ class SessionTokenTest {
   }
 
   @Test
-  void hashesOfTheLastWritesSurviveEncodingInVersionOne() {
+  void hashesOfTheFirstAndLastWritesSurviveEncodingInVersionOne() {
     long last = (1L << 53) - 1;
     SessionToken token = TOKEN;
     for (long sequence = last - 100; sequence <= last; sequence++) {
@@ -36,7 +36,7 @@ class SessionTokenTest {
     SessionToken decoded = SessionToken.decode(token.encode());
 
     assertThat(decoded).isEqualTo(token);
-    assertThat(decoded.findMark(SCANNER).hashes().getCount()).isEqualTo(WriteHashes.MAX_COUNT);
+    assertThat(decoded.findMark(SCANNER).hashes().getCount()).isEqualTo(WriteHashes.MAX_COUNT + 1);
     assertThat(Base64.getUrlDecoder().decode(token.encode())[0]).isEqualTo((byte) 1);
   }
 

@@ -2,6 +2,7 @@ package io.oxbow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
@@ -13,9 +14,13 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two clients use one id for different writes, and each asks with its own token. */
 final class ReusedIdTest extends SessionTestBase {
+  private static final int BACKLOG_COUNT = 2 * WriteHashes.MAX_COUNT;
+
   private final WriteRequest first = createReceipt("s", 1, 5);
   private final WriteRequest second = createReceipt("s", 1, 7);
   private ScriptedScanner owner;
@@ -64,21 +69,74 @@ final class ReusedIdTest extends SessionTestBase {
   }
 
   @Test
-  void writeBeyondTheTokensHashesIsNotToldTheOtherVerdict() {
+  void firstWriteOfALongBacklogIsNotToldTheOtherVerdict() {
     isolateNodes(List.of(NODE_C));
     owner.decideWrite(NODE_A, first);
-    scanner.submitWrites(
-        NODE_C,
-        0,
-        LongStream.rangeClosed(1, WriteHashes.MAX_COUNT + 1)
-            .mapToObj(sequence -> createReceipt("s", sequence, 7))
-            .toArray(WriteRequest[]::new));
+    logBacklog(1);
     healNetwork();
 
-    WriteStatus verdict = scanner.awaitVerdict(NODE_C, second);
+    assertThat(scanner.awaitVerdict(NODE_C, second).isRejected()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {NODE_C, COMMIT_NODE})
+  void verdictWithoutAHashIsRefusedIfTheTokenShowsThatTheSessionIsShared(String node) {
+    WriteRequest reused = createReceipt("s", 2, 7);
+    isolateNodes(List.of(NODE_C));
+    owner.decideWrite(NODE_A, first);
+    owner.decideWrite(NODE_A, createReceipt("s", 2, 5));
+    logBacklog(1);
+    healNetwork();
+
+    assertRefused(scanner.lookUpWrite(node, reused, 0), ErrorCode.SEQUENCE_REUSED);
+    assertRefused(listVerdictsAfter(node, 1).refusal(), ErrorCode.SEQUENCE_REUSED);
+    assertRefused(scanner.submitWrite(node, reused), ErrorCode.SEQUENCE_REUSED);
+    assertThat(scanner.logWrite(node, createReceipt("s", 3, 7)).outcome())
+        .isEqualTo(Outcome.APPLIED);
+    assertThat(owner.awaitVerdict(node, reused).outcome()).isEqualTo(Outcome.APPLIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {NODE_C, COMMIT_NODE})
+  void longBacklogOfOneClientGetsAllItsVerdicts(String node) {
+    isolateNodes(List.of(NODE_C));
+    logBacklog(1);
+    healNetwork();
+
+    assertThat(listVerdictsAfter(node, 0).value())
+        .hasSize(BACKLOG_COUNT)
+        .noneMatch(WriteStatus::isRejected);
+  }
+
+  @Test
+  void writeBeyondTheTokensHashesIsNotToldTheOtherVerdict() {
+    scanner.decideWrite(NODE_A, first);
+    isolateNodes(List.of(NODE_C));
+    owner.decideWrite(NODE_A, createReceipt("s", 2, 5));
+    logBacklog(2);
+    healNetwork();
+
+    WriteStatus verdict = scanner.awaitVerdict(NODE_C, createReceipt("s", 2, 7));
 
     ExpectedFailure.expectFailure(
         "reused-id-gets-other-verdict", () -> assertThat(verdict.isRejected()).isTrue());
+  }
+
+  private void logBacklog(long firstSequence) {
+    scanner.submitWrites(
+        NODE_C,
+        0,
+        LongStream.range(firstSequence, firstSequence + BACKLOG_COUNT)
+            .mapToObj(sequence -> createReceipt("s", sequence, 7))
+            .toArray(WriteRequest[]::new));
+    scanner.token = SessionToken.decode(scanner.token.encode());
+  }
+
+  private SimulatedCluster.Answer<List<WriteStatus>> listVerdictsAfter(String node, long sequence) {
+    return scanner.sendRequest(
+        node,
+        (service, responder) ->
+            service.listVerdicts(scanner.getContext(), "s", sequence, 100, 0, responder));
   }
 
   private void assertSequenceReused(String node) {

@@ -95,9 +95,16 @@ public final class CommitReads implements ReadService {
             case null ->
                 mayWait ? null : Answer.createRefusal(Refusal.createWriteNotFound(sequence));
             case Refusal refusal -> Answer.createRefusal(refusal);
-            case WriteStatus verdict ->
-                Answer.createResponse(
-                    context.getOwnStatus(verdict), advanceToken(context, token, key, record));
+            case WriteStatus verdict -> {
+              Refusal ambiguity =
+                  context.checkAmbiguousVerdicts(
+                      List.of(verdict),
+                      other -> findVerdict(state, key, record, other, isReadable));
+              yield ambiguity != null
+                  ? Answer.createRefusal(ambiguity)
+                  : Answer.createResponse(
+                      context.getOwnStatus(verdict), advanceToken(context, token, key, record));
+            }
           };
         });
   }
@@ -187,12 +194,18 @@ public final class CommitReads implements ReadService {
                   ? List.of()
                   : StoredVerdicts.listVerdicts(
                       state, key, record, afterSequence, limit, isReadable);
-          return verdicts.isEmpty() && mayWait
+          List<WriteStatus> statuses =
+              verdicts.stream().map(each -> WriteStatus.fromVerdict(session, each)).toList();
+          Refusal ambiguity =
+              context.checkAmbiguousVerdicts(
+                  statuses, other -> findVerdict(state, key, record, other, isReadable));
+          if (ambiguity != null) {
+            return Answer.createRefusal(ambiguity);
+          }
+          return statuses.isEmpty() && mayWait
               ? null
               : Answer.createResponse(
-                  verdicts.stream()
-                      .map(each -> context.getOwnStatus(WriteStatus.fromVerdict(session, each)))
-                      .toList(),
+                  statuses.stream().map(context::getOwnStatus).toList(),
                   advanceToken(context, token, key, record));
         });
   }

@@ -53,6 +53,7 @@ public final class SessionReads {
     Responder<List<WriteStatus>> listResponder =
         wrapResponder(
             context,
+            key,
             Responders.create(
                 (statuses, token) -> client.respond(statuses.getFirst(), token), client::refuse));
     Responder<WriteStatus> responder =
@@ -126,19 +127,31 @@ public final class SessionReads {
       long waitMillis,
       Responder<List<WriteStatus>> responder) {
     awaitVerdicts(
-        context, key, afterSequence, limit, waitMillis, wrapResponder(context, responder));
+        context, key, afterSequence, limit, waitMillis, wrapResponder(context, key, responder));
   }
 
   /** Returns a responder that passes on the statuses of the client's own writes. */
   private Responder<List<WriteStatus>> wrapResponder(
-      RequestContext context, Responder<List<WriteStatus>> client) {
+      RequestContext context, SessionKey key, Responder<List<WriteStatus>> client) {
     return CopiedVerdicts.wrapResponder(
         support,
         context,
         WriteStatus.class,
         Responders.create(
-            (statuses, token) ->
-                client.respond(statuses.stream().map(context::getOwnStatus).toList(), token),
+            (statuses, token) -> {
+              Refusal ambiguity =
+                  context.checkAmbiguousVerdicts(
+                      statuses,
+                      sequence ->
+                          support
+                              .lookup()
+                              .findWrite(context.caller(), published.getSession(key), sequence));
+              if (ambiguity != null) {
+                client.refuse(ambiguity);
+              } else {
+                client.respond(statuses.stream().map(context::getOwnStatus).toList(), token);
+              }
+            },
             client::refuse));
   }
 

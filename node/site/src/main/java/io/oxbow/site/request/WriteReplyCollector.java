@@ -175,15 +175,19 @@ public final class WriteReplyCollector {
     confirmConflicts(getNowMillis() + support.settings().siteFailureTimeoutMillis());
   }
 
-  /** Gives the token's marks the hashes of the last writes, unless the client acknowledged them. */
+  /**
+   * Gives the token's marks the hashes of the first and last writes, unless the client acknowledged
+   * them.
+   */
   private void addHashes() {
     Map<SessionKey, WriteHashes> hashesBySession = new HashMap<>();
     Map<SessionKey, Long> acknowledgedSequences = new HashMap<>();
     for (int index = 0; index < results.size(); index++) {
       SessionKey session = sessions.get(index);
       if (results.get(index) instanceof WriteStatus status
-          && writtenSequences.getOrDefault(session, 0L) - status.sequence()
-              < WriteHashes.MAX_COUNT) {
+          && (!hashesBySession.containsKey(session)
+              || writtenSequences.getOrDefault(session, 0L) - status.sequence()
+                  < WriteHashes.MAX_COUNT)) {
         WriteRequest request = submissions.get(index).request();
         hashesBySession.merge(
             session,

@@ -266,6 +266,29 @@ final class LinkTest extends FleetTestBase {
   }
 
   @Test
+  void roleForgetsARefusalAtTheFirstMessageOfAnIncomingLink() throws Exception {
+    startCommitNode(issueFiles(COMMIT_NODE));
+    FleetAuthority.IssuedCertificate certificate = fleet.issueCertificate(SITE_NODE);
+    commitNode.addRevocation("credential", certificate.credentialId());
+    FakeService site = fleet.startNode(SITE_NODE, certificate.files());
+    site.environment.getNetwork().listen(Channel.PEER, site.environment.getMainLoop(), accepted);
+    connectLink(site, Channel.FEED);
+    connected.expectClose();
+    String renewedId = fleet.issueCertificate(SITE_NODE).credentialId();
+    TestFleet.waitUntil(() -> site.credential.get().id().equals(renewedId));
+
+    Link link =
+        commitNode.environment.getNetwork().connect(SITE_NODE, Channel.PEER, commitLoop, connected);
+    connected.expectOpen();
+    accepted.expectOpen();
+    assertThat(site.credential.get().isReportedRevoked()).isTrue();
+    commitLoop.execute(() -> link.send(new byte[] {1}));
+
+    assertThat(accepted.expectMessage()).containsExactly(1);
+    assertThat(site.credential.get().isReportedRevoked()).isFalse();
+  }
+
+  @Test
   void closesAndRefusesLinksOfARevokedCertificate() throws Exception {
     startCommitNode(issueFiles(COMMIT_NODE));
     FleetAuthority.IssuedCertificate certificate = fleet.issueCertificate(SITE_NODE);

@@ -30,6 +30,7 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
   private @Nullable Future<?> timer;
   private boolean isOpen;
   private boolean isRefused;
+  private boolean hasReceivedMessage;
 
   /** An accepted socket has neither {@code link} nor {@code outgoingHello}. */
   LinkHandler(
@@ -72,6 +73,10 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
     if (link == null) {
       handleHello(context, message);
     } else if (isOpen) {
+      if (outgoingHello == null && !hasReceivedMessage) {
+        hasReceivedMessage = true;
+        network.getRevocationReports().recordAcceptance();
+      }
       link.deliverMessage(context.channel(), message);
     } else {
       String refusal = Hello.decodeReply(message);

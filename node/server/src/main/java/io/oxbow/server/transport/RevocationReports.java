@@ -31,6 +31,11 @@ final class RevocationReports {
   /** Records an outgoing link. An incoming one opens before the other end has checked this node. */
   synchronized void recordOpen(boolean isCommitNode) {
     commitLinkCount += isCommitNode ? 1 : 0;
+    recordAcceptance();
+  }
+
+  /** Records that another node has checked this one, as an incoming link's first message shows. */
+  synchronized void recordAcceptance() {
     isRefusedByCommitNode = false;
     peerRefusalNanos = null;
   }

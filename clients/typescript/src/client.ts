@@ -316,7 +316,15 @@ export class OxbowClient {
 
   /** Sends a rejected write again as the caller's. If it succeeds, its exception is resolved. */
   async retryException(csn: number, note = "", waitMillis = 0): Promise<WriteReply> {
-    const request = createExceptionAction([csn, "retry"], { note }, { waitMillis });
+    // A browser repeats a request by itself if its connection closes.
+    const retryId = Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) =>
+      byte.toString(16).padStart(2, "0"),
+    ).join("");
+    const request = createExceptionAction(
+      [csn, "retry"],
+      { note, retry_id: retryId },
+      { waitMillis },
+    );
     return this.#fetchReply(request.target, { ...request, isNotIdempotent: true });
   }
 

@@ -102,11 +102,14 @@ async function checkUndoAfterRetry(): Promise<void> {
 }
 
 async function checkRetryWithLostReply(): Promise<void> {
+  const statuses: number[] = [];
   await page.route("**/retry?*", async (route) => {
-    await route.fetch();
+    // A browser may send the request twice by itself.
+    statuses.push((await route.fetch()).status(), (await route.fetch()).status());
     await route.abort();
   });
   await clickButton("Retry", cards.nth(1), "The outcome is unknown");
+  assert.deepEqual(statuses, [201, 201]);
   await page.unrouteAll();
   await clickButton("Retry", cards.nth(1), "it is already resolved");
   assert.deepEqual(await listStates(), ["retried", "", "open", "open"]);

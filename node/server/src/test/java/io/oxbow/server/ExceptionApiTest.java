@@ -247,6 +247,16 @@ final class ExceptionApiTest extends FleetTestBase {
   }
 
   @Test
+  void retryIdNamesTheSessionOfTheRetry() throws Exception {
+    String path = "/v1/exceptions/1/retry";
+    supervisor.post(path, "{\"retry_id\":\"1\"}").assertProblem(ErrorCode.INVALID);
+    supervisor.post(path, "{\"retry_id\":\"%s\"}".formatted("f0".repeat(16)));
+
+    assertThat(service.submissions.getFirst().request().session())
+        .isEqualTo("retry-1-f0f0f0f0-f0f0-f0f0-f0f0-f0f0f0f0f0f0");
+  }
+
+  @Test
   void procedureCanRefuseTheRetryOfARejection() throws Exception {
     service.registerProcedure(Map.of("name", "reserve", "refuse_retry", List.of("shortage")));
     addShortage(5, "stock/A");

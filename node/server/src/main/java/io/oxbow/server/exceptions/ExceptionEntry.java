@@ -4,6 +4,7 @@ import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.ExceptionIndex;
+import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.ExceptionRetry;
 import io.oxbow.engine.FirstAcceptance;
 import io.oxbow.engine.Outcome;
@@ -84,9 +85,9 @@ public record ExceptionEntry(
    * Returns the write that retries this exception. It has the original's observations, since the
    * arguments refer to that state. A predicted conflict is binding.
    */
-  public WriteSubmission createRetry(String note) {
+  public WriteSubmission createRetry(UUID retryId, String note) {
     long csn = listed.getCsn();
-    String session = ExceptionRetry.SESSION_PREFIX + csn + "-" + UUID.randomUUID();
+    String session = formatRetrySession(retryId);
     ProcedureRecord latest = findLatestProcedure();
     int version = latest == null ? WriteRequest.LATEST_VERSION : latest.version();
     WriteRequest request =
@@ -98,6 +99,11 @@ public record ExceptionEntry(
         .withFirstAcceptance(
             new FirstAcceptance(
                 write.getSite(), version, /* wasDeferred= */ false, write.getObserved()));
+  }
+
+  public boolean isResolvedByRetry(UUID retryId) {
+    ExceptionResolution resolution = listed.resolution();
+    return resolution != null && formatRetrySession(retryId).equals(resolution.retrySession());
   }
 
   /** Returns why the write cannot be sent again at {@code nodeSite}, or null if it can. */
@@ -125,6 +131,10 @@ public record ExceptionEntry(
     return write.getSite().equals(nodeSite)
         ? null
         : "only a node of " + write.getSite() + ", which accepted its write, can do that";
+  }
+
+  private String formatRetrySession(UUID retryId) {
+    return ExceptionRetry.SESSION_PREFIX + listed.getCsn() + "-" + retryId;
   }
 
   private @Nullable ProcedureRecord findLatestProcedure() {

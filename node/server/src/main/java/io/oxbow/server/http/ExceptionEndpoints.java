@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -122,7 +123,8 @@ final class ExceptionEndpoints {
 
   void retryException(Exchange exchange) {
     long csn = ExceptionRequests.parseCsn(exchange);
-    String note = ExceptionRequests.parseBody(exchange, "note").note();
+    ExceptionRequests.Body body = ExceptionRequests.parseBody(exchange, "note", "retry_id");
+    UUID retryId = Objects.requireNonNullElseGet(body.retryId(), UUID::randomUUID);
     findEntry(
         exchange,
         csn,
@@ -134,13 +136,14 @@ final class ExceptionEndpoints {
                 "site " + api.self().site() + " has no exception with CSN " + csn);
           }
           String obstacle = entry.findRetryObstacle(api.self().site());
-          if (obstacle != null) {
+          // A repeated request has the id of its first write, and so gets that write's status.
+          if (obstacle != null && !entry.isResolvedByRetry(retryId)) {
             throw new ProblemException(
                 ErrorCode.FAILED_PRECONDITION,
                 null,
                 "exception " + csn + " cannot be retried: " + obstacle);
           }
-          submitWrite(exchange, entry.createRetry(note));
+          submitWrite(exchange, entry.createRetry(retryId, body.note()));
         });
   }
 

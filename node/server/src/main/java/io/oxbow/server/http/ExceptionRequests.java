@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,8 @@ final class ExceptionRequests {
   static final String ALL_SITES = "*";
 
   /** A request's body, whose fields are optional. */
-  record Body(@Nullable NavigableSet<Long> csns, String note, boolean restore) {}
+  record Body(
+      @Nullable NavigableSet<Long> csns, String note, boolean restore, @Nullable UUID retryId) {}
 
   private final ApiContext api;
 
@@ -108,7 +110,7 @@ final class ExceptionRequests {
 
   static Body parseBody(Exchange exchange, String... fieldNames) {
     if (exchange.getRequest().bodyLength() == 0) {
-      return new Body(null, "", false);
+      return new Body(null, "", false, null);
     }
     try {
       ValueNode body = ValueNode.decode("body", RequestJson.readBody(exchange, Values::readJson));
@@ -122,16 +124,29 @@ final class ExceptionRequests {
       boolean restore = body.getField("restore").withDefault(false).getBoolean();
       ValueNode csnsField = body.getField("csns");
       if (!csnsField.isPresent()) {
-        return new Body(null, note, restore);
+        return new Body(null, note, restore, parseRetryId(body.getField("retry_id")));
       }
       NavigableSet<Long> csns = new TreeSet<>();
       csnsField.getElements().forEach(csn -> csns.add(csn.getLong(1, Long.MAX_VALUE)));
       if (csns.isEmpty()) {
         throw csnsField.createError("must not be empty");
       }
-      return new Body(csns, note, restore);
+      return new Body(csns, note, restore, null);
     } catch (InvalidFieldException e) {
       throw createInvalid(e.getPath(), Objects.requireNonNull(e.getMessage()));
     }
+  }
+
+  private static @Nullable UUID parseRetryId(ValueNode field) {
+    if (!field.isPresent()) {
+      return null;
+    }
+    String digits = field.getString();
+    if (!digits.matches("[0-9a-f]{32}")) {
+      throw field.createError("must be 32 lower-case hexadecimal digits");
+    }
+    return new UUID(
+        HexFormat.fromHexDigitsToLong(digits, 0, 16),
+        HexFormat.fromHexDigitsToLong(digits, 16, 32));
   }
 }

@@ -130,7 +130,9 @@ export class ActionBar {
 
   async #retryWrite({ csn, digest }) {
     const note = this.#context.getNote();
-    const write = await this.#sendAction(`/${csn}/retry`, {}, { note });
+    // A browser repeats a request by itself if its connection closes.
+    const retryId = Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
+    const write = await this.#sendAction(`/${csn}/retry`, {}, { note, retry_id: retryId });
     if (write.reason) throw createFailure(`${write.reason.code === "exception_not_open" ? "not retried" : "rejected again"}: ${write.reason.message}`);
     this.#isRetried = true;
     this.#context.clearNote(note);

@@ -3,7 +3,7 @@
 - **Found by** a review (by a model) of the recovery's code, and reproduced in the simulator.
 - **Symptom.** Only a late site had seen the redefinition. Its call that read the new index was rejected.
 - **Cause.** Only the first round [repeated redefinitions](bug-recovery-uses-former-index.md).
-- **Fix.** Each round repeats those that are new in its reports, unless the admin has registered the index since the restore. A recovery marks its own registrations, to tell them from the admin's.
+- **Fix.** Each round repeats them, unless the admin has registered the index since the restore, or an earlier round has registered a later definition. A recovery marks its own registrations, to tell them from the admin's.
 - **Cost.** The index is rebuilt while the fleet runs, as if the admin had redefined it then.
 - **Why the checks missed it.** The seeds change indexes only with an archive.
 - **Test.** `RecoveryEnvironmentTest.lateRoundRepeatsTheRedefinitionOfAnIndex`.

@@ -17,6 +17,7 @@ import io.oxbow.replication.wire.CatalogChange;
 import io.oxbow.replication.wire.RecoveryNote;
 import io.oxbow.replication.wire.ReportChunk;
 import io.oxbow.replication.wire.ReportedWrite;
+import io.oxbow.replication.wire.ReportedWriteOrBuilder;
 import io.oxbow.replication.wire.ReportedWrites;
 import io.oxbow.runtime.MalformedDataException;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +71,7 @@ public final class ReportCodec {
   }
 
   /** Returns whether the write's node could only estimate {@code order_csn}. */
-  public static boolean hasExpiredVerdict(ReportedWrite report) {
+  public static boolean hasExpiredVerdict(ReportedWriteOrBuilder report) {
     return report.getRunVersion() == Long.MAX_VALUE;
   }
 

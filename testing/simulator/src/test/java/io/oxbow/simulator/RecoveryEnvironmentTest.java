@@ -404,6 +404,29 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     assertThat(listWrites()).containsExactly("changed " + first.session() + " 1");
   }
 
+  /** The first call is held, since a missing node might have its predecessor. */
+  @Test
+  void redefinitionOfAnIndexWaitsForAHeldWrite(@TempDir Path laterBackup) {
+    startFleetWithIndexReader(laterBackup);
+    fleet.commitWrite("hq-1", createReceipt("a", 1, 1));
+    waitForConvergence();
+    fleet.commitWrite(
+        NODE_A,
+        WriteRequest.createCall("a", 2, "inspect", Map.of("partition", "global", "text", "bay")));
+    redefineIndex("value.sku");
+    commitCall(OTHER_NODE, "inspect", Map.of("partition", "global", "text", "bolt"));
+    List<String> missingNodes = List.of(RestoreRunbook.THIRD_SITE + "-c");
+    fleet.killNodes(missingNodes);
+    recoverGroup(3);
+    fleet.simulation.runFor(10_000);
+
+    fleet.startNodes(missingNodes);
+
+    waitForConvergence();
+    assertThat(getStatus()).containsEntry("recovered_writes", 2L);
+    assertThat(listWrites()).isEmpty();
+  }
+
   /** Only the late site has seen the redefinition. The admin may have made a newer one. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

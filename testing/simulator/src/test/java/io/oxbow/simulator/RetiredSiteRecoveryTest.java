@@ -60,6 +60,31 @@ final class RetiredSiteRecoveryTest extends RecoveryTestBase {
     }
   }
 
+  /** The site reports both receipts with their CSNs from before the first undo. */
+  @Test
+  void undoRejectsTheWriteOfASiteThatMissedThePreviousRestore() {
+    startFleetWithArchive(archive);
+    long firstCsn = fleet.commitWrite(NODE_A, createReceipt("first", 1, 999)).csn();
+    fleet.commitWrite(NODE_A, createReceipt("a", 1, 50));
+    WriteRequest second = createReceipt("second", 1, 7);
+    fleet.commitWrite(OTHER_NODE, second);
+    runbook.waitForCommonStock();
+    fleet.commitWrite(OTHER_NODE, createReservation("b", 1, 120));
+    PendingRestore undo = restoreWithUndo(archive, firstCsn);
+    // The site reports, so no other set keeps its positions.
+    fleet.killNodes(List.of(THIRD_NODE));
+    fleet.commitWrite("hq-1", createRecovery(undo, 600));
+    fleet.waitUntil(() -> getStatus().get("missing_nodes").equals(List.of(THIRD_NODE)));
+    fleet.cutSite(OTHER_SITE);
+    fleet.cluster.startNode(THIRD_NODE);
+    assertThat(readFinalStock()).isEqualTo(37);
+
+    recoverHistory(restoreWithUndo(archive, getVerdict(second).csn()), 600);
+
+    assertThat(readFinalStock()).isEqualTo(30);
+    assertThat(listWrites()).containsExactly("changed second 1");
+  }
+
   /** The first site of the catalog misses one of the two recoveries. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})

@@ -5,6 +5,7 @@ import io.oxbow.commit.log.Command;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.Histories;
 import io.oxbow.engine.IndexStep;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
@@ -195,17 +196,32 @@ sealed interface DecodedSection {
     ReportedWrites reported = ReportCodec.decompressWrites(chunk.getChunk());
     ReportedWrites.Builder staged = reported.toBuilder().clearWrites().clearScheduledRuns();
     for (ReportedWrite report : reported.getWritesList()) {
-      ReportedWrite.Builder write = assignReplicaSet(report, chunk.getReplicaSet());
-      if (chunk.getFollowsArchive() && ReportCodec.hasExpiredVerdict(report)) {
-        write.clearOrderCsn();
-      }
-      staged.addWrites(write);
+      staged.addWrites(moveBehindArchive(assignReplicaSet(report, chunk.getReplicaSet()), chunk));
     }
     for (ReportedWrite report : reported.getScheduledRunsList()) {
       staged.addWrites(
-          assignReplicaSet(report, Catalog.HEADQUARTERS).setKeeperSet(chunk.getReplicaSet()));
+          moveBehindArchive(assignReplicaSet(report, Catalog.HEADQUARTERS), chunk)
+              .setKeeperSet(chunk.getReplicaSet()));
     }
     return staged.build();
+  }
+
+  /** Keeps a site's copy from running before the archived one, which alone may be undone. */
+  private static ReportedWrite.Builder moveBehindArchive(
+      ReportedWrite.Builder write, StagedChunk chunk) {
+    if (!chunk.hasArchivedGeneration() || !write.hasOrderCsn()) {
+      return write;
+    }
+    if (ReportCodec.hasExpiredVerdict(write)) {
+      return write.clearOrderCsn();
+    }
+    int generation = chunk.getArchivedGeneration();
+    return Histories.getGeneration(write.getOrderCsn()) >= generation
+        ? write
+        : write
+            .setReportedOrderCsn(Math.max(1, write.getOrderCsn()))
+            .setOrderCsn(Histories.getStartCsn(generation + 1) - 1)
+            .setPostponed(true);
   }
 
   /** Also clears the fields that only the commit group may set. */

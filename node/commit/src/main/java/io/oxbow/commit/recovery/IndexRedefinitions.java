@@ -10,9 +10,9 @@ import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.CatalogChange;
 import io.oxbow.replication.wire.RecoveryStep;
+import io.oxbow.replication.wire.ReportedWrite;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,30 +30,22 @@ final class IndexRedefinitions {
   /** The CSN at which the previous round ended, or 0 in the first. */
   private final long roundStartCsn;
 
-  /** The registrations that this round repeats. Each id is the CSN in the lost history. */
+  private final boolean isUndo;
+
+  /** The registrations to repeat. Each id is the CSN in the lost history. */
   private final List<IndexRecord> reportedIndexes = new ArrayList<>();
 
   IndexRedefinitions(StateView view, RecoveryRecords keys) {
     this.view = view;
     this.keys = keys;
     roundStartCsn = keys.readTotals(view).getFinishedCsn();
-    boolean isUndo = view.get(keys.getUndoKey()) != null;
-    Map<String, Long> earlierIdsByName = new HashMap<>();
-    for (Effect record : view.scan(keys.getCatalogChangePrefix(), null, Integer.MAX_VALUE)) {
-      CatalogChange change = RecoveryRecords.decodeValue(CatalogChange.parser(), record.value());
-      if (!change.hasIndexRecord()) {
-        continue;
-      }
-      IndexRecord index =
-          IndexRecord.decode(change.getIndexRecord().toByteArray(), change.getCsn());
-      if (record.version() <= roundStartCsn) {
-        earlierIdsByName.merge(index.name(), index.id(), Math::max);
-      } else if (!isUndo || change.getByRecovery()) {
-        reportedIndexes.add(index);
+    isUndo = view.get(keys.getUndoKey()) != null;
+    for (CatalogChange change : keys.readCatalogChanges(view)) {
+      if (change.hasIndexRecord() && (!isUndo || change.getByRecovery())) {
+        reportedIndexes.add(
+            IndexRecord.decode(change.getIndexRecord().toByteArray(), change.getCsn()));
       }
     }
-    // A late report does not bring back a definition that an earlier round has replaced.
-    reportedIndexes.removeIf(index -> index.id() < earlierIdsByName.getOrDefault(index.name(), 0L));
   }
 
   /** Returns the step that drops or registers an index before the write at {@code nextCsn}. */
@@ -73,7 +65,9 @@ final class IndexRedefinitions {
             !wasDropped
                 && Histories.getGeneration(current.id()) == keys.generation()
                 && !CatalogChanges.hasRegistrationMark(view, current);
-        if (!isFromAdmin && !current.hasDefinition(reported.prefix(), reported.fields())) {
+        if (!isFromAdmin
+            && !isSuperseded(reported, current)
+            && !current.hasDefinition(reported.prefix(), reported.fields())) {
           return createStep(current.encodeDrop()).addReachedChanges(change);
         }
         continue;
@@ -84,6 +78,36 @@ final class IndexRedefinitions {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether {@code step} drops an index that a held write may read. An undo goes on, since
+   * it must run every archived write before it authorizes the history.
+   */
+  boolean mustKeepDefinition(RecoveryStep.Builder step) {
+    List<Effect> first = view.scan(keys.getStagedPrefix(), null, 1);
+    if (isUndo
+        || first.isEmpty()
+        || IndexRecord.decode(step.getIndexRecord().toByteArray(), 0).state()
+            != IndexRecord.State.DROPPING) {
+      return false;
+    }
+    ReportedWrite write =
+        RecoveryRecords.decodeValue(ReportedWrite.parser(), first.getFirst().value());
+    RecoveryStep.Builder due = planStep(RecoveryRecords.getSortCsn(write));
+    return due == null || !due.getIndexRecord().equals(step.getIndexRecord());
+  }
+
+  /** A late report does not bring back a definition that an earlier round has replaced. */
+  private boolean isSuperseded(IndexRecord reported, IndexRecord current) {
+    return current.id() <= roundStartCsn
+        && CatalogChanges.hasRegistrationMark(view, current)
+        && reportedIndexes.stream()
+            .anyMatch(
+                later ->
+                    later.name().equals(reported.name())
+                        && later.id() > reported.id()
+                        && current.hasDefinition(later.prefix(), later.fields()));
   }
 
   /** Returns the CSN of the first reported registration from {@code nextCsn} on. */

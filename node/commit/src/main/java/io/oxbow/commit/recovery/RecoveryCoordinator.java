@@ -5,6 +5,7 @@ import io.oxbow.commit.execution.CommandResult;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.RecoveryRecords;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Histories;
 import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.SiteRecord;
@@ -23,6 +24,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -115,7 +117,13 @@ final class RecoveryCoordinator {
   }
 
   void stageChunk(ReportLink link, ReportChunk chunk) {
-    StagedChunk staged = link.receiveChunk(chunk).toBuilder().setFollowsArchive(isUndo).build();
+    StagedChunk.Builder received = link.receiveChunk(chunk).toBuilder();
+    if (isUndo) {
+      RestoreRecord restore =
+          Objects.requireNonNull(state.getApplied().catalog().getRestores().findLatest());
+      received.setArchivedGeneration(Histories.getGeneration(restore.forkCsn()));
+    }
+    StagedChunk staged = received.build();
     stagingCount++;
     submitStep(
         RecoveryStep.newBuilder().setStage(staged),

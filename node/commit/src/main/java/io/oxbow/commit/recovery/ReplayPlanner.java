@@ -50,8 +50,13 @@ record ReplayPlanner(
     notes.addRules(rules, /* runsArchivedWrites= */ isFirstRound && !repeatsChanges);
     IndexRedefinitions indexes = new IndexRedefinitions(view, keys);
     RecoveryStep.Builder redefinition = indexes.planStep(nextCsn);
-    if (redefinition != null) {
+    if (redefinition != null && !indexes.mustKeepDefinition(redefinition)) {
       return redefinition;
+    }
+    if (redefinition != null) {
+      // The later writes need the new definition, so they stay staged with the held ones.
+      writes = List.of();
+      nextCsn = Long.MAX_VALUE;
     }
     long endCsn = indexes.findNextCsn(nextCsn);
     for (CatalogChange change :

@@ -19,6 +19,7 @@ import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictRun;
 import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.wire.CatalogChange;
 import io.oxbow.replication.wire.ReportChunk;
 import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.replication.wire.ReportedWrites;
@@ -143,6 +144,9 @@ public final class ReportScan implements AutoCloseable {
   }
 
   private ReportChunk.Builder finishChunk(ReportedWrites writes) {
+    // Every write after an index's redefinition waits while an earlier one is held.
+    dependsOnOtherSets |=
+        writes.getCatalogChangesList().stream().anyMatch(CatalogChange::hasIndexRecord);
     dependsOnOtherSets |=
         writes.getWritesList().stream()
             .anyMatch(write -> write.getFollowsOtherSet() || ReportCodec.followsAnotherCopy(write));

@@ -59,7 +59,9 @@ public record Seal(
 
   /** Returns whether {@code nodeName} has to log a marker, given the state that it has applied. */
   public boolean needsMarker(Catalog catalog, String replicaSet, String nodeName) {
-    if (!isPending(catalog, replicaSet)) {
+    // A removed node logs no marker, so none may end a round while it can still upload.
+    if (!isPending(catalog, replicaSet)
+        || !listUploadingRemovedNodes(catalog, replicaSet).isEmpty()) {
       return false;
     }
     List<String> nodes = listNodes(catalog, replicaSet);
@@ -74,10 +76,19 @@ public record Seal(
         session, sequence, MARKER_PROCEDURE, Map.of("node", nodeName, "round", round));
   }
 
-  /** Returns the nodes whose marker of this round has not committed. */
+  /** Returns the removed nodes that await their revocation, or else those without a marker. */
   public List<String> listBlockingNodes(Catalog catalog, String replicaSet) {
-    return listNodes(catalog, replicaSet).stream()
-        .filter(node -> !markerCsns.containsKey(node))
+    List<String> removedNodes = listUploadingRemovedNodes(catalog, replicaSet);
+    return !removedNodes.isEmpty()
+        ? removedNodes
+        : listNodes(catalog, replicaSet).stream()
+            .filter(node -> !markerCsns.containsKey(node))
+            .toList();
+  }
+
+  private static List<String> listUploadingRemovedNodes(Catalog catalog, String replicaSet) {
+    return catalog.getReplicaSetMembers(replicaSet).stream()
+        .flatMap(site -> site.history().listUploadingRemovedNodes(catalog).stream())
         .toList();
   }
 

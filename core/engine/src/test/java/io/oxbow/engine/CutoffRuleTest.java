@@ -131,12 +131,15 @@ class CutoffRuleTest {
   }
 
   @Test
-  void deadNodeBlocksTheSealUntilItIsRemoved() throws Exception {
+  void deadNodeBlocksTheSealUntilItIsRemovedAndRevoked() throws Exception {
     store.commitCall("revoke", "{`principal`:`scanner`}");
     store.commit(createMarker("a1"));
     assertThat(needsMarker("a1")).isFalse();
     assertThat(readSeal().listBlockingNodes(store.catalog, "a")).containsExactly("a2");
     putNodes("`a1`");
+    assertThat(needsMarker("a1")).isFalse();
+    assertThat(readSeal().listBlockingNodes(store.catalog, "a")).containsExactly("a2");
+    store.commitCall("revoke", "{`principal`:`node:a2`}");
     for (int round = 0; round < 2; round++) {
       assertThat(needsMarker("a1")).isTrue();
       store.commit(createMarker("a1"));

@@ -10,7 +10,10 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.service.NodeStatus;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.site.SiteSettings;
+import io.oxbow.testkit.SimulatedProcess;
 import io.oxbow.testkit.Simulation;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -48,13 +51,39 @@ final class FleetChangeTest {
   }
 
   @Test
-  void deadNodeBlocksTheSealUntilItIsRemoved() {
+  void deadNodeBlocksTheSealUntilItIsRemovedAndRevoked() {
     startSite(SITE, SITE, NODES);
     simulation.getNode(NODES.getLast()).kill();
     commitCall("revoke", Map.of("principal", "lost"));
     assertThat(findPendingSeal().get("blocking_nodes")).isEqualTo(List.of(NODES.getLast()));
     putSite(SITE, SITE, "north", NODES.subList(0, 2));
+    assertThat(findPendingSeal().get("blocking_nodes")).isEqualTo(List.of(NODES.getLast()));
+    commitCall("revoke", Map.of("principal", "node:" + NODES.getLast()));
     assertThat(findPendingSeal()).isNull();
+  }
+
+  @Test
+  void expiryAwaitsThePickOfRemovedNodes() {
+    startSite(SITE, SITE, NODES);
+    assertCommits(NODE, logReceipt(NODE));
+    long nowMillis = SimulatedProcess.WALL_CLOCK_START_MILLIS + simulation.getNowMillis();
+    Map<String, Object> arguments =
+        new HashMap<>(Map.of("partition", "north", "reservation_id", "r"));
+    WriteRequest pick = WriteRequest.createCall("pick", 1, "pick_stock", arguments);
+    String expiry = Instant.ofEpochMilli(nowMillis + 20_000).toString();
+    arguments.putAll(Map.of("sku", "A", "quantity", 1, "expires_at", expiry));
+    createScanner()
+        .decideWrite(NODE, WriteRequest.createCall("hold", 1, "reserve_stock", arguments));
+    simulation.runFor(1000);
+    simulation.getNetwork().isolate(NODES.subList(1, 3));
+    assertThat(createScanner().logWrite(NODES.getLast(), pick).outcome())
+        .isEqualTo(Outcome.APPLIED);
+
+    putSite(SITE, SITE, "north", List.of(NODE));
+    simulation.runFor(40_000);
+    simulation.getNetwork().healAll();
+
+    assertCommits("hq-1", pick);
   }
 
   @Test

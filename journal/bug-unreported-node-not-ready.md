@@ -9,5 +9,5 @@ This bug is open.
   1. *Become ready in the lost history.* The node showed 150 units while its peers showed 0, and predicted that a reservation would apply. After the heal, that one committed, and the site's earlier reservation was rejected.
   2. *Let a peer release it.* A committed receipt that only this node held was lost for good.
 
-  A third would store the report before the node follows. Its peers would then have to delay their uploads until it has delivered that, also if it fails again. That was not tried.
+  A third would store the report before the node follows. The leader's [delay of uploads](bug-new-write-overtakes-late-site.md) would keep the order meanwhile. But the node would need a second copy of up to `site.retained_write_bytes`, the leader could no longer take a following node for one that has reported, and after another restore the node would owe two reports, of which the protocol has one. A mistake in any of these loses committed writes, while the bug costs one of a site's three nodes. It was not built.
 - **Test.** `RecoveryOrderTest.nodeThatMissedTheRecoveryServesWhileItsSiteIsCut`, which is expected to fail.

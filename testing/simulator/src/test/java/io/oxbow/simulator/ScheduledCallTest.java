@@ -15,8 +15,10 @@ import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.testkit.SimulatedDisk;
+import io.oxbow.testkit.SimulatedNetwork;
 import io.oxbow.testkit.SimulatedProcess;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -142,6 +144,35 @@ class ScheduledCallTest extends FreightFleetTestBase {
     fleet.startNodes(List.of(NODE_A));
     assertThat(getCode(submitCall(NODE_A, "pick_stock", RESERVATION)))
         .isEqualTo("unknown_reservation");
+  }
+
+  @Test
+  void nodeWithAnOldDiskThatReachesAPeerLateCatchesUpBeforeItAcknowledgesOnTwoDisks() {
+    restoreDiskFromBeforeExpiry();
+    SimulatedNetwork network = fleet.simulation.getNetwork();
+    network.isolate(List.of(NODE_A));
+    fleet.startNodes(List.of(NODE_A));
+    network.setBandwidth(NODE_A, RecoveryCluster.NODE_B, 4000);
+    network.heal(NODE_A, RecoveryCluster.NODE_B);
+    WriteRequest pick =
+        WriteRequest.createCall("late", 1, "pick_stock", encodeArguments(RESERVATION));
+    List<WriteSubmission> submissions = List.of(new WriteSubmission(pick, 2, false));
+
+    List<WriteStatus> statuses = new ArrayList<>();
+    for (int attempt = 0; attempt < 3000 && statuses.isEmpty(); attempt++) {
+      fleet.cluster.<List<WriteResult>>sendRequest(
+          NODE_A,
+          RecoveryCluster.TIMEOUT_MILLIS,
+          (service, responder) -> service.submitWrites(NodePair.CONTEXT, submissions, 0, responder),
+          answer -> {
+            if (answer.value() != null && answer.value().getFirst() instanceof WriteStatus status) {
+              statuses.add(status);
+            }
+          });
+      runFor(10);
+    }
+
+    assertThat(statuses.getFirst().outcome()).isEqualTo(Outcome.CONFLICT);
   }
 
   @Test

@@ -43,7 +43,7 @@ final class SiteReadiness {
     if (exclusion != null) {
       return exclusion;
     }
-    if (!catchUp.isComplete()) {
+    if (!catchUp.isComplete() || catchUp.checkAwaitsPeerCommits()) {
       return catchUp.describeWait();
     }
     if (pauses.isStalled()) {

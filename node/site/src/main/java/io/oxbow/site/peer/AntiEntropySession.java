@@ -100,12 +100,18 @@ public final class AntiEntropySession {
 
   /** Returns whether the published view covers what the peer had when the link opened. */
   boolean isCaughtUp() {
-    boolean otherHistory =
-        peer.getPosition().getHistoryId() != replica.getCommitLog().getPosition().getHistoryId();
+    return hasPeerCommits() && (isOtherHistory() || replica.isPublished(initialPeerVector));
+  }
+
+  /** Does the same as {@link #isCaughtUp} for the commits alone. */
+  boolean hasPeerCommits() {
     return sender != null
         && !isBehind()
-        && (otherHistory
-            || (replica.getCsn() >= initialPeerCsn && replica.isPublished(initialPeerVector)));
+        && (isOtherHistory() || replica.getCsn() >= initialPeerCsn);
+  }
+
+  private boolean isOtherHistory() {
+    return peer.getPosition().getHistoryId() != replica.getCommitLog().getPosition().getHistoryId();
   }
 
   /** Returns whether the commit log lacks commits that the peer had when the link opened. */

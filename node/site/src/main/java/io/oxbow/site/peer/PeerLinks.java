@@ -104,6 +104,12 @@ public final class PeerLinks implements MessageLink.Handler {
     return session != null && session.isCaughtUp();
   }
 
+  /** Returns whether the view has the commits that {@code peer} had when the link opened. */
+  public boolean hasCommitsOf(PeerState peer) {
+    AntiEntropySession session = sessions.get(peer.getIdentity().name());
+    return session != null && session.hasPeerCommits();
+  }
+
   /** Returns whether this node lacks commits that {@code peer} had when the current link opened. */
   public boolean isBehind(PeerState peer) {
     AntiEntropySession session = sessions.get(peer.getIdentity().name());

@@ -43,6 +43,7 @@ public final class CatchUp {
   private final Durability durability;
   private final long discoveryMillis;
   private State state;
+  private boolean hasPeerCommits;
   private long remainingDiscoveryMillis;
   private VersionVector peerWrites = VersionVector.EMPTY;
 
@@ -74,6 +75,18 @@ public final class CatchUp {
   /** Returns whether the node has yet to get the writes that its lost disk may have held. */
   public boolean awaitsPeerWrites() {
     return state == State.AWAITING_PEER || state == State.SYNCING_PEER_WRITES;
+  }
+
+  /**
+   * Returns whether a peer serves, and this node has had the commits of none since its start. Its
+   * disk may be from before a seal, so it must not acknowledge writes that a peer can take.
+   */
+  public boolean checkAwaitsPeerCommits() {
+    hasPeerCommits =
+        hasPeerCommits
+            || sitePeers.stream()
+                .anyMatch(peer -> peer.isServing() && peerLinks.hasCommitsOf(peer));
+    return !hasPeerCommits && sitePeers.stream().anyMatch(PeerState::isServing);
   }
 
   /** Says what the node waits for, while it is not {@link #isComplete complete}. */

@@ -261,7 +261,7 @@ public final class NodeServer {
     current.sites().stream()
         .filter(site -> site.name().equals(self.site()))
         .forEach(site -> nodes.addAll(current.listReplicaSetNodes(site.replicaSet())));
-    nodes.forEach(node -> addresses.prefetchAddress(node.host(), prefetcher));
+    nodes.forEach(node -> addresses.prefetchAddress(node.host(), System.nanoTime(), prefetcher));
   }
 
   /** No query arrives before {@link #httpServer} is set, since links are accepted only then. */

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,7 @@ public final class AddressCache {
 
   private static final Logger LOG = LoggerFactory.getLogger(AddressCache.class);
   private static final int FORMAT_VERSION = 1;
+  private static final long REFRESH_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   /** A blocking look-up. */
   public interface NameService {
@@ -41,6 +43,7 @@ public final class AddressCache {
   private final @Nullable Path file;
   private final NameService nameService;
   private final Map<String, InetAddress> addresses = new ConcurrentHashMap<>();
+  private final Map<String, Long> prefetchNanosByHost = new ConcurrentHashMap<>();
   private final Set<String> refreshingHosts = ConcurrentHashMap.newKeySet();
 
   /** Without a {@code file}, addresses last only as long as the process. */
@@ -82,9 +85,13 @@ public final class AddressCache {
     return address;
   }
 
-  /** Looks {@code host} up on {@code executor}, unless it is an address or has a recorded one. */
-  public void prefetchAddress(String host, Executor executor) {
-    if (!addresses.containsKey(host) && NetUtil.createByteArrayFromIpAddressString(host) == null) {
+  /** Looks {@code host} up on {@code executor}, unless it is an address or has a recent one. */
+  public void prefetchAddress(String host, long nowNanos, Executor executor) {
+    Long lastNanos = prefetchNanosByHost.get(host);
+    boolean isRecent =
+        addresses.containsKey(host) && lastNanos != null && nowNanos - lastNanos < REFRESH_NANOS;
+    if (!isRecent && NetUtil.createByteArrayFromIpAddressString(host) == null) {
+      prefetchNanosByHost.put(host, nowNanos);
       startLookup(host, executor);
     }
   }

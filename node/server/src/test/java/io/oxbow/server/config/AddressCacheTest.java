@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,21 @@ class AddressCacheTest {
     assertThat(refreshes).hasSize(1);
     refreshes.getFirst().run();
     assertThat(restarted.findAddress("peer", refreshes::add)).isEqualTo(NEW_ADDRESS);
+  }
+
+  @Test
+  void prefetchRefreshesTheAddressOfAHostThatIsNeverDialed() {
+    AddressCache cache = new AddressCache(null, this::resolveHost);
+    List<Runnable> lookups = new ArrayList<>();
+    cache.prefetchAddress("member", 0, Runnable::run);
+    answer = NEW_ADDRESS;
+
+    cache.prefetchAddress("member", Duration.ofSeconds(1).toNanos(), lookups::add);
+    cache.prefetchAddress("member", Duration.ofMinutes(11).toNanos(), Runnable::run);
+
+    assertThat(lookups).isEmpty();
+    answer = null;
+    assertThat(cache.resolveHost("member")).isEqualTo(NEW_ADDRESS);
   }
 
   private InetAddress resolveHost(String host) throws UnknownHostException {

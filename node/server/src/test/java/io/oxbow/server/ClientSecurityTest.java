@@ -131,6 +131,24 @@ final class ClientSecurityTest extends FleetTestBase {
   }
 
   @Test
+  void dropsTheReadGuaranteesOfATokenThatManyPrincipalsHaveMadeTooLong() throws Exception {
+    startSiteNode();
+    SessionToken token = SessionToken.EMPTY;
+    for (int index = 0; token.encode().length() <= SessionToken.MAX_REQUEST_TEXT_LENGTH; index++) {
+      token = token.withMark(new Mark(SessionKey.of("worker-" + index, "scanner-17"), 1, 0));
+    }
+    scanner
+        .get("/v1/status", SESSION_TOKEN_HEADER, token.encode())
+        .assertProblem(ErrorCode.INVALID);
+
+    TestClient.Reply reply =
+        scanner.get("/v1/status?drop_read_guarantees=true", SESSION_TOKEN_HEADER, token.encode());
+
+    assertThat(reply.getStatus()).isEqualTo(200);
+    assertThat(reply.getToken().marks()).hasSize(SessionToken.MAX_MARKS);
+  }
+
+  @Test
   void neverEvaluatesAMarkOfAnotherPrincipal() throws Exception {
     FakeService service = startSiteNode();
     Mark own = new Mark(SessionKey.of("ana", "s"), 2, 1);

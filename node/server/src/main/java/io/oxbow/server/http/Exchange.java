@@ -72,6 +72,9 @@ final class Exchange {
   /** Null if the request's token is unreadable. A response then has none to overwrite it with. */
   private @Nullable SessionToken token;
 
+  /** The request's token if it is too long, until the parameters say whether to shorten it. */
+  private @Nullable SessionToken oversizedToken;
+
   /** Moved out of {@link #token} once the caller is known, and returned as they came. */
   private ForeignMarks foreignMarks = ForeignMarks.NONE;
 
@@ -132,6 +135,9 @@ final class Exchange {
   void setParameters(List<String> pathParameters, QueryParameters query) {
     this.pathParameters = pathParameters;
     this.query = query;
+    if (oversizedToken != null) {
+      token = shortenToken(oversizedToken);
+    }
     if (token != null && query.getFlag(QueryParameters.DROP_READ_GUARANTEES)) {
       token = token.dropReadGuarantees();
       forkGuard.dropReadGuarantees();
@@ -188,15 +194,28 @@ final class Exchange {
         merged = tokenCount == 1 ? decoded : merged.merge(decoded);
       }
     }
-    if (textLength > SessionToken.MAX_REQUEST_TEXT_LENGTH
-        && merged.encode().length() > SessionToken.MAX_REQUEST_TEXT_LENGTH) {
+    if (textLength > SessionToken.MAX_REQUEST_TEXT_LENGTH && isTooLong(merged)) {
+      oversizedToken = merged;
+    } else {
+      token = merged;
+    }
+  }
+
+  /** Without its read guarantees a token has only committed marks, of which a merge keeps few. */
+  private SessionToken shortenToken(SessionToken oversized) {
+    SessionToken shortened = SessionToken.EMPTY.merge(oversized.dropReadGuarantees());
+    if (!query.getFlag(QueryParameters.DROP_READ_GUARANTEES) || isTooLong(shortened)) {
       throw ProblemException.createInvalid(
           Protocol.SESSION_TOKEN_HEADER,
-          "the merged session token exceeds "
-              + SessionToken.MAX_REQUEST_TEXT_LENGTH
-              + " characters");
+          "the merged session token exceeds %d characters; send %s=true to continue"
+              .formatted(
+                  SessionToken.MAX_REQUEST_TEXT_LENGTH, QueryParameters.DROP_READ_GUARANTEES));
     }
-    token = merged;
+    return shortened;
+  }
+
+  private static boolean isTooLong(SessionToken merged) {
+    return merged.encode().length() > SessionToken.MAX_REQUEST_TEXT_LENGTH;
   }
 
   /**

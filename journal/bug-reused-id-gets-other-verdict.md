@@ -5,7 +5,7 @@
 - **Cause.** A look-up names an id, and nothing in it said which content the client meant. For the same reason, the first client was told `sequence_reused` at a site that had uploaded the second write.
 - **Fix.** A token holds the content hashes of the client's last writes. Both node roles compare them in look-ups, lists and streams: another write's verdict becomes `sequence_reused`, and its prediction `deferred`. A site asks the commit group if its own rejection is not the client's.
 - **Alternatives.** A record of the reuse at the site exists only once the second copy is uploaded, and cannot say which client is asking. A new token version would have made nodes of release 0.2.0 refuse every writer's token during an upgrade, so the hashes travel as marks that they ignore.
-- **Second fix.** Release 0.3.0 kept only the last 20 hashes, so a reset device with a longer backlog was told the other verdicts for its first writes. A token now also keeps the first unacknowledged write's hash.
+- **Second fix.** Release 0.3.0 kept only the last 20 hashes, so a reset device with a longer backlog was told the other verdicts for its first writes. A token now also keeps the first unacknowledged write's hash, until the acknowledgements reach the last 20.
   If any of its hashes shows that another client uses the session, a verdict between them is refused with `sequence_reused`, and the client resends that write to get its own.
 - **Still open.** If the other client owns only ids whose hashes the token omits, a look-up gives its verdict. So does one without the token, or one at a third site that does not list a hashed write with it.
   Resending the write gives the right answer, and the write is listed. The client libraries never reuse an id.

@@ -47,8 +47,9 @@ public record WriteHashes(NavigableMap<Long, Integer> hashesBySequence) {
     return createBounded(merged);
   }
 
+  /** Keeps the lowest hash while it stands for omitted ones after {@code sequence}. */
   public WriteHashes dropThrough(long sequence) {
-    return getCount() == 0 || hashesBySequence.firstKey() > sequence
+    return getCount() == 0 || hashesBySequence.firstKey() > sequence || omitsHash(sequence + 1)
         ? this
         : new WriteHashes(new TreeMap<>(hashesBySequence.tailMap(sequence, false)));
   }

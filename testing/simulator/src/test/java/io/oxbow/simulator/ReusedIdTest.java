@@ -89,6 +89,8 @@ final class ReusedIdTest extends SessionTestBase {
     healNetwork();
 
     assertRefused(scanner.lookUpWrite(node, reused, 0), ErrorCode.SEQUENCE_REUSED);
+    scanner.logWrite(NODE_C, createReceipt("s", BACKLOG_COUNT + 1, 7).withAcknowledgedSequence(1));
+    assertRefused(scanner.lookUpWrite(node, reused, 0), ErrorCode.SEQUENCE_REUSED);
     assertRefused(listVerdictsAfter(node, 1).refusal(), ErrorCode.SEQUENCE_REUSED);
     assertRefused(scanner.submitWrite(node, reused), ErrorCode.SEQUENCE_REUSED);
     assertThat(scanner.logWrite(node, createReceipt("s", 3, 7)).outcome())

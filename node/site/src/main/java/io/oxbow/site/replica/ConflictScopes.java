@@ -84,7 +84,7 @@ final class ConflictScopes {
 
   private boolean hasSiteScope(List<RecordKey> usedKeys) {
     // The view may lack what such a write follows or requires.
-    if (footprint == null || mayLackPredecessor() || !write.getRequiredIds().isEmpty()) {
+    if (footprint == null || write.getAwaitedCsn() != 0 || !write.getRequiredIds().isEmpty()) {
       return false;
     }
     // Headquarters can resolve the exception.
@@ -98,14 +98,6 @@ final class ConflictScopes {
       }
     }
     return usedKeys.stream().allMatch(owned::containsPartitionOf) && !usesTaintedKey(usedKeys);
-  }
-
-  /** A write that ran at once, and names its view's CSN, waits only at a node that lags. */
-  private boolean mayLackPredecessor() {
-    return write.getAwaitedCsn() != 0
-        && (write.getAwaitedCsn() != write.getAcceptedCsn()
-            || write.getPredictedOutcome() == Outcome.DEFERRED
-            || VirtualRecords.followsAwaitingWrite(reader, write));
   }
 
   private boolean usesTaintedKey(List<RecordKey> usedKeys) {

@@ -149,7 +149,12 @@ public final class TentativeRunner implements WriteRunner {
             && write.getAwaitedCsn() <= write.getAcceptedCsn())) {
       return false;
     }
-    return VirtualRecords.followsAwaitingWrite(reader, write);
+    SessionKey session = write.getSessionKey();
+    WriteLink link = write.getLink();
+    WriteId previous = link == null ? null : link.previous();
+    return write.getSequence()
+        > VirtualRecords.readFirstAwaitingSequence(
+            reader, previous == null ? session : session.withSession(previous.session()));
   }
 
   /**

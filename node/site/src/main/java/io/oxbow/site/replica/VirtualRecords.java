@@ -3,9 +3,6 @@ package io.oxbow.site.replica;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteId;
-import io.oxbow.engine.WriteLink;
 import io.oxbow.replay.Rebase;
 import io.oxbow.replay.TentativeValue;
 import io.oxbow.replay.TentativeView;
@@ -111,16 +108,6 @@ public final class VirtualRecords {
     ByteReader input = new ByteReader(value);
     var _ = input.readVarint();
     return input.readVarint();
-  }
-
-  /** Returns whether an earlier write of the session, or of the linked one, awaits a CSN. */
-  static boolean followsAwaitingWrite(RecordReader reader, Write write) {
-    SessionKey session = write.getSessionKey();
-    WriteLink link = write.getLink();
-    WriteId previous = link == null ? null : link.previous();
-    return write.getSequence()
-        > readFirstAwaitingSequence(
-            reader, previous == null ? session : session.withSession(previous.session()));
   }
 
   static Rebase.Change createRejectionChange(SessionKey session, long sequence) {

@@ -55,6 +55,7 @@ public final class Write {
   private static final int HAS_RETRY = 16;
   private static final int HAS_FIRST_SITE = 32;
   private static final int WAS_FIRST_COPY_DEFERRED = 64;
+  private static final int FOLLOWS_ACCEPTED_CSN = 128;
 
   private static final Role[] ROLES_BY_RANK = {Role.SCANNER, Role.SUPERVISOR, Role.ADMIN};
   private static final long[] NO_SEQUENCES = {};
@@ -150,10 +151,7 @@ public final class Write {
     checkRange("role", roleRank, ROLES_BY_RANK.length - 1);
     checkRange(
         "flags", flags, REJECT_ON_PREDICTED_CONFLICT | (formatVersion == 1 ? 0 : HAS_REQUIRED_IDS));
-    checkRange(
-        "context flags",
-        contextFlags,
-        2 * (formatVersion < 3 ? HAS_OBSERVED : WAS_FIRST_COPY_DEFERRED) - 1);
+    checkRange("context flags", contextFlags, 2 * getHighestContextFlag(formatVersion) - 1);
     checkRange("accepted CSN", acceptedCsn, Long.MAX_VALUE);
     checkRange("procedure version", version, Integer.MAX_VALUE);
     checkRange("sequence - 1", sequence - 1, Long.MAX_VALUE - 1);
@@ -284,6 +282,13 @@ public final class Write {
     return wrap(writer.getBuffer(), 0, writer.getLength());
   }
 
+  /** Returns a copy that no view runs before it has reached the accepted CSN. */
+  public Write withFollowedReads() {
+    byte[] encoded = Arrays.copyOfRange(buffer, start, end);
+    encoded[contextStart - start] = (byte) (contextFlags | FOLLOWS_ACCEPTED_CSN);
+    return wrap(encoded, 0, encoded.length);
+  }
+
   /** Returns the site that first acknowledged the write, as far as its client has said. */
   String getFirstSite() {
     return hasField(HAS_FIRST_SITE) ? createReader(firstSiteStart).readString() : getSite();
@@ -345,6 +350,11 @@ public final class Write {
    */
   public long getAwaitedCsn() {
     return hasField(HAS_AWAITED_CSN) ? createContextReader(HAS_AWAITED_CSN).readVarint() : 0;
+  }
+
+  /** Returns the CSN that a view needs for the write's predecessors and followed reads, or 0. */
+  public long getRequiredCsn() {
+    return Math.max(getAwaitedCsn(), hasField(FOLLOWS_ACCEPTED_CSN) ? acceptedCsn : 0);
   }
 
   /** Returns what precedes the write, or null if that is the session's previous sequence. */
@@ -525,6 +535,14 @@ public final class Write {
   private byte @Nullable [] readPredictionPayload() {
     byte[] payload = createReader(predictionStart + 1).readBytes();
     return payload.length == 0 ? null : payload;
+  }
+
+  private static int getHighestContextFlag(int formatVersion) {
+    return switch (formatVersion) {
+      case 1, 2 -> HAS_OBSERVED;
+      case 3 -> WAS_FIRST_COPY_DEFERRED;
+      default -> FOLLOWS_ACCEPTED_CSN;
+    };
   }
 
   private boolean hasField(int contextFlag) {

@@ -4,14 +4,21 @@ import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static io.oxbow.simulator.SimulatedCluster.COMMIT_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.runtime.Channel;
 import io.oxbow.service.ReadView;
+import io.oxbow.service.RecordResult;
+import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.SiteSettings;
+import io.oxbow.testkit.SimulatedNetwork;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,7 +57,7 @@ final class FollowedReadsTest {
       fleet.simulation.runFor(1);
     }
 
-    assertThat(submitFollowingReads(createReceipt("effect", 1, 10)).outcome())
+    assertThat(submitFollowingReads(FIRST_NODE, createReceipt("effect", 1, 10)).outcome())
         .isEqualTo(Outcome.APPLIED);
     scanner.logWrite(FIRST_NODE, createReceipt("effect", 2, 1));
 
@@ -63,11 +70,54 @@ final class FollowedReadsTest {
     assertThat(fleet.readStock(SECOND_NODES.getLast(), ReadView.TENTATIVE)).isEqualTo(111);
   }
 
-  private WriteStatus submitFollowingReads(WriteRequest request) {
+  @Test
+  void earlierCopyThatWaitsHidesNoWriteThatAReaderHasSeen() {
+    List<String> firstNodes = SimulatedCluster.getNodeNames(FIRST_SITE);
+    String secondNode = SECOND_NODES.getFirst();
+    SimulatedNetwork network = fleet.simulation.getNetwork();
+    fleet.cutSite(SECOND_SITE);
+    fleet.commitWrite("hq-1", createReceipt("cause", 1, 100));
+    fleet.simulation.runFor(1000);
+    fleet.cutSite(FIRST_SITE);
+    fleet.simulation.runFor(5000);
+    submitFollowingReads(FIRST_NODE, createReceipt("effect", 1, 10));
+    // The second site's copy must sort later.
+    for (int sequence = 1; sequence <= 5; sequence++) {
+      fleet.submitWrite(
+          secondNode, WriteRequest.createCall("other", sequence, "noop", Map.of()), 0);
+    }
+    scanner.token = SessionToken.EMPTY;
+    submitFollowingReads(secondNode, createReceipt("effect", 1, 10));
+    submitFollowingReads(secondNode, createReceipt("effect", 2, 1));
+    ScriptedScanner reader = new ScriptedScanner(fleet.cluster);
+    assertThat(reader.readRecord(secondNode, "global", "stock/bolt"))
+        .containsEntry("available", 11L);
+
+    network.interceptMessages(
+        Channel.PEER,
+        (message, send) -> {
+          if (!ResentWriteTest.isFrame(message)) {
+            send.accept(message);
+          }
+        });
+    firstNodes.forEach(node -> SECOND_NODES.forEach(other -> network.heal(node, other)));
+    fleet.simulation.runFor(5000);
+
+    assertThat(fleet.readStock(secondNode, ReadView.TENTATIVE)).isZero();
+    RecordKey key = RecordKey.of("global", "stock/bolt");
+    SimulatedCluster.Answer<RecordResult> answer =
+        reader.sendRequest(
+            secondNode,
+            (service, responder) ->
+                service.getRecord(reader.getContext(), key, ReadView.TENTATIVE, responder));
+    SessionTestBase.assertRefused(answer.refusal(), ErrorCode.SESSION_AHEAD);
+  }
+
+  private WriteStatus submitFollowingReads(String node, WriteRequest request) {
     List<WriteSubmission> submissions = List.of(new WriteSubmission(request, 1, true));
     List<WriteResult> results =
         scanner.requestValue(
-            FIRST_NODE,
+            node,
             (service, responder) ->
                 service.submitWrites(scanner.getContext(), submissions, 0, responder));
     return (WriteStatus) results.getFirst();

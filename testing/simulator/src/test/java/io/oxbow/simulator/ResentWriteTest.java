@@ -136,7 +136,7 @@ final class ResentWriteTest extends SessionTestBase {
             });
   }
 
-  private static boolean isFrame(byte[] message) {
+  static boolean isFrame(byte[] message) {
     try {
       return Envelope.parseFrom(message).hasFrame();
     } catch (IOException e) {

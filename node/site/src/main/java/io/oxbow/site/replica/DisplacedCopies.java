@@ -12,23 +12,27 @@ import java.util.Map;
 
 /**
  * The copies of writes that other views may have run, while this one has an earlier copy that was
- * accepted as deferred. Owned by the main loop.
+ * accepted as deferred, or that follows commits which it lacks. Owned by the main loop.
  */
 final class DisplacedCopies {
   private record Key(SessionKey session, long firstOriginId, long laterOriginId) {}
 
-  private record Pair(Stamp first, Stamp later) {}
+  /**
+   * A session's first pair of copies, and the first copy of its last pair, which may wait longer.
+   */
+  private record Pair(Stamp first, Stamp later, Stamp lastFirst) {}
 
   /** A vector that covers a session's later pair covers its first one, so that one suffices. */
   private final Map<Key, Pair> pairs = new LinkedHashMap<>();
 
   /** Notes that the view has {@code first} in place of {@code later}, a copy of the same write. */
-  void addCopy(Stamp firstStamp, Write first, Stamp laterStamp, Write later) {
-    if (first.getPredictedOutcome() == Outcome.DEFERRED
+  void addCopy(Stamp firstStamp, Write first, Stamp laterStamp, Write later, long viewCsn) {
+    if ((first.getPredictedOutcome() == Outcome.DEFERRED || first.getRequiredCsn() > viewCsn)
         && (later.getPredictedOutcome() != Outcome.DEFERRED || later.getAwaitedCsn() != 0)) {
-      pairs.putIfAbsent(
+      pairs.merge(
           new Key(first.getSessionKey(), firstStamp.originId(), laterStamp.originId()),
-          new Pair(firstStamp, laterStamp));
+          new Pair(firstStamp, laterStamp, firstStamp),
+          (known, added) -> new Pair(known.first(), known.later(), added.first()));
     }
   }
 
@@ -39,19 +43,24 @@ final class DisplacedCopies {
   /** Returns whether a view of {@code vector} may have run a write that {@code view} defers. */
   boolean isAnyRunBy(VersionVector vector, TentativeView view) {
     for (Pair pair : pairs.values()) {
-      Prediction prediction =
-          vector.covers(pair.later()) && !vector.covers(pair.first())
-              ? view.getPrediction(pair.first())
-              : null;
-      if (prediction != null && prediction.outcome() == Outcome.DEFERRED) {
+      if (vector.covers(pair.later())
+          && (isDeferredUnseen(pair.first(), vector, view)
+              || isDeferredUnseen(pair.lastFirst(), vector, view))) {
         return true;
       }
     }
     return false;
   }
 
-  /** Forgets the pairs whose first copy has left the tail, which holds {@code held}. */
+  private static boolean isDeferredUnseen(Stamp stamp, VersionVector vector, TentativeView view) {
+    Prediction prediction = vector.covers(stamp) ? null : view.getPrediction(stamp);
+    return prediction != null && prediction.outcome() == Outcome.DEFERRED;
+  }
+
+  /** Forgets the pairs whose first copies have left the tail, which holds {@code held}. */
   void retainHeld(VersionVector held, VersionVector committed) {
-    pairs.values().removeIf(pair -> !held.covers(pair.first()) || committed.covers(pair.first()));
+    pairs
+        .values()
+        .removeIf(pair -> !held.covers(pair.lastFirst()) || committed.covers(pair.lastFirst()));
   }
 }

@@ -426,8 +426,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
 
   private void watchAwaitedCsns(Entry entry) {
     for (Write write : entry.decodeWrites()) {
-      if (write.getAwaitedCsn() > getCsn()) {
-        runner.watchCsn(write.getAwaitedCsn());
+      if (write.getRequiredCsn() > getCsn()) {
+        runner.watchCsn(write.getRequiredCsn());
       }
     }
   }
@@ -442,9 +442,9 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     session.markOtherCopy(write.getSequence());
     Write known = tail.readWrite(knownStamp);
     if (knownStamp.compareTo(stamp) < 0) {
-      displacedCopies.addCopy(knownStamp, known, stamp, write);
+      displacedCopies.addCopy(knownStamp, known, stamp, write, getCsn());
     } else {
-      displacedCopies.addCopy(stamp, write, knownStamp, known);
+      displacedCopies.addCopy(stamp, write, knownStamp, known, getCsn());
     }
   }
 
@@ -553,7 +553,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
         session.putStamp(write.getSequence(), stamp);
         insertions.add(
             new Rebase.Insertion(
-                stamp, write, /* replaysLaterWrites= */ write.getAwaitedCsn() > targetCsn));
+                stamp, write, /* replaysLaterWrites= */ write.getRequiredCsn() > targetCsn));
       }
       cursor = cursor.advance(entry.originId(), entry.timestamp());
       insertedVector = insertedVector.advance(entry.originId(), entry.timestamp());

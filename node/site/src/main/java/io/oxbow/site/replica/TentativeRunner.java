@@ -112,7 +112,7 @@ public final class TentativeRunner implements WriteRunner {
   }
 
   private Execution runInSession(Catalog catalog, Write write, RecordReader reader) {
-    long awaitedCsn = write.getAwaitedCsn();
+    long awaitedCsn = write.getRequiredCsn();
     Execution execution;
     if (awaitedCsn != 0 && reader.read(VirtualRecords.createCsnKey(awaitedCsn)) == null) {
       watchCsn(awaitedCsn);

@@ -363,7 +363,9 @@ public final class WriteAcceptance {
   private void executeWrite(SessionState session, WriteSubmission submission)
       throws WriteRefusedException {
     WriteRequest request = submission.request();
-    Write write = createWrite(session, submission);
+    Write write =
+        submission.bindReportedConflict(
+            validateWrite(submission, order.getAwaitedCsn(session, request)));
     boolean isBound = write.getBindingReason() != null;
     // Below a later sequence, the view might show the write twice or out of order.
     boolean isOvertaken = SessionOrder.isOvertaken(session, request);
@@ -421,21 +423,6 @@ public final class WriteAcceptance {
             FirstAcceptance.fromWrite(predicted)));
   }
 
-  /** A peer may get the write before the commits that it follows, so it names this view's CSN. */
-  private Write createWrite(SessionState session, WriteSubmission submission)
-      throws WriteRefusedException {
-    long awaitedCsn = order.getAwaitedCsn(session, submission.request());
-    Write write = submission.bindReportedConflict(validateWrite(submission, awaitedCsn));
-    // No view runs a write that awaits no CSN and is deferred at first.
-    if (!submission.writesFollowReads()
-        || awaitedCsn >= published.getCsn()
-        || SessionOrder.isOvertaken(session, submission.request())
-        || (awaitedCsn == 0 && acceptor.predictWrite(write).getOutcome() == Outcome.DEFERRED)) {
-      return write;
-    }
-    return submission.bindReportedConflict(validateWrite(submission, published.getCsn()));
-  }
-
   private Execution deferExecution(Write write, Execution execution) {
     return DeferredObservations.deferExecution(
         published.getPrefix().getCatalog(), write, execution);
@@ -452,6 +439,7 @@ public final class WriteAcceptance {
             support.environment().getClock().getWallClockMillis(),
             submission.firstAcceptance());
     CredentialSelector.checkName(write, context.isKnownName());
-    return write;
+    // A peer may get the write before the commits that it follows.
+    return submission.writesFollowReads() ? write.withFollowedReads() : write;
   }
 }

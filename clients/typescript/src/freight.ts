@@ -51,6 +51,7 @@ export interface ForSite {
 /** The value of `stock/{sku}`. */
 export interface Stock {
   available: Integer;
+  addition_count?: number;
   count_id?: number;
   count_time_ms?: number;
   deferred_writes?: Record<string, number>;

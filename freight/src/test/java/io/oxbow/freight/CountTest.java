@@ -8,8 +8,6 @@ import io.oxbow.engine.Role;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.value.Values;
-import io.oxbow.testkit.ExpectedFailure;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
@@ -107,10 +105,21 @@ class CountTest {
     store.assertApplied("reserve_stock", "'sku':'A','reservation_id':'r','quantity':4");
     cut.assertApplied("count_stock", "'sku':'A','counted':14");
 
-    List<String> verdicts = store.commitWrites(cut);
-    ExpectedFailure.expectFailure(
-        "count-misses-offsetting-changes",
-        () -> assertThat(verdicts).containsExactly("APPLIED concurrent_count@site"));
+    assertThat(store.commitWrites(cut)).containsExactly("APPLIED concurrent_count@site");
+  }
+
+  @Test
+  void onlyTheFirstImportBehindUnseenOffsettingChangesIsListed() throws Exception {
+    FreightStore admin = cut.connectCaller("site", Role.ADMIN);
+    store.assertApplied("reserve_stock", "'sku':'A','reservation_id':'r','quantity':4");
+    store.assertApplied("release_stock", "'reservation_id':'r'");
+    for (int round = 0; round < 2; round++) {
+      admin.assertApplied("receive_stock", "'sku':'A','quantity':1");
+      admin.assertApplied("put_records", "'records':{'stock/A':{'available':7}}");
+    }
+
+    assertThat(store.commitWrites(admin))
+        .containsExactly("APPLIED", "APPLIED concurrent_count@site", "APPLIED", "APPLIED");
   }
 
   @Test
@@ -208,6 +217,12 @@ class CountTest {
         .isTrue();
     assertThat(pick.refusesRetry("holding_changed")).isTrue();
     assertThat(pick.refusesRetry("unknown_reservation")).isFalse();
+  }
+
+  @Test
+  void countCreatesAnAbsentRecord() throws Exception {
+    store.assertApplied("count_stock", "'sku':'B','counted':2");
+    store.assertRecord("site", "stock/B", "{'available':2}");
   }
 
   @Test

@@ -234,10 +234,10 @@ final class FreightStore {
     return value == null ? null : Values.toJavaMap(value);
   }
 
-  /** Compares all fields but the hashes of write ids, and the time of a count. */
+  /** Compares all fields but the hashes of write ids, and what only counts compare. */
   void assertRecord(String partition, String key, String json) {
     Map<String, Object> record = getRecord(partition, key);
-    record.keySet().removeAll(List.of("holding_id", "count_id", "count_time_ms"));
+    record.keySet().removeAll(List.of("addition_count", "holding_id", "count_id", "count_time_ms"));
     assertThat(record).isEqualTo(parseJson(json));
   }
 

@@ -142,26 +142,38 @@ final class Transaction implements RecordAccess {
   /** Runs the body like {@link #runProcedure}, and prepares {@link #findCounterRange}. */
   Execution traceProcedure(Procedure procedure, RecordKey key) {
     Procedure tracing = procedure.getTracingCopy();
-    byte[] counterName = tracing.getCounterName();
+    List<byte[]> names = tracing.getCounterNames();
     // Preconditions are not traced, so they must not have read anything.
-    if (counterName == null || entryCount > 0 || rangeReadCount > 0) {
+    if (names.isEmpty() || entryCount > 0 || rangeReadCount > 0) {
       return runProcedure(procedure);
     }
     CounterTrace trace = frame.getCounterTrace();
-    trace.reset(counterName);
+    CounterTrace totalTrace = frame.getTotalTrace();
+    trace.reset(names.getFirst());
+    totalTrace.reset(names.getLast());
+    if (names.size() == 1) {
+      totalTrace.invalidate();
+    }
     counterKey = key;
     long startCostSteps = frame.getTotalCostSteps();
     Execution execution = runProcedure(tracing);
     byte[] row = counterRow;
-    int fieldIndex =
-        row == null ? CounterShift.NO_FIELD : CounterShift.findFieldIndex(row, counterName);
+    if (row == null
+        || rangeReadCount > 0
+        || frame.getTotalCostSteps() - startCostSteps > MAX_TRACED_STEPS) {
+      return execution;
+    }
+    int output = procedure.getOutput(frame);
+    int fieldIndex = CounterShift.findFieldIndex(row, names.getFirst());
     if (trace.isValid()
         && fieldIndex != CounterShift.NO_FIELD
-        && rangeReadCount == 0
-        && frame.getTotalCostSteps() - startCostSteps <= MAX_TRACED_STEPS
-        && !trace.isDependent(procedure.getOutput(frame))
-        && hasOnlyCounterEffect(trace, key)) {
-      counterRange = new CounterRange(fieldIndex, trace.getMaxDecrease(), trace.getMaxIncrease());
+        && hasOnlyCounterEffect(trace, key, output)) {
+      int totalIndex =
+          totalTrace.isUnlimited() && hasOnlyCounterEffect(totalTrace, key, output)
+              ? CounterShift.findFieldIndex(row, names.getLast())
+              : CounterShift.NO_FIELD;
+      counterRange =
+          new CounterRange(fieldIndex, trace.getMaxDecrease(), trace.getMaxIncrease(), totalIndex);
     }
     return execution;
   }
@@ -172,7 +184,7 @@ final class Transaction implements RecordAccess {
   }
 
   /** Returns whether what is written to {@code key}, and nothing else, depends on the counter. */
-  private boolean hasOnlyCounterEffect(CounterTrace trace, RecordKey key) {
+  private boolean hasOnlyCounterEffect(CounterTrace trace, RecordKey key, int output) {
     for (int index = 0; index < entryCount; index++) {
       Entry entry = entries[index];
       boolean isCounter = entry.recordKey.equals(key);
@@ -182,7 +194,7 @@ final class Transaction implements RecordAccess {
         return false;
       }
     }
-    return true;
+    return !trace.isDependent(output);
   }
 
   @Override
@@ -219,6 +231,7 @@ final class Transaction implements RecordAccess {
           && value.length <= MAX_COUNTER_ROW_BYTES) {
         counterRow = value;
         frame.getCounterTrace().addDependent(entry.value);
+        frame.getTotalTrace().addDependent(entry.value);
       }
     }
     entry.isOnlyObserved &= context.isObserving();

@@ -124,6 +124,43 @@ final class CounterRangeTest {
     assertThat(shiftCount > 0).isEqualTo(expectsRange);
   }
 
+  /** The columns are as above, and {@code #} adds to the field {@code other} too. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          true  ; r.n > 2 ; # ; 1 ; 1
+          true  ; true ; r.n > 0 ? $ : # ; 1 ; 1
+          false ; true ; $ ; 1 ; 1
+          false ; r.other < 9 ; # ; 1 ; 1
+          false ; r.other < r.n ; # ; 1 ; 1
+          false ; true ; # ; r.other ; 1
+          false ; true ; # ; 1 ; r.other
+          false ; true ; set_field($, 'other', 1 + 1) ; 1 ; 1
+          false ; true ; set_field(set_field(r, 'n', r.n + r.other), 'other', r.other + 1) ; 1 ; 1
+          """)
+  void totalIsASecondSumThatNothingElseUses(
+      boolean expectsTotal, String check, String record, String other, String result)
+      throws WriteRefusedException {
+    String expression =
+        record.replace("#", "set_field($, 'other', r.other + 1)").replace("$", INCREMENT);
+    Write write = registerCall(check, expression, other, result);
+    Reader reader = new Reader(createRecord(5));
+    byte[] shiftedInput = Values.fromJava(Map.of("n", 8, "other", 700));
+
+    Execution traced = executor.execute(store.catalog, write, reader);
+
+    assertThat(reader.range.totalIndex()).isEqualTo(expectsTotal ? 1 : CounterShift.NO_FIELD);
+    if (expectsTotal) {
+      CounterShift shift = CounterShift.findShift(createRecord(5), shiftedInput);
+      assertThat(shift.applyTo(traced.getEffectValue(0)))
+          .isEqualTo(
+              executor.execute(store.catalog, write, new Reader(shiftedInput)).getEffectValue(0));
+    }
+  }
+
   @Test
   void indexedRecordHasNoRange() throws WriteRefusedException {
     Write write = registerCall("true", INCREMENT, "1", "1");
@@ -143,17 +180,22 @@ final class CounterRangeTest {
           """
           {`a`:1,`n`:5,`z`:2} ; {`a`:1,`n`:500,`z`:2} ; 495
           {`a`:1,`n`:5}       ; {`a`:1,`n`:-1}        ; -6
-          {`a`:1,`n`:5,`z`:2} ; {`a`:1,`n`:6,`z`:3}   ;
+          {`a`:1,`n`:5,`z`:2} ; {`a`:1,`n`:600,`z`:3} ; 595
+          {`a`:1,`n`:5,`z`:2} ; {`a`:2,`n`:6,`z`:3}   ;
+          {`n`:5,`z`:2}       ; {`n`:6,`z`:`3`}       ;
           {`a`:1,`n`:5}       ; {`a`:1,`n`:6,`z`:3}   ;
           {`a`:1,`n`:5}       ; {`a`:1}               ;
           {`a`:1}             ; {`a`:1,`n`:5}         ;
           {`n`:5}             ; {`m`:6}               ;
           {`n`:5}             ; {`n`:`6`}             ;
           """)
-  void shiftIsFoundOnlyIfOneIntFieldDiffers(String from, String to, Long expectedDelta) {
+  void shiftIsFoundOnlyIfOneOrTwoIntFieldsDiffer(String from, String to, Long expectedDelta) {
     CounterShift shift = CounterShift.findShift(encodeJson(from), encodeJson(to));
 
     assertThat(shift == null ? null : shift.getDelta()).isEqualTo(expectedDelta);
+    if (shift != null) {
+      assertThat(shift.applyTo(encodeJson(from))).isEqualTo(encodeJson(to));
+    }
   }
 
   private Write registerCall(String check, String record, String other, String result)

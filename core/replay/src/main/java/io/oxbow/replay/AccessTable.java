@@ -5,6 +5,7 @@ import static io.oxbow.replay.memory.PagedHeap.NULL;
 
 import io.oxbow.engine.CounterRange;
 import io.oxbow.engine.Stamp;
+import io.oxbow.engine.value.CounterShift;
 import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.BumpAllocator;
 import io.oxbow.replay.memory.PagedHeap;
@@ -36,10 +37,14 @@ final class AccessTable {
   // READ_STATE is a long: whether the access reads, and above that its counter range, if any.
   private static final long IS_READ = 1;
   private static final int FIELD_INDEX_SHIFT = 1;
-  private static final int MAX_FIELD_INDEX = 0x7f;
-  private static final int DECREASE_SHIFT = 8;
-  private static final int INCREASE_SHIFT = 36;
-  private static final long MAX_COUNTER_DELTA = (1L << 28) - 1;
+  private static final int TOTAL_INDEX_SHIFT = 7;
+
+  /** Also stands for no total. A traced record is too small to have that many fields. */
+  private static final int FIELD_INDEX_MASK = 0x3f;
+
+  private static final int DECREASE_SHIFT = 13;
+  private static final int INCREASE_SHIFT = 38;
+  private static final long MAX_COUNTER_DELTA = (1L << 25) - 1;
 
   private final PagedHeap heap;
   private final BumpAllocator allocator;
@@ -92,8 +97,10 @@ final class AccessTable {
   void setReadState(int node, KeyAccess access) {
     CounterRange range = access.counterRange;
     long state = access.isRead ? IS_READ : 0;
-    if (range != null && range.fieldIndex() <= MAX_FIELD_INDEX) {
-      state = encodeRange(range.fieldIndex(), range.maxDecrease(), range.maxIncrease());
+    if (range != null && Math.max(range.fieldIndex(), range.totalIndex()) < FIELD_INDEX_MASK) {
+      state =
+          encodeRange(
+              range.fieldIndex(), range.totalIndex(), range.maxDecrease(), range.maxIncrease());
     }
     if (heap.getLong(node, READ_STATE) != state) {
       heap.putLong(node, READ_STATE, state);
@@ -104,24 +111,44 @@ final class AccessTable {
     return heap.getLong(node, READ_STATE) >>> DECREASE_SHIFT != 0;
   }
 
-  /** Makes the range relative to an input that is {@code delta} higher, if it includes that. */
-  boolean tryShiftRange(int node, int fieldIndex, long delta) {
+  /** Makes the range relative to {@code input} after {@code shift}, if it includes that. */
+  boolean tryShiftRange(int node, CounterShift shift, byte[] input) {
+    if (!hasCounterRange(node)) {
+      return false;
+    }
     long state = heap.getLong(node, READ_STATE);
+    int fieldIndex = (int) (state >>> FIELD_INDEX_SHIFT) & FIELD_INDEX_MASK;
+    int totalIndex = (int) (state >>> TOTAL_INDEX_SHIFT) & FIELD_INDEX_MASK;
+    long delta = 0;
+    for (CounterShift part = shift; part != null; part = part.getNext()) {
+      int index = part.findFieldIndex(input);
+      if (index < 0 || index >= FIELD_INDEX_MASK) {
+        return false;
+      } else if (index == fieldIndex) {
+        delta = part.getDelta();
+      } else if (index != totalIndex
+          || part.getDelta() < -MAX_COUNTER_DELTA
+          || part.getDelta() > MAX_COUNTER_DELTA) {
+        return false;
+      }
+    }
     long maxDecrease = (state >>> DECREASE_SHIFT) & MAX_COUNTER_DELTA;
     long maxIncrease = state >>> INCREASE_SHIFT;
-    if (((state >>> FIELD_INDEX_SHIFT) & MAX_FIELD_INDEX) != fieldIndex
-        || delta < -maxDecrease
-        || delta > maxIncrease) {
+    if (delta < -maxDecrease || delta > maxIncrease) {
       return false;
     }
     heap.putLong(
-        node, READ_STATE, encodeRange(fieldIndex, maxDecrease + delta, maxIncrease - delta));
+        node,
+        READ_STATE,
+        encodeRange(fieldIndex, totalIndex, maxDecrease + delta, maxIncrease - delta));
     return true;
   }
 
-  private static long encodeRange(int fieldIndex, long maxDecrease, long maxIncrease) {
+  private static long encodeRange(
+      int fieldIndex, int totalIndex, long maxDecrease, long maxIncrease) {
     return IS_READ
         | ((long) fieldIndex << FIELD_INDEX_SHIFT)
+        | ((long) (totalIndex & FIELD_INDEX_MASK) << TOTAL_INDEX_SHIFT)
         | (Math.min(maxDecrease, MAX_COUNTER_DELTA) << DECREASE_SHIFT)
         | (Math.min(maxIncrease, MAX_COUNTER_DELTA) << INCREASE_SHIFT);
   }

@@ -8,8 +8,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replays writes without executing them, if only a counter that they read has changed, and only
- * within its {@link io.oxbow.engine.CounterRange}. Owned by the view's thread.
+ * Replays writes without executing them, if only a counter that they read and its total have
+ * changed, and only within its {@link io.oxbow.engine.CounterRange}. Owned by the view's thread.
  *
  * <p>A shift turns a write's recorded execution into the one for another input, so it keeps the
  * invariant of {@link ScopedPass} at any time. It therefore follows the key's chain ahead of the
@@ -59,7 +59,7 @@ final class CounterShifter {
         && shiftCount < MAX_SHIFTS_PER_STEP
         && !accesses.hasObservedInput(node)
         && !writes.hasQueuedVisitBefore(accesses.getWriteNode(node))
-        && accesses.tryShiftRange(node, shift.findFieldIndex(oldValue), shift.getDelta())) {
+        && accesses.tryShiftRange(node, shift, oldValue)) {
       if (accesses.isWriter(node)) {
         oldValue = Objects.requireNonNull(accesses.loadOutput(node));
         if (accesses.getLastWriter(access.keyNode) == node) {

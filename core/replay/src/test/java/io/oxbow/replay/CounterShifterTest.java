@@ -11,6 +11,7 @@ import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.value.CounterShift;
 import io.oxbow.engine.value.Values;
 import io.oxbow.testkit.SimulatedDisk;
 import java.util.ArrayList;
@@ -95,7 +96,9 @@ final class CounterShifterTest {
     }
     Map<String, Object> hot = Values.toJavaMap(base.read(HOT_KEY));
     long other = (Long) hot.get("other") + (random.nextInt(12) == 0 ? 1 : 0);
-    base.putRecord(HOT_KEY, createRecord((Long) hot.get("n") + random.nextInt(-9, 20), other));
+    long counter = (Long) hot.get("n") + random.nextInt(-9, 20);
+    long total = (Long) hot.get("total") + random.nextInt(2);
+    base.putRecord(HOT_KEY, createRecord(counter, other, total));
     if (random.nextInt(8) == 0) {
       base.putRecord(FLAG_KEY, random.nextBoolean() ? null : createRecord(0, 0));
     }
@@ -139,6 +142,7 @@ final class CounterShifterTest {
     Map<String, Object> hot = Values.toJavaMap(reader.read(HOT_KEY));
     long counter = (Long) hot.get("n");
     long other = (Long) hot.get("other");
+    long total = (Long) hot.get("total");
     if (kind < 6) {
       effects.put(FLAG_KEY, counter % 2 == 0 ? null : createRecord(0, 0));
       return Execution.createSuccess(Outcome.APPLIED, Values.fromJava(counter), effects);
@@ -147,18 +151,24 @@ final class CounterShifterTest {
     long sum = counter + change;
     if (kind == 12) {
       // Its counter is the other field, so no shift of the usual one applies.
-      effects.put(HOT_KEY, createRecord(counter / 2, other));
+      effects.put(HOT_KEY, createRecord(counter / 2, other, total));
       reportRange(reader, new CounterRange(1, MAX_SHIFT, MAX_SHIFT));
       return Execution.createSuccess(Outcome.APPLIED, null, effects);
     }
     if (sum >= 0 && kind < 180) {
-      effects.put(HOT_KEY, createRecord(sum, other));
+      effects.put(HOT_KEY, createRecord(sum, other, change > 0 ? total + 1 : total));
     }
+    boolean returnsTotal = kind == 13;
+    int totalIndex = returnsTotal ? CounterShift.NO_FIELD : 2;
     reportRange(
         reader,
-        sum >= 0 ? new CounterRange(0, sum, MAX_SHIFT) : new CounterRange(0, MAX_SHIFT, -sum - 1));
+        sum >= 0
+            ? new CounterRange(0, sum, MAX_SHIFT, totalIndex)
+            : new CounterRange(0, MAX_SHIFT, -sum - 1, totalIndex));
     return Execution.createSuccess(
-        sum >= 0 ? Outcome.APPLIED : Outcome.MERGED, Values.fromJava(other), effects);
+        sum >= 0 ? Outcome.APPLIED : Outcome.MERGED,
+        Values.fromJava(returnsTotal ? total : other),
+        effects);
   }
 
   private static void reportRange(RecordReader reader, CounterRange range) {
@@ -168,6 +178,10 @@ final class CounterShifterTest {
   }
 
   private static byte[] createRecord(long counter, long other) {
-    return Values.fromJava(Map.of("n", counter, "other", other));
+    return createRecord(counter, other, 0);
+  }
+
+  private static byte[] createRecord(long counter, long other, long total) {
+    return Values.fromJava(Map.of("n", counter, "other", other, "total", total));
   }
 }

@@ -60,7 +60,7 @@ class CommandLineTest {
             directory);
     assertThat(write.path("status").asText()).isEqualTo("tentative");
     assertThat(runCommand("get region-01 stock/A100 --site site-001 --dir %s", directory).output())
-        .isEqualTo("stock/A100  {\"available\":5}  (tentative)\n");
+        .isEqualTo("stock/A100  {\"addition_count\":1,\"available\":5}  (tentative)\n");
     assertThat(runForError("get region-01/stock/A100 --dir %s", directory))
         .contains("does not exist");
     runForJson("fault heal site-001 --dir %s", directory);
@@ -244,7 +244,8 @@ class CommandLineTest {
     List<String> lines = Files.readAllLines(exported);
     assertThat(lines).hasSize(recordCount);
     assertThat(lines.getFirst())
-        .matches("\\{.*\"key\":\"stock/S0\",\"value\":\\{\"available\":8[,}].*");
+        .matches(
+            "\\{.*\"key\":\"stock/S0\",\"value\":\\{\"addition_count\":1,\"available\":8[,}].*");
 
     Path copy = files.resolve("copy.jsonl");
     runForJson("import %s --partition copy --dir %s", exported, directory);
@@ -444,6 +445,7 @@ class CommandLineTest {
 
   private static String removeCopySpecificFields(Path export) throws Exception {
     return Files.readString(export)
+        .replace("\"addition_count\":1,", "")
         .replaceAll("\"(partition|exported_version|count_id|count_time_ms)\":[^,}]*", "");
   }
 

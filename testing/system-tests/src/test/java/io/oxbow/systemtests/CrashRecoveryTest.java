@@ -149,6 +149,7 @@ class CrashRecoveryTest {
     OxbowClient client = TestClusters.createScannerClient(cluster, SITE);
     Set<Long> csns = new HashSet<>();
     long available = 0;
+    long additionCount = 0;
     for (Map.Entry<WriteId, WriteReply> entry : acknowledgements.entrySet()) {
       WriteId id = entry.getKey();
       WriteReply verdict =
@@ -163,6 +164,7 @@ class CrashRecoveryTest {
       }
       if (verdict.status() == WriteReply.Status.COMMITTED) {
         available += id.sequence() % 2 == 1 ? 2 : -3;
+        additionCount += id.sequence() % 2;
       } else {
         assertThat(verdict.reason().code()).isEqualTo("insufficient_stock");
       }
@@ -176,7 +178,8 @@ class CrashRecoveryTest {
           new OxbowClient(cluster.createClientOptions(node.name(), cluster.getAdminToken()));
       assertThat(admin.getRecord("region-01", "stock/" + sku, View.COMMITTED).orElseThrow().value())
           .as(node.name())
-          .hasToString("{\"available\":" + available + "}");
+          .hasToString(
+              "{\"addition_count\":%d,\"available\":%d}".formatted(additionCount, available));
     }
   }
 }

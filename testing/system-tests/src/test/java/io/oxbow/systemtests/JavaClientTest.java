@@ -315,7 +315,8 @@ class JavaClientTest implements SessionListener {
       assertThat(run.changes())
           .extracting(DryRunReply.Change::key)
           .containsExactly("reservation/" + name, "stock/" + name);
-      assertThat(run.changes().getLast().value()).hasToString("{\"available\":2}");
+      assertThat(run.changes().getLast().value())
+          .hasToString("{\"addition_count\":2,\"available\":2}");
     }
     assertThat(headquarters.dryRunWrite(call).reason())
         .extracting(Reason::code)
@@ -331,7 +332,7 @@ class JavaClientTest implements SessionListener {
         .isEqualTo("stock/" + name);
     cluster.heal(SITE);
     assertThat(client.getRecord("region-01", "stock/" + name, View.LATEST).orElseThrow().value())
-        .hasToString("{\"available\":5}");
+        .hasToString("{\"addition_count\":2,\"available\":5}");
   }
 
   @Test
@@ -382,7 +383,7 @@ class JavaClientTest implements SessionListener {
     }
     assertThat(events).hasSameSizeAs(calls).allMatch(event -> event.endsWith(" COMMITTED"));
     assertThat(client.getRecord(SITE, "stock/" + key, View.COMMITTED).orElseThrow().value())
-        .hasToString("{\"available\":0}");
+        .hasToString("{\"addition_count\":2,\"available\":0}");
     assertThat(client.scanRecords(SITE, "stock/" + key, View.COMMITTED)).hasSize(1);
   }
 

@@ -2,6 +2,7 @@ package io.oxbow.engine.expression;
 
 import io.oxbow.engine.value.Encoding;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows one record's counter through an execution, to find how far it could differ without
@@ -48,12 +49,19 @@ public final class CounterTrace {
   /** The values of the operands of all operators that are being evaluated. */
   private final int[] operands = new int[MAX_PENDING_OPERANDS];
 
+  /** Follows another field through the same execution. */
+  private final @Nullable CounterTrace next;
+
   private byte[] fieldName = {};
   private int dependentCount;
   private int operandCount;
   private boolean isValid;
   private long maxDecrease;
   private long maxIncrease;
+
+  CounterTrace(@Nullable CounterTrace next) {
+    this.next = next;
+  }
 
   /** Starts a trace of the field with the encoded name {@code counterName}. */
   public void reset(byte[] counterName) {
@@ -67,6 +75,11 @@ public final class CounterTrace {
 
   public boolean isValid() {
     return isValid;
+  }
+
+  /** Returns whether the trace is valid, and no comparison limits the shifts. */
+  public boolean isUnlimited() {
+    return isValid && maxDecrease == MAX_MAGNITUDE && maxIncrease == MAX_MAGNITUDE;
   }
 
   public void invalidate() {
@@ -104,7 +117,7 @@ public final class CounterTrace {
     int base = operandCount;
     int result;
     try {
-      result = expression.evaluate(frame);
+      result = next == null ? expression.evaluate(frame) : next.evaluate(frame, expression, use);
     } catch (EvaluationException e) {
       // An enclosing && or || may absorb it.
       invalidate();
@@ -127,6 +140,9 @@ public final class CounterTrace {
   void finishOperand(int value, boolean isStored) {
     operandCount = 0;
     isValid &= isStored || !isDependent(value);
+    if (next != null) {
+      next.finishOperand(value, isStored);
+    }
   }
 
   private int findDependentOperand(int start) {

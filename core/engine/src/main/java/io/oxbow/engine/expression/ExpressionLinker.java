@@ -8,6 +8,7 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -33,7 +34,7 @@ public final class ExpressionLinker {
   private final Map<String, Expression> constantsByEncoding = new TreeMap<>();
   private final Set<String> fieldNames = new TreeSet<>();
   private final boolean isTracing;
-  private @Nullable String counterName;
+  private final Set<String> counterNames = new LinkedHashSet<>();
   private int nodeCount;
 
   /** With {@code isTracing}, the trees report to the {@link CounterTrace} of their frame. */
@@ -58,9 +59,9 @@ public final class ExpressionLinker {
     return List.copyOf(fieldNames);
   }
 
-  /** Returns the first constant name of a field that is set to a sum or a difference, if any. */
-  public @Nullable String getCounterName() {
-    return counterName;
+  /** Returns the constant names of the fields that are set to a sum or a difference, in order. */
+  public List<String> getCounterNames() {
+    return List.copyOf(counterNames);
   }
 
   public ConstantPool buildConstantPool() {
@@ -131,8 +132,10 @@ public final class ExpressionLinker {
       case "in" -> collectFieldNames(getOperands(node).getFirst());
       default -> {}
     }
-    if (isTracing && counterName == null && operator.equals("set_field")) {
-      counterName = findCounterName(getOperands(node));
+    String counterName =
+        isTracing && operator.equals("set_field") ? findCounterName(getOperands(node)) : null;
+    if (counterName != null) {
+      counterNames.add(counterName);
     }
     return traceNode(expression, operator);
   }

@@ -30,7 +30,8 @@ public final class Frame {
 
   private final RecordAccess records;
   private final WriteAccess write;
-  private final CounterTrace counterTrace = new CounterTrace();
+  private final CounterTrace totalTrace = new CounterTrace(null);
+  private final CounterTrace counterTrace = new CounterTrace(totalTrace);
   private byte[] bytes = new byte[INITIAL_BYTES];
   private int length;
   private int[] slots = new int[0];
@@ -74,6 +75,10 @@ public final class Frame {
 
   public CounterTrace getCounterTrace() {
     return counterTrace;
+  }
+
+  public CounterTrace getTotalTrace() {
+    return totalTrace;
   }
 
   public WriteAccess getWrite() {

@@ -69,8 +69,7 @@ public final class Procedure {
   /** Linked on first use. Threads may race, since the result is the same. */
   private volatile @Nullable Procedure tracingCopy;
 
-  /** The encoded name of the field that a tracing copy follows; otherwise null. */
-  private final byte @Nullable [] counterName;
+  private final List<byte[]> counterNames;
 
   private Procedure(byte[] encodedProgram, boolean isTracing) {
     this.encodedProgram = encodedProgram;
@@ -100,7 +99,7 @@ public final class Procedure {
     body = Statement.linkBlock(program.getField("body"), linker, outputSlot);
     constants = linker.buildConstantPool();
     fieldNames = linker.getFieldNames();
-    counterName = linker.getCounterName() == null ? null : Values.fromJava(linker.getCounterName());
+    counterNames = linker.getCounterNames().stream().map(Values::fromJava).toList();
     footprint = new Footprint(parameters, program.getField("body").value());
     Object contested = program.getField("contested").value();
     contestedProgram = contested == null ? null : Values.fromJava(contested);
@@ -205,9 +204,11 @@ public final class Procedure {
     return copy;
   }
 
-  /** Returns null unless this is a tracing copy, and its program adds to some field. */
-  public byte @Nullable [] getCounterName() {
-    return counterName;
+  /**
+   * Returns the encoded names of the fields that the program adds to, if this is a tracing copy.
+   */
+  public List<byte[]> getCounterNames() {
+    return counterNames;
   }
 
   public Footprint getFootprint() {

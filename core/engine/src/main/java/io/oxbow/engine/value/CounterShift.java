@@ -3,7 +3,7 @@ package io.oxbow.engine.value;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The addition of a number to one int field of a record, the <em>counter</em>. Immutable. */
+/** The addition of a number to an int field of a record, and perhaps to a second. Immutable. */
 public final class CounterShift {
   public static final int NO_FIELD = -1;
 
@@ -12,9 +12,16 @@ public final class CounterShift {
 
   private final long delta;
 
+  private final @Nullable CounterShift next;
+
   public CounterShift(byte[] name, long delta) {
+    this(name, delta, null);
+  }
+
+  private CounterShift(byte[] name, long delta, @Nullable CounterShift next) {
     this.name = name;
     this.delta = delta;
+    this.next = next;
   }
 
   /** Returns the shift that turns one row into the other, or null if there is none. */
@@ -22,6 +29,22 @@ public final class CounterShift {
     if (from == null || to == null || from[0] != Encoding.MAP || to[0] != Encoding.MAP) {
       return null;
     }
+    CounterShift shift = findFirstShift(from, to);
+    if (shift == null) {
+      return null;
+    }
+    byte[] shifted = shift.applyTo(from);
+    if (Arrays.equals(shifted, to)) {
+      return shift;
+    }
+    CounterShift second = findFirstShift(shifted, to);
+    return second != null && Arrays.equals(second.applyTo(shifted), to)
+        ? new CounterShift(shift.name, shift.delta, second)
+        : null;
+  }
+
+  /** Returns the shift of the first field in which two maps differ, or null if there is none. */
+  private static @Nullable CounterShift findFirstShift(byte[] from, byte[] to) {
     int offset = Encoding.getContentStart(to, 0) - Encoding.getContentStart(from, 0);
     for (int key = Encoding.getContentStart(from, 0); key < from.length; ) {
       int value = Encoding.getEnd(from, key);
@@ -33,8 +56,7 @@ public final class CounterShift {
           return null;
         }
         long delta = Encoding.readInt(to, value + offset) - Encoding.readInt(from, value);
-        CounterShift shift = new CounterShift(Arrays.copyOfRange(from, key, value), delta);
-        return Arrays.equals(shift.applyTo(from), to) ? shift : null;
+        return new CounterShift(Arrays.copyOfRange(from, key, value), delta);
       }
       key = end;
     }
@@ -59,11 +81,16 @@ public final class CounterShift {
     return delta;
   }
 
+  /** Returns the shift of the second field, if any. */
+  public @Nullable CounterShift getNext() {
+    return next;
+  }
+
   public int findFieldIndex(byte[] record) {
     return findFieldIndex(record, name);
   }
 
-  /** Returns a shifted copy of {@code record}, a map in which the counter is an int. */
+  /** Returns a shifted copy of {@code record}, a map in which each shifted field is an int. */
   public byte[] applyTo(byte[] record) {
     int contentStart = Encoding.getContentStart(record, 0);
     int key = contentStart;
@@ -83,7 +110,7 @@ public final class CounterShift {
     System.arraycopy(record, contentStart, shifted, headerLength, value - contentStart);
     System.arraycopy(number, 0, shifted, numberStart, numberLength);
     System.arraycopy(record, valueEnd, shifted, numberStart + numberLength, suffixLength);
-    return shifted;
+    return next == null ? shifted : next.applyTo(shifted);
   }
 
   private static boolean containsRange(byte[] buffer, int offset, byte[] part, int start, int end) {

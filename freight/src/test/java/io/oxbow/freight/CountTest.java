@@ -190,6 +190,21 @@ class CountTest {
   }
 
   @Test
+  void deletionOfUnitsSupersedesPendingCountsAndDeletions() throws Exception {
+    FreightStore admin = cut.connectCaller("site", Role.ADMIN);
+    FreightStore second = store.cutSite("second");
+    admin.assertApplied("put_records", "'records':{'stock/A':null}");
+    second.assertApplied("count_stock", "'sku':'A','counted':15");
+    headquarters.assertApplied("put_records", "'records':{'stock/A':null}");
+    headquarters.assertApplied("receive_stock", "'sku':'A','quantity':10");
+
+    assertThat(store.commitWrites(admin)).containsExactly("count_superseded");
+    assertThat(store.commitWrites(second)).containsExactly("count_superseded");
+    store.assertRecord("site", "stock/A", "{'available':10}");
+    store.assertVerdict("count_stock", "'sku':'A','counted':9", "APPLIED");
+  }
+
+  @Test
   void importBeyondTheLimitOfObservationsCommits() throws Exception {
     FreightStore admin = cut.connectCaller("site", Role.ADMIN);
     Map<String, Object> records = new TreeMap<>();
@@ -216,6 +231,7 @@ class CountTest {
     assertThat(catalog.getProcedure("count_stock", 1).procedure().refusesRetry("count_superseded"))
         .isTrue();
     assertThat(pick.refusesRetry("holding_changed")).isTrue();
+    assertThat(pick.refusesRetry("deferred")).isTrue();
     assertThat(pick.refusesRetry("unknown_reservation")).isFalse();
   }
 

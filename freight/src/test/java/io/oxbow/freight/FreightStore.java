@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ContestedRecords;
+import io.oxbow.engine.ExceptionLocation;
+import io.oxbow.engine.ExceptionRetry;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.IndexStep;
 import io.oxbow.engine.Outcome;
@@ -107,6 +109,21 @@ final class FreightStore {
     Execution execution = applyWrite(write);
     acceptedWrites.add(write.withPrediction(execution));
     return execution;
+  }
+
+  /** Runs the retry of the last write of {@code cut}, for an exception at this caller's site. */
+  Execution retryLastWrite(FreightStore cut) throws WriteRefusedException {
+    Write original = cut.acceptedWrites.getLast();
+    long csn = SEQUENCE.incrementAndGet();
+    String site = caller.sites().getFirst();
+    records.put(
+        new ExceptionLocation(catalog.getSite(site).replicaSet(), csn).createExceptionKey(),
+        new byte[1]);
+    WriteRequest request =
+        WriteRequest.createCall("retry", csn, original.getProcedure(), original.getArgs())
+            .withRetry(new ExceptionRetry(csn, "id" + csn, "", original.computeIdHash()));
+    return applyWrite(
+        validator.validate(catalog, request, caller, site, 0).withObserved(original.getObserved()));
   }
 
   /** Accepts a call as a node that does not hold its partition: deferred, without observations. */

@@ -130,6 +130,18 @@ class ImportedHoldingTest {
     assertThat(store.getRecord("site", "pallet/Q")).containsEntry("holder", "h");
   }
 
+  @Test
+  void releaseFreesTheImportedClaimThatItsSiteSawAndNotALaterOne() throws Exception {
+    String claim = "'pallet_id':'Q','holder':'h','alternatives':['P']";
+    headquarters.assertApplied("put_records", "'records':{'pallet/Q':{'holder':'h'}}");
+    cut = store.cutSite("site");
+    cut.assertApplied("release_pallet", claim);
+    headquarters.assertResult("claim_pallet", claim, Outcome.MERGED, "{'pallet_id':'P'}");
+
+    assertThat(store.commitWrites(cut)).containsExactly("APPLIED");
+    assertThat(store.getRecord("site", "pallet/P")).containsEntry("holder", "h");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"reservation/r", "pallet/P", "booking/b"})
   void numericHolderSiteIsRejectedAndAStoredOneCanBeDeleted(String key) throws Exception {

@@ -47,6 +47,7 @@ final class WriteContext implements WriteAccess {
 
   private boolean isObserved;
   private boolean isObserving;
+  private boolean observesPresentState;
 
   WriteContext(boolean isValidation) {
     this.isValidation = isValidation;
@@ -62,6 +63,7 @@ final class WriteContext implements WriteAccess {
                 || !DeferredObservations.isEnabled(currentCatalog, currentWrite));
     ruleObservations = null;
     isObserving = false;
+    observesPresentState = false;
     newObservations.truncate(0);
     causes.clear();
     scheduledCalls.clear();
@@ -81,6 +83,11 @@ final class WriteContext implements WriteAccess {
     }
     ruleObservations.beginRule(rule, key);
     isObserved = true;
+  }
+
+  /** Until the next reset, observations ignore the stored values, and add none. */
+  void observePresentState() {
+    observesPresentState = true;
   }
 
   boolean isScheduledCall() {
@@ -154,6 +161,9 @@ final class WriteContext implements WriteAccess {
 
   @Override
   public int observe(Frame frame, Expression value) {
+    if (observesPresentState) {
+      return value.evaluate(frame);
+    }
     if (ruleObservations != null) {
       return observeInRule(frame, value, ruleObservations);
     }

@@ -226,8 +226,27 @@ public final class WriteExecutor {
       return runStoredProcedure(catalog, write, record, reader);
     }
     checkRole(write, Role.SUPERVISOR);
-    return retry.runCall(
-        catalog, write, reader, () -> runStoredProcedure(catalog, write, record, reader));
+    return retry.runCall(catalog, write, reader, () -> runRetry(catalog, write, record, reader));
+  }
+
+  /**
+   * A retry has the observations of its original, but it is a new write. So its first execution is
+   * also rejected if one that observes the present state is, such as a pick after an expiry.
+   */
+  private Execution runRetry(
+      Catalog catalog, Write write, ProcedureRecord record, RecordReader reader) {
+    if (write.getFormatVersion() >= 4
+        && write.getPredictedOutcome() == null
+        && write.getObserved() != null) {
+      context.observePresentState();
+      Execution present = runStoredProcedure(catalog, write, record, reader);
+      if (present.getOutcome() == Outcome.CONFLICT) {
+        return present;
+      }
+      context.reset(catalog, write);
+      transaction.restart(reader);
+    }
+    return runStoredProcedure(catalog, write, record, reader);
   }
 
   private Execution runStoredProcedure(

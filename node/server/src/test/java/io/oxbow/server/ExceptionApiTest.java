@@ -9,6 +9,7 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.ExceptionRetry;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.FirstAcceptance;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.Write;
@@ -280,6 +281,28 @@ final class ExceptionApiTest extends FleetTestBase {
     service.registerProcedure(Map.of("name", "reserve", "observe", Map.of("owner", "2")));
     assertThat(supervisor.post("/v1/exceptions/5/retry", "{}").getStatus()).isEqualTo(201);
     assertThat(service.submissions.getFirst().firstAcceptance().procedureVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void retryKeepsTheFirstSiteAndCanBeRefusedForADeferredWrite() throws Exception {
+    service.registerProcedure(Map.of("name", "reserve"));
+    addShortage(5, "stock/A");
+    ExceptionRecord shortage = service.exceptions.removeLast();
+    Caller caller = new Caller("ana", "id", Role.SCANNER, Caller.ANY_SITE);
+    service.addSite("site", "first", List.of());
+    Write copy =
+        new FirstAcceptance("first", 1, /* wasDeferred= */ true, null)
+            .applyTo(
+                Write.create(createCall(5, "reserve", "P"), caller, TestFleet.SITE, 1000),
+                service.getCatalog(),
+                caller);
+    service.exceptions.add(new ExceptionRecord(copy, shortage.verdict(), List.of()));
+
+    supervisor.post("/v1/exceptions/5/retry", "{}");
+    assertThat(service.submissions.getFirst().firstAcceptance().site()).isEqualTo("first");
+
+    service.registerProcedure(Map.of("name", "reserve", "refuse_retry", List.of("deferred")));
+    supervisor.post("/v1/exceptions/5/retry", "{}").assertProblem(ErrorCode.FAILED_PRECONDITION);
   }
 
   private String getId(int csn) {

@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -95,10 +96,11 @@ public record ExceptionEntry(
             .withVersion(version)
             .withRejectOnPredictedConflict(true)
             .withRetry(new ExceptionRetry(csn, computeId(), note, write.computeIdHash()));
+    FirstAcceptance original = Objects.requireNonNull(FirstAcceptance.fromWrite(write));
     return new WriteSubmission(request)
         .withFirstAcceptance(
             new FirstAcceptance(
-                write.getSite(), version, /* wasDeferred= */ false, write.getObserved()));
+                original.site(), version, /* wasDeferred= */ false, original.observed()));
   }
 
   public boolean isResolvedByRetry(UUID retryId) {
@@ -124,13 +126,20 @@ public record ExceptionEntry(
     }
     ProcedureRecord latest = findLatestProcedure();
     if (latest != null
-        && (latest.procedure().refusesRetry(getCode()) || !hasObservationsFor(latest))) {
+        && (latest.procedure().refusesRetry(getCode())
+            || (wasDeferred() && latest.procedure().refusesRetry("deferred"))
+            || !hasObservationsFor(latest))) {
       return "its arguments refer to an earlier state; check the present one, and send a new write";
     }
     // Elsewhere the write would have other rights, and its holdings would go to another site.
     return write.getSite().equals(nodeSite)
         ? null
         : "only a node of " + write.getSite() + ", which accepted its write, can do that";
+  }
+
+  private boolean wasDeferred() {
+    FirstAcceptance acceptance = FirstAcceptance.fromWrite(write);
+    return acceptance != null && acceptance.wasDeferred();
   }
 
   private String formatRetrySession(UUID retryId) {

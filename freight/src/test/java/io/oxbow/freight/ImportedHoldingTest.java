@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
+import io.oxbow.testkit.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,6 +154,16 @@ class ImportedHoldingTest {
 
     store.putRecord("site", key, "{" + fields + "}");
     headquarters.assertApplied("put_records", "'records':{'%s':null}".formatted(key));
+  }
+
+  @Test
+  void storedHoldingWithAListAsItsHolderSiteCanBeDeleted() throws Exception {
+    store.putRecord("site", "reservation/r", "{'sku':'A','quantity':1,'holder_site':[17]}");
+
+    Outcome outcome =
+        headquarters.execute("put_records", "'records':{'reservation/r':null}").getOutcome();
+    ExpectedFailure.expectFailure(
+        "numeric-holder-site", () -> assertThat(outcome).isEqualTo(Outcome.APPLIED));
   }
 
   @Test

@@ -94,6 +94,11 @@ final class CsvRowConverter {
       if (isRepeated) {
         throw new InputException(header.lineNumber(), "column " + name + " appears twice");
       }
+      if (declaredTypes.containsKey(name) && names.indexOf(name) != index) {
+        throw new InputException(
+            header.lineNumber(),
+            "--type " + name + " fits two columns; export one of them, or JSON Lines");
+      }
       if (isExported && isField) {
         exportedIndexes.add(index);
       }

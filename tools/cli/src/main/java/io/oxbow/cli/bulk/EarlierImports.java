@@ -1,9 +1,9 @@
 package io.oxbow.cli.bulk;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.oxbow.cli.CommandException;
-import io.oxbow.cli.JsonInput;
 import io.oxbow.client.OxbowClient;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -22,9 +22,14 @@ final class EarlierImports {
 
   /** {@code source} has the {@link ImportLayout#toLegacy legacy layout}. */
   static void checkNoneBegun(
-      OxbowClient client, RecordSource source, ImportPlan plan, String runName)
+      OxbowClient client,
+      RecordSource source,
+      boolean hasJsonInput,
+      ImportPlan plan,
+      String runName)
       throws IOException, NoSuchAlgorithmException {
-    for (Map.Entry<String, String> id : computeIdsByRelease(source, plan, runName).entrySet()) {
+    for (Map.Entry<String, String> id :
+        computeIdsByRelease(source, hasJsonInput, plan, runName).entrySet()) {
       long writeCount = ImportUpload.countSentWrites(client, id.getValue());
       if (writeCount > 0) {
         throw new CommandException(
@@ -37,9 +42,9 @@ final class EarlierImports {
   }
 
   static Map<String, String> computeIdsByRelease(
-      RecordSource source, ImportPlan plan, String runName)
+      RecordSource source, boolean hasJsonInput, ImportPlan plan, String runName)
       throws IOException, NoSuchAlgorithmException {
-    FirstReleaseChunker first = new FirstReleaseChunker();
+    FirstReleaseChunker first = new FirstReleaseChunker(hasJsonInput);
     ChunkWriter second = new ChunkWriter(OutputStream.nullOutputStream());
     try {
       plan.createChunks(
@@ -61,6 +66,11 @@ final class EarlierImports {
     private static final int MAX_CHUNK_BYTES = 128 << 10;
     private static final int MAX_BUFFERED_BYTES = 64 << 20;
     private static final int SESSION_COUNT = 5;
+    private static final JsonMapper MAPPER =
+        JsonMapper.builder()
+            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .build();
 
     private static final class Buffer {
       private final ByteArrayOutputStream entries = new ByteArrayOutputStream();
@@ -74,9 +84,12 @@ final class EarlierImports {
 
     private final ChunkWriter output = new ChunkWriter(OutputStream.nullOutputStream());
     private final Map<String, Buffer> buffersByPartition = new LinkedHashMap<>();
+    private final boolean hasJsonInput;
     private long bufferedBytes;
 
-    FirstReleaseChunker() throws NoSuchAlgorithmException {}
+    FirstReleaseChunker(boolean hasJsonInput) throws NoSuchAlgorithmException {
+      this.hasJsonInput = hasJsonInput;
+    }
 
     void addRecord(ImportRecord record) {
       Buffer buffer = buffersByPartition.computeIfAbsent(record.partition(), _ -> new Buffer());
@@ -97,12 +110,10 @@ final class EarlierImports {
       return output.finishDigest(SESSION_COUNT + " " + runName);
     }
 
-    /** That release removed the spaces in a cell of the type {@code json}. */
-    private static byte[] compactJson(byte[] value) {
+    /** That release reformatted the spaces and decimals of JSON input. */
+    private byte[] compactJson(byte[] value) {
       try {
-        return new String(value, UTF_8).contains(" ")
-            ? JsonInput.MAPPER.writeValueAsBytes(JsonInput.MAPPER.readTree(value))
-            : value;
+        return hasJsonInput ? MAPPER.writeValueAsBytes(MAPPER.readTree(value)) : value;
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

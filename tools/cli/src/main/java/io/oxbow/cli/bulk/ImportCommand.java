@@ -199,7 +199,12 @@ public final class ImportCommand implements Callable<Integer> {
       String importId = spool.finishWriting(ImportUpload.createSalt(plan, runName));
       OxbowClient client = connection.createClient();
       if (ImportUpload.countSentWrites(client, importId) == 0) {
-        EarlierImports.checkNoneBegun(client, createSource(layout.toLegacy()), plan, runName);
+        boolean hasJsonInput =
+            getFormat() == FileFormat.JSONL
+                || layout.key() == null
+                || types.containsValue(ColumnType.JSON);
+        EarlierImports.checkNoneBegun(
+            client, createSource(layout.toLegacy()), hasJsonInput, plan, runName);
       }
       ImportUpload.uploadChunks(
           () -> connection.createOptions().setFailoverTimeout(Duration.ofSeconds(10)),

@@ -33,9 +33,26 @@ class EarlierImportsTest implements ImportPlan {
 
     assertThat(
             EarlierImports.computeIdsByRelease(
-                new CsvSource(file, layout.toLegacy(), null), this, ""))
+                new CsvSource(file, layout.toLegacy(), null), /* hasJsonInput= */ false, this, ""))
         .isEqualTo(
             Map.of("0.1.0", "2794e0c4685b1e3e9cc515d9", "0.2.0", "354c7651a392073ca91bb8a9"));
+  }
+
+  @Test
+  void firstReleaseReformattedJsonCells(@TempDir Path directory) throws Exception {
+    String rows = "sku,extra\nA,\"[1.50,1e3]\"\nB,\"{\"\"a\"\": 1}\"\n";
+    TextFile file = new TextFile(Files.writeString(directory.resolve("json.csv"), rows), UTF_8);
+    ImportLayout layout =
+        new ImportLayout(
+            new KeyTemplate("global"),
+            new KeyTemplate("stock/{sku}"),
+            Map.of("extra", ColumnType.JSON),
+            Set.of());
+
+    assertThat(
+            EarlierImports.computeIdsByRelease(
+                new CsvSource(file, layout.toLegacy(), null), /* hasJsonInput= */ true, this, ""))
+        .containsEntry("0.1.0", "001613496624b50bae0786ab");
   }
 
   @Override

@@ -145,6 +145,8 @@ class ExportRoundTripTest {
 
     assertThat(row.partition() + "/" + row.key()).isEqualTo("p/stock/A ");
     assertThat(new String(row.value(), UTF_8)).isEqualTo(record.replace("old", "new"));
+    assertThatThrownBy(() -> readRows(file, "{key}", Map.of("V", ColumnType.INTEGER)))
+        .hasMessageContaining("--type v fits two columns");
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.oxbow.checker.history.HistoryEvent.ExactDigest;
 import io.oxbow.checker.history.HistoryEvent.Read;
 import io.oxbow.checker.history.HistoryEvent.ReadRecord;
 import io.oxbow.checker.history.HistoryEvent.ReplicaDigest;
+import io.oxbow.checker.history.HistoryEvent.Resend;
 import io.oxbow.checker.history.HistoryEvent.SessionSite;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.HistoryEvent.Write;
@@ -15,8 +16,10 @@ import io.oxbow.checker.model.ModelResult;
 import io.oxbow.checker.model.ModelState;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,7 @@ final class CommitOrderCheck implements AutoCloseable {
   private final RestoreCheck restoreCheck;
   private final Map<String, SessionSite> sessionSites = new HashMap<>();
   private final Map<String, ExactDigest> lastDigestsByPartition = new HashMap<>();
+  private final Set<WriteId> idsResentAfterConflict = new HashSet<>();
   private final ModelState state = new ModelState();
   private final FreightModel model = new FreightModel(state);
   private @Nullable Write currentWrite;
@@ -73,6 +77,12 @@ final class CommitOrderCheck implements AutoCloseable {
 
   void addSessionSite(SessionSite site) {
     sessionSites.put(site.session(), site);
+  }
+
+  void addResend(Resend resend) {
+    if (resend.followsConflict()) {
+      idsResentAfterConflict.add(new WriteId(resend.session(), resend.sequence()));
+    }
   }
 
   void addObservation(long csn, EncodedEvent observation) {
@@ -136,7 +146,11 @@ final class CommitOrderCheck implements AutoCloseable {
             ? rejection
             : model.executeOperation(write.operation(), sessionSites.get(write.session()), verdict);
     goodsCheck.visitVerdict(write, verdict);
-    if (!expected.matchesVerdict(verdict)) {
+    boolean isBoundByResend =
+        expected.outcome() == RecordedOutcome.CONFLICT
+            && ModelResult.CONFLICT_REPORTED.matchesVerdict(verdict)
+            && idsResentAfterConflict.contains(new WriteId(write.session(), write.sequence()));
+    if (!isBoundByResend && !expected.matchesVerdict(verdict)) {
       result.addViolation(
           Check.SERIAL_EXECUTION,
           "%s has %s; the model gives %s".formatted(write.operation(), verdict, expected));

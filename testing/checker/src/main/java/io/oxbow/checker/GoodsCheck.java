@@ -3,6 +3,7 @@ package io.oxbow.checker;
 import io.oxbow.checker.CheckResult.Counter;
 import io.oxbow.checker.history.HistoryEvent.FinalGoods;
 import io.oxbow.checker.history.HistoryEvent.PredictedSuccess;
+import io.oxbow.checker.history.HistoryEvent.Resend;
 import io.oxbow.checker.history.HistoryEvent.Submission;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.HistoryEvent.Write;
@@ -36,8 +37,6 @@ final class GoodsCheck {
   private static final Set<String> OBSERVING_PROCEDURES =
       Set.of("release_stock", "pick_stock", "cancel_booking", "reschedule_booking");
 
-  private record WriteId(String session, long sequence) {}
-
   private record Reservation(WriteId creator, String sku) {}
 
   /** The ids of reservations and bookings that more than one write tried to create. */
@@ -64,6 +63,7 @@ final class GoodsCheck {
 
   private final CheckResult result;
   private final Map<WriteId, List<Long>> submissionMicros = new HashMap<>();
+  private final Set<WriteId> idsResentWithObservations = new HashSet<>();
   private final Map<WriteId, Long> predictionMicros = new HashMap<>();
   private final Map<String, Map<String, Object>> finalGoods = new HashMap<>();
   private final Set<String> usedPartitions = new HashSet<>();
@@ -89,6 +89,12 @@ final class GoodsCheck {
     submissionMicros
         .computeIfAbsent(new WriteId(event.session(), event.sequence()), _ -> new ArrayList<>())
         .add(event.micros());
+  }
+
+  void addResend(Resend event) {
+    if (event.hasObservations()) {
+      idsResentWithObservations.add(new WriteId(event.session(), event.sequence()));
+    }
   }
 
   void addPrediction(PredictedSuccess event) {
@@ -215,7 +221,7 @@ final class GoodsCheck {
       // After a restore, the write that made the observed holding may run later, or never. It may
       // also run later if a resend has carried the observation to a node without that write.
       WriteId id = new WriteId(write.session(), write.sequence());
-      boolean wasResent = submissionMicros.getOrDefault(id, List.of()).size() > 1;
+      boolean wasResent = idsResentWithObservations.contains(id);
       ReusedIds ids =
           wasResent || restoreCheck.followsRestore(verdict.csn()) ? issuedIds : executedIds;
       if (!ids.containsIdOf(write)) {

@@ -119,6 +119,11 @@ public final class HistoryChecker implements Consumer<HistoryEvent>, AutoCloseab
       case HistoryEvent.Restore restore -> restoreCheck.addRestore(restore);
       case HistoryEvent.LateWrite write -> restoreCheck.addLateWrite(write);
       case HistoryEvent.ListedWrite write -> restoreCheck.addListedWrite(write);
+      case HistoryEvent.AbandonedWrite write -> restoreCheck.addAbandonedWrite(write);
+      case HistoryEvent.Resend resend -> {
+        goodsCheck.addResend(resend);
+        commitOrderCheck.addResend(resend);
+      }
       case HistoryEvent.Skip skip -> linkCheck.addSkip(skip);
       case HistoryEvent.SessionSite site -> commitOrderCheck.addSessionSite(site);
       case HistoryEvent.Submission submission -> goodsCheck.addSubmission(submission);

@@ -27,8 +27,6 @@ final class LinkCheck {
   private static final ModelResult DEPENDENCY_UNKNOWN =
       new ModelResult(RecordedOutcome.CONFLICT, Map.of("code", "dependency_unknown"));
 
-  private record WriteId(String session, long sequence) {}
-
   private final CheckResult result;
   private final Map<WriteId, List<WriteId>> predecessors = new HashMap<>();
   private final Map<WriteId, List<WriteId>> requirements = new HashMap<>();

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,6 +150,7 @@ final class SessionOrderCheck implements AutoCloseable {
     private @Nullable Verdict openVerdict;
     private @Nullable EncodedEvent encodedVerdict;
     private final List<Verdict> lostVerdicts = new ArrayList<>();
+    private final Map<Set<Long>, Long> lastLateCsns = new HashMap<>();
     private long lastSequence;
     private long lastCsn;
 
@@ -191,21 +193,30 @@ final class SessionOrderCheck implements AutoCloseable {
     }
 
     private void addExecution(EncodedEvent write, Verdict verdict, EncodedEvent encoded) {
-      if (!linkCheck.isSkipped(session.name, lastSequence)
-          && !restoreCheck.isRecoveredLate(verdict)) {
-        if (verdict.csn() <= lastCsn) {
-          result.addViolation(
-              Check.SESSION_GUARANTEES, verdict + " precedes its predecessor at CSN " + lastCsn);
-        }
-        lastCsn = verdict.csn();
+      if (!linkCheck.isSkipped(session.name, lastSequence)) {
+        checkOrder(verdict);
       }
       rejectedSequences.set((int) lastSequence, !verdict.isCommitted());
-      if (!verdict.isCommitted()
-          && lostVerdicts.stream().anyMatch(lost -> lost.detail().equals(verdict.detail()))) {
+      if (lostVerdicts.stream().anyMatch(lost -> RestoreCheck.repeatsRejection(lost, verdict))) {
         commitOrderCheck.addRepeatedRejection(verdict.csn(), write, encoded);
       } else {
         commitOrderCheck.addExecution(
             verdict.csn(), write, encoded, isDependencyRejected((Write) write.event()));
+      }
+    }
+
+    /** A late write is ordered only among the late writes of the same reports. */
+    private void checkOrder(Verdict verdict) {
+      long previousCsn = lastCsn;
+      Set<Long> reportCsns = restoreCheck.getLateReportCsns(verdict);
+      if (reportCsns.isEmpty()) {
+        lastCsn = verdict.csn();
+      } else {
+        previousCsn = Objects.requireNonNullElse(lastLateCsns.put(reportCsns, verdict.csn()), 0L);
+      }
+      if (verdict.csn() <= previousCsn) {
+        result.addViolation(
+            Check.SESSION_GUARANTEES, verdict + " precedes its predecessor at CSN " + previousCsn);
       }
     }
 
@@ -238,7 +249,10 @@ final class SessionOrderCheck implements AutoCloseable {
       lostVerdicts.clear();
       Write write = (Write) openWrite.event();
       boolean isSkipped = linkCheck.isSkipped(session.name, write.sequence());
-      if (openVerdict == null && !isSkipped && write.sequence() <= session.acknowledgedSequence) {
+      if (openVerdict == null
+          && !isSkipped
+          && write.sequence() <= session.acknowledgedSequence
+          && !restoreCheck.isAbandoned(session.name, write.sequence())) {
         result.addViolation(Check.EXACTLY_ONE_VERDICT, "no verdict for acknowledged " + write);
       }
       if (write.sequence() <= session.lastExclusiveReadSequence + 1) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.checker.history.GoodsCounter;
 import io.oxbow.checker.history.HistoryEvent.PredictedSuccess;
+import io.oxbow.checker.history.HistoryEvent.Resend;
 import io.oxbow.checker.history.HistoryEvent.Restore;
 import io.oxbow.checker.history.HistoryEvent.Submission;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
@@ -86,16 +87,16 @@ final class GoodsCheckTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 2, 0", "2, 1, 1", "1, 2, 1"})
+  @CsvSource({"2, true, 0", "2, false, 1", "1, true, 1"})
   void resentWriteMayHaveObservedAHoldingThatRunsLater(
-      int issuedCount, int sendCount, int violationCount) {
+      int issuedCount, boolean hasObservations, int violationCount) {
     for (int index = 0; index < issuedCount; index++) {
       check.addWrite(
           new Write("s" + index, 1, new Operation("reserve_stock", STOCK), List.of(), false));
     }
-    for (int index = 0; index < sendCount; index++) {
-      check.addSubmission(new Submission("s", 2, 10));
-    }
+    check.addSubmission(new Submission("s", 2, 10));
+    check.addSubmission(new Submission("s", 2, 20));
+    check.addResend(new Resend("s", 2, hasObservations, /* followsConflict= */ false));
     addVerdict("reserve_stock", STOCK, TWO_UNITS);
     addVerdict("release_stock", STOCK, Map.of("code", "holding_changed"));
     assertThat(result.getViolationCount()).isEqualTo(violationCount);

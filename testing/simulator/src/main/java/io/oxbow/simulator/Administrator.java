@@ -64,6 +64,11 @@ final class Administrator {
 
   void putSite(String site, boolean holdsOptionalPartition) {
     holdsOptionalPartitionBySet.put(cluster.getReplicaSet(site), holdsOptionalPartition);
+    putSite(site);
+  }
+
+  /** Registers the site's present nodes, and keeps its partitions. */
+  void putSite(String site) {
     submitCall("put_site", describeSite(site), _ -> {});
   }
 

@@ -21,6 +21,7 @@ import io.oxbow.service.SessionStatus;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +116,16 @@ final class ApiConversions {
         .map(SessionToken::decode)
         .reduce(SessionToken::merge)
         .orElse(SessionToken.EMPTY);
+  }
+
+  /** Returns the tokens in the field {@code read_token} of a write's JSON, or null without it. */
+  static @Nullable List<SessionToken> parseReadTokens(String body) {
+    return Values.toJavaMap(Values.fromJson(body)).get("read_token") instanceof String text
+        ? Arrays.stream(text.split(",", -1))
+            .filter(token -> !token.isEmpty())
+            .map(SessionToken::decode)
+            .toList()
+        : null;
   }
 
   private static List<WriteId> toIds(@Nullable List<WriteReference> references, String ownSession) {

@@ -48,7 +48,8 @@ final class FaultInjector implements Participant {
     DISK_LOSS_AFTER_ACKNOWLEDGEMENT,
     DISK_LOSS_IN_BARE_MAJORITY,
     POWER_LOSS_AFTER_TRUNCATION,
-    LAGGING_PEER
+    LAGGING_PEER,
+    SITE_NODE_REMOVAL
   }
 
   private final RunContext run;
@@ -202,6 +203,20 @@ final class FaultInjector implements Participant {
       case DISK_LOSS_IN_BARE_MAJORITY -> loseDiskInBareMajority();
       case POWER_LOSS_AFTER_TRUNCATION -> siteNodes.forEach(this::cutPowerAfterTruncation);
       case LAGGING_PEER -> reconnectLaggingPeer(node, siteNames);
+      case SITE_NODE_REMOVAL -> removeSiteNode(node);
+    }
+  }
+
+  /** The node keeps running, so it must still upload its writes. The repair adds it again. */
+  private void removeSiteNode(SimulatedNode node) {
+    if (!FaultActions.isMember(node) && cluster.unregisterNode(node.getName())) {
+      administrator.putSite(node.getSite());
+      actions.scheduleRepair(
+          "the registration of " + node.getName(),
+          () -> {
+            cluster.registerNode(node.getName());
+            administrator.putSite(node.getSite());
+          });
     }
   }
 

@@ -57,7 +57,7 @@ final class MemberReplacementScenario {
               if (answer.value() == null) {
                 run.scheduleTask(500, () -> sendCommand(oldName, newName));
               } else {
-                run.cluster().removeMember(oldName);
+                run.cluster().removeNode(oldName);
                 run.recorder().incrementCount("member_replacements");
                 running = false;
               }

@@ -6,6 +6,7 @@ import io.oxbow.api.WriteReply;
 import io.oxbow.checker.Check;
 import io.oxbow.checker.history.Operation;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.WriteId;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.RequestContext;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -35,6 +37,11 @@ final class OperationAudit implements Participant {
 
     /** Whether an outbox that held it was erased. */
     boolean isErased;
+
+    /** The tentative writes that the application had read, if this one must follow them. */
+    List<WriteId> followedIds = List.of();
+
+    long verdictCsn;
 
     private Submission(Operation operation) {
       this.operation = operation;
@@ -76,6 +83,7 @@ final class OperationAudit implements Participant {
 
   void recordVerdict(Submission submission, WriteReply verdict) {
     submission.hasVerdict = true;
+    submission.verdictCsn = Objects.requireNonNull(verdict.csn());
     Submission other = submissionsByCsn.putIfAbsent(verdict.csn(), submission);
     if (other != null && !other.equals(submission)) {
       recorder.addViolation(
@@ -115,6 +123,7 @@ final class OperationAudit implements Participant {
             Check.EXACTLY_ONE_VERDICT,
             submission.operation + " left its outbox without an outcome");
       }
+      checkFollowedReads(submission);
       if (submission.operation.arguments().get("sku") instanceof String sku
           && sku.startsWith(SKU_PREFIX)) {
         receiptsByKey
@@ -124,6 +133,23 @@ final class OperationAudit implements Participant {
       }
     }
     receiptsByKey.forEach(this::fetchStock);
+  }
+
+  private void checkFollowedReads(Submission submission) {
+    // A device drops its read guarantees only after the loss of a disk.
+    if (submission.verdictCsn == 0 || run.hasLostSiteDisk()) {
+      return;
+    }
+    for (WriteId id : submission.followedIds) {
+      recorder.incrementCount("followed_reads");
+      long followedCsn = run.ledger().getVerdictCsn(id);
+      if (followedCsn != Long.MAX_VALUE && followedCsn > submission.verdictCsn) {
+        recorder.addViolation(
+            Check.SESSION_GUARANTEES,
+            "%s at CSN %d had read %s, which has CSN %d"
+                .formatted(submission.operation, submission.verdictCsn, id, followedCsn));
+      }
+    }
   }
 
   private void fetchStock(RecordKey key, List<Submission> receipts) {

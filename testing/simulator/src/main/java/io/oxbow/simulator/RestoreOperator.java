@@ -7,6 +7,7 @@ import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.Invariants;
+import io.oxbow.service.NodeService;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
 import io.oxbow.service.SessionToken;
@@ -125,6 +126,49 @@ final class RestoreOperator {
     commitCall(
         "recover_history",
         Values.fromJava(Map.of("history_id", historyId, "timeout_seconds", timeoutSeconds)));
+  }
+
+  void authorizeHistory(PendingRestore restore) {
+    commitCall(
+        "authorize_history",
+        Values.fromJava(Map.of("history_id", Long.toHexString(restore.historyId()))));
+  }
+
+  /** Removes a site node from the catalog, and stops it once it has uploaded its writes. */
+  void removeSiteNode(String name) {
+    run.recorder().incrementCount("site_nodes_removed_before_restore");
+    cluster.unregisterNode(name);
+    long csn = putSite(simulation.getNode(name).getSite());
+    waitUntil(
+        () -> {
+          NodeService service = cluster.findService(name);
+          return service != null
+              && service.getStatus().csn() >= csn
+              && service.getStatus().tentativeCount() == 0;
+        },
+        "the removed node " + name + " does not upload its writes");
+    cluster.removeNode(name);
+  }
+
+  /** Returns the call's CSN. */
+  long putSite(String site) {
+    return commitCall("put_site", Values.fromJava(cluster.describeSite(site, false, List.of())));
+  }
+
+  /** Runs {@code reader} on the loop of the running member with the highest CSN, if any. */
+  void pollLatestMember(Consumer<CommitNode> reader) {
+    MEMBERS.stream()
+        .filter(name -> getCsn(name) > 0)
+        .max(Comparator.comparingLong(this::getCsn))
+        .ifPresent(
+            name ->
+                cluster.sendRequest(
+                    name, 1, (service, _) -> reader.accept((CommitNode) service), _ -> {}));
+  }
+
+  private long getCsn(String name) {
+    NodeService service = cluster.findService(name);
+    return service == null ? 0 : service.getStatus().csn();
   }
 
   /** Returns the call's CSN. */

@@ -162,6 +162,9 @@ final class ScannerDevice implements Participant {
     } else if (!first.write().principal().equals(principal)) {
       principal = first.write().principal();
       restartScanner();
+    } else if (run.hasLostSiteDisk()
+        && Boolean.TRUE.equals(first.write().toBody().writesFollowReads())) {
+      scanner.dropReadGuarantees();
     }
     run.scheduleTask(DRAIN_INTERVAL_MILLIS, this::drainOutbox);
   }
@@ -170,10 +173,7 @@ final class ScannerDevice implements Participant {
   private void readOnceMore() {
     scanner.readRecords(
         isServed -> {
-          finished =
-              isServed
-                  || SimulatedCluster.SITES.stream()
-                      .anyMatch(other -> run.recorder().getLostDiskCount(other) > 0);
+          finished = isServed || run.hasLostSiteDisk();
           if (finished) {
             scanner.close();
           } else {

@@ -2,6 +2,7 @@ package io.oxbow.simulator;
 
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.client.core.NodePool;
+import io.oxbow.client.core.Request;
 import io.oxbow.client.core.StoredWrite;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteId;
@@ -31,6 +32,8 @@ final class ScannerReads {
   private Session session;
   private long seenCsn;
   private int openReadCount;
+  private List<WriteId> seenTentativeIds = List.of();
+  private boolean hasDroppedGuarantees;
 
   /**
    * The progress of one server-side session. Only it writes the records under {@code
@@ -76,6 +79,31 @@ final class ScannerReads {
     if (write.session().equals(session.name)) {
       session.verdictSequence = write.sequence();
     }
+  }
+
+  /** Returns the writes that were tentative in the last {@link #readGatewayWrites}. */
+  List<WriteId> getSeenTentativeIds() {
+    return seenTentativeIds;
+  }
+
+  /** Reads the records of {@link GatewayClient}, whose keys name the writes that created them. */
+  void readGatewayWrites(String partition) {
+    sendRead(
+        createRead(RecordKey.of(partition, "stock/gateway-"), false, ReadView.TENTATIVE),
+        _ -> {},
+        (_, page) ->
+            seenTentativeIds =
+                page.records().stream()
+                    .filter(RecordResult::tentative)
+                    .map(record -> record.key().getKey().substring("stock/".length()))
+                    .map(gatewaySession -> new WriteId(gatewaySession, 1))
+                    .toList());
+  }
+
+  void dropReadGuarantees() {
+    run.recorder().incrementCount("dropped_read_guarantees");
+    hasDroppedGuarantees = true;
+    pool.sendRequest(new Request.DropReadGuarantees(), _ -> {});
   }
 
   boolean isReading() {
@@ -159,7 +187,7 @@ final class ScannerReads {
         result -> {
           openReadCount--;
           RecordPage page = result.value();
-          if (page != null) {
+          if (page != null && !hasDroppedGuarantees) {
             onPage.accept(nodeNames.get(result.nodeIndex()), page);
           }
           onEnd.accept(page != null);

@@ -34,6 +34,7 @@ final class SentWrite {
   @Nullable WriteStatus verdict;
   int sendCount;
   boolean wasResentAfterConflict;
+  boolean followsReads;
 
   SentWrite(Caller caller, WriteRequest request, long contentHash, long firstSendMillis) {
     this.caller = caller;

@@ -1,20 +1,16 @@
 package io.oxbow.simulator;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.Operation;
-import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteRequest;
-import io.oxbow.replication.SetReader;
-import io.oxbow.replication.SetRecords;
-import io.oxbow.replication.Verdict;
-import io.oxbow.replication.state.StateView;
+import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,10 +26,10 @@ final class SequentialWriters {
   private static final int ROAMING_SESSION_COUNT = 3;
   private static final int MEAN_PAUSE_MILLIS = 60;
   private static final RequestContext CONTEXT =
-      new RequestContext(RunContext.createCaller("writer"), SessionToken.EMPTY);
+      new RequestContext(RestoreLedger.CALLER, SessionToken.EMPTY);
 
   private final RunContext run;
-  private final List<WriteId> sentIds = new ArrayList<>();
+  private final RestoreLedger ledger;
 
   /** The last write of each roaming session, which has no known verdict. */
   private final Set<WriteId> roamingIds = new LinkedHashSet<>();
@@ -41,7 +37,8 @@ final class SequentialWriters {
   private int runningCount;
   private boolean isStopped;
 
-  SequentialWriters(RunContext run) {
+  SequentialWriters(RunContext run, RestoreLedger ledger) {
+    this.ledger = ledger;
     this.run = run;
     for (String site : SimulatedCluster.SITES) {
       for (int index = 0; index < WRITERS_PER_SITE; index++) {
@@ -54,16 +51,12 @@ final class SequentialWriters {
   void startRoamingSessions() {
     for (int index = 0; index < ROAMING_SESSION_COUNT; index++) {
       runningCount++;
-      startRoamingWrite(new WriteId("roamer-" + sentIds.size(), 1), SessionToken.EMPTY);
+      startRoamingWrite(new WriteId("roamer-" + ledger.getWriteCount(), 1), SessionToken.EMPTY);
     }
   }
 
-  /** Returns the roaming sessions' last writes that have no verdict in {@code view}. */
-  List<WriteId> endRoamingSessions(StateView view) {
-    List<WriteId> undecidedIds =
-        roamingIds.stream().filter(id -> findVerdict(view, id) == null).toList();
+  void endRoamingSessions() {
     roamingIds.clear();
-    return undecidedIds;
   }
 
   void stop() {
@@ -74,27 +67,6 @@ final class SequentialWriters {
     return runningCount == 0;
   }
 
-  /** Gives the checker the verdict of each sent write that the commit group's {@code view} has. */
-  void recordVerdicts(StateView view) {
-    for (WriteId id : sentIds) {
-      Verdict first = findVerdict(view, id);
-      if (first != null) {
-        run.recorder().recordVerdict(WriteStatus.fromVerdict(id.session(), first), false);
-      }
-    }
-  }
-
-  private static @Nullable Verdict findVerdict(StateView view, WriteId id) {
-    SessionKey session = SessionKey.of(CONTEXT.caller().principal(), id.session());
-    Verdict first = null;
-    for (String replicaSet : SimulatedCluster.SITES) {
-      Verdict verdict =
-          new SetReader(view, new SetRecords(replicaSet)).findVerdict(session, id.sequence());
-      first = verdict == null ? first : Verdict.selectEarlier(first, verdict);
-    }
-    return first;
-  }
-
   private void startWrite(String site, WriteId id) {
     if (isStopped) {
       runningCount--;
@@ -102,7 +74,7 @@ final class SequentialWriters {
     }
     if (run.getRandom().nextInt(10) == 0) {
       // Two sites accept this one, and each gets its verdict.
-      WriteRequest roaming = createRequest(new WriteId("roamer-" + sentIds.size(), 1));
+      WriteRequest roaming = createRequest(new WriteId("roamer-" + ledger.getWriteCount(), 1));
       for (String target : List.of(site, run.drawSite())) {
         runningCount++;
         sendUntilAcknowledged(target, roaming, () -> runningCount--);
@@ -111,7 +83,10 @@ final class SequentialWriters {
     sendUntilAcknowledged(
         site,
         createRequest(id),
-        () -> startWrite(site, new WriteId(id.session(), id.sequence() + 1)));
+        () -> {
+          ledger.recordFinalSite(id, site);
+          startWrite(site, new WriteId(id.session(), id.sequence() + 1));
+        });
   }
 
   private void startRoamingWrite(WriteId id, SessionToken token) {
@@ -131,6 +106,9 @@ final class SequentialWriters {
                     context, List.of(new WriteSubmission(request)), 300, responder),
             answer -> {
               WriteStatus status = recordAcknowledgement(answer.value());
+              if (hasExpired(answer.value())) {
+                roamingIds.remove(id);
+              }
               if (!roamingIds.contains(id)) {
                 runningCount--;
               } else if (status == null || status.isTentative()) {
@@ -141,6 +119,12 @@ final class SequentialWriters {
                 startRoamingWrite(new WriteId(id.session(), id.sequence() + 1), answer.token());
               }
             });
+  }
+
+  static boolean hasExpired(@Nullable List<WriteResult> results) {
+    return results != null
+        && results.getFirst() instanceof Refusal refusal
+        && refusal.code() == ErrorCode.EXPIRED;
   }
 
   private @Nullable WriteStatus recordAcknowledgement(@Nullable List<WriteResult> results) {
@@ -157,12 +141,7 @@ final class SequentialWriters {
         new ContendedWorkload(run.getRandom(), id.session())
             .drawSharedOperation(
                 SimulatedCluster.SHARED_PARTITION, SimulatedCluster.SHARED_PARTITION);
-    sentIds.add(id);
-    run.recorder()
-        .recordEvent(
-            new HistoryEvent.Write(id.session(), id.sequence(), operation, List.of(), false));
-    return WriteRequest.createCall(
-        id.session(), id.sequence(), operation.procedure(), operation.arguments());
+    return ledger.createRequest(id, operation);
   }
 
   private void sendUntilAcknowledged(String site, WriteRequest request, Runnable onAcknowledged) {
@@ -174,7 +153,7 @@ final class SequentialWriters {
                 service.submitWrites(CONTEXT, List.of(new WriteSubmission(request)), 0, responder),
             answer -> {
               Runnable next = () -> sendUntilAcknowledged(site, request, onAcknowledged);
-              if (recordAcknowledgement(answer.value()) != null) {
+              if (recordAcknowledgement(answer.value()) != null || hasExpired(answer.value())) {
                 next = onAcknowledged;
               }
               run.scheduleTask(run.getRandom().nextInt(2 * MEAN_PAUSE_MILLIS), next);

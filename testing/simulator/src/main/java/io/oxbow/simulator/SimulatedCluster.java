@@ -16,9 +16,11 @@ import io.oxbow.site.node.SiteNode;
 import io.oxbow.testkit.SimulatedNode;
 import io.oxbow.testkit.Simulation;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -51,6 +53,11 @@ final class SimulatedCluster {
   private final CsnMonitor csnMonitor = new CsnMonitor();
   private final Map<String, NodeService> services = new LinkedHashMap<>();
   private final List<String> memberNames = new ArrayList<>(COMMIT_NODES);
+
+  /** The site nodes that {@link #describeSite} omits. */
+  private final Set<String> unregisteredNames = new HashSet<>();
+
+  private final Set<String> removedNames = new HashSet<>();
 
   /** With {@code hasPeerSites}, the last two sites form one replica set. */
   SimulatedCluster(
@@ -102,20 +109,27 @@ final class SimulatedCluster {
     startNode(name);
   }
 
-  /** Stops a commit node, and removes it from the topology. */
-  void removeMember(String name) {
+  /** Stops a node, and removes it from the topology. */
+  void removeNode(String name) {
     memberNames.remove(name);
+    removedNames.add(name);
     simulation.getNode(name).kill();
   }
 
   /** Returns the nodes in the topology. */
   List<SimulatedNode> getNodes() {
     return simulation.getNodes().stream()
-        .filter(
-            node ->
-                !node.getSite().equals(Catalog.HEADQUARTERS)
-                    || memberNames.contains(node.getName()))
+        .filter(node -> !removedNames.contains(node.getName()))
         .toList();
+  }
+
+  /** Omits a site node from {@link #describeSite}. Returns false if another one is omitted. */
+  boolean unregisterNode(String name) {
+    return unregisteredNames.isEmpty() && unregisteredNames.add(name);
+  }
+
+  void registerNode(String name) {
+    unregisteredNames.remove(name);
   }
 
   /** Applies to the site nodes that start from now on. */
@@ -152,7 +166,7 @@ final class SimulatedCluster {
         "writable_partitions",
         Stream.concat(writable.stream(), extraPartitions.stream()).toList(),
         "nodes",
-        getNodeNames(site));
+        getNodeNames(site).stream().filter(name -> !unregisteredNames.contains(name)).toList());
   }
 
   /** Starts the node unless it is running. */

@@ -71,6 +71,7 @@ final class SimulatedScanner implements SessionObserver {
   private final SessionCore core;
   private final ScannerReads reads;
   private final int meanPauseMillis;
+  private final boolean setsFollowReads;
   private final Set<String> sessionNames = new HashSet<>();
   private ContendedWorkload workload;
   private boolean issuing = true;
@@ -99,6 +100,7 @@ final class SimulatedScanner implements SessionObserver {
             nodeNames,
             RecordKey.of(getExclusivePartition(), workload.getExclusivePrefix()));
     meanPauseMillis = random.nextInt(30, 150);
+    setsFollowReads = random.nextInt(3) == 0;
     try {
       core =
           SessionCore.open(launch.name(), launch.storage().outbox(), pool, random::nextLong, this);
@@ -131,6 +133,15 @@ final class SimulatedScanner implements SessionObserver {
   /** Reads once. {@code onEnd} learns whether a node served the read. */
   void readRecords(Consumer<Boolean> onEnd) {
     reads.readRecords(drawPartition(), onEnd);
+  }
+
+  /** Lets a write go on that follows the read of a lost write. Later reads are not checked. */
+  void dropReadGuarantees() {
+    for (SessionCore.Entry entry : core.listPendingWrites()) {
+      run.ledger()
+          .markGuaranteesDropped(new WriteId(entry.write().session(), entry.write().sequence()));
+    }
+    reads.dropReadGuarantees();
   }
 
   @Override
@@ -198,6 +209,8 @@ final class SimulatedScanner implements SessionObserver {
       submitOperations();
     } else if (choice < 65) {
       reads.checkLastVerdict();
+    } else if (setsFollowReads && choice < 80 && !reads.isReading()) {
+      reads.readGatewayWrites(getOwnPartition());
     } else if (!reads.isReading()) {
       readRecords(_ -> {});
     }
@@ -241,6 +254,7 @@ final class SimulatedScanner implements SessionObserver {
   }
 
   private StoredWrite submitOperation(Operation operation, List<Long> requires, boolean isBinding) {
+    boolean followsReads = setsFollowReads && random.nextInt(4) == 0;
     WriteBody body =
         new WriteBody(
             null,
@@ -251,10 +265,12 @@ final class SimulatedScanner implements SessionObserver {
             isBinding ? "reject" : null,
             null,
             null,
-            null);
+            followsReads ? true : null);
     try {
       StoredWrite write = core.submitWrites(List.of(body)).getFirst();
-      launch.storage().submissions().put(getKey(write), audit.recordSubmission(operation));
+      Submission submission = audit.recordSubmission(operation);
+      submission.followedIds = followsReads ? reads.getSeenTentativeIds() : List.of();
+      launch.storage().submissions().put(getKey(write), submission);
       reads.recordSubmission(write);
       if (!launch.isRoaming() && sessionNames.add(write.session())) {
         run.recorder()

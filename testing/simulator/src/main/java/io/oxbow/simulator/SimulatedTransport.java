@@ -1,5 +1,6 @@
 package io.oxbow.simulator;
 
+import io.oxbow.api.WriteBody;
 import io.oxbow.client.core.BearerCredential;
 import io.oxbow.client.core.BindingConflicts;
 import io.oxbow.client.core.Cancellable;
@@ -14,6 +15,7 @@ import io.oxbow.service.NodeService;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
 import io.oxbow.service.SessionStatus;
+import io.oxbow.service.SessionToken;
 import io.oxbow.service.ValidationScope;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
@@ -156,13 +158,9 @@ final class SimulatedTransport implements Transport, Scheduler {
               context,
               (service, _, responder) -> service.getSession(context, session, responder),
               convertAnswer(status -> ApiConversions.toSessionReply(session, status), deliver));
-      case Request.GetStatus _ ->
-          this.<Boolean>sendRead(
-              node,
-              context,
-              (service, _, responder) ->
-                  responder.respond(true, service.compactToken(context.token())),
-              convertAnswer(value -> value, deliver));
+      case Request.GetStatus(boolean dropsReadGuarantees) ->
+          requestToken(node, context, dropsReadGuarantees, deliver);
+      case Request.DropReadGuarantees _ -> requestToken(node, context, true, deliver);
       case Request.CheckReady _ ->
           deliver.accept(
               run.cluster().isReady(node)
@@ -173,18 +171,34 @@ final class SimulatedTransport implements Transport, Scheduler {
     }
   }
 
+  private void requestToken(
+      String node,
+      RequestContext context,
+      boolean dropsReadGuarantees,
+      Consumer<Response<?>> deliver) {
+    SessionToken token =
+        dropsReadGuarantees ? context.token().dropReadGuarantees() : context.token();
+    this.<Boolean>sendRead(
+        node,
+        context,
+        (service, _, responder) -> responder.respond(true, service.compactToken(token)),
+        convertAnswer(value -> value, deliver));
+  }
+
   private static WriteSubmission toSubmission(OutgoingWrite write) {
     String observations = write.write().observations();
+    WriteBody body = write.toBody();
+    boolean followsReads = Boolean.TRUE.equals(body.writesFollowReads());
     return new WriteSubmission(
-        ApiConversions.toRequest(write.toBody()),
+        ApiConversions.toRequest(body),
         1,
-        false,
+        followsReads,
         switch (write.attempt()) {
           case BindingConflicts.FIRST_ATTEMPT -> WriteSubmission.Attempt.FIRST;
           case BindingConflicts.AFTER_CONFLICT -> WriteSubmission.Attempt.AFTER_CONFLICT;
           case null, default -> WriteSubmission.Attempt.UNKNOWN;
         },
-        null,
+        followsReads ? ApiConversions.parseReadTokens(write.write().body()) : null,
         observations == null ? null : FirstAcceptance.decode(observations));
   }
 

@@ -111,12 +111,13 @@ public final class SimulationRun {
     RandomSettings settings = new RandomSettings(simulation.getRandom());
     CommitSettings commitSettings = settings.drawCommitSettings();
     SiteSettings siteSettings = settings.drawSiteSettings();
-    // A recovery promises nothing beyond the retention of the verdicts and of the sites' writes.
-    while (hasRestores
+    // A recovery keeps the exact order only within the retention of the verdicts.
+    while (scenario == Scenario.EQUIVALENCE
         && commitSettings.retention().acknowledgedVerdictMillis()
             < RetentionSettings.DEFAULTS.acknowledgedVerdictMillis()) {
       commitSettings = settings.drawCommitSettings();
     }
+    // It promises nothing beyond the sites' retained writes.
     while (hasRestores
         && siteSettings.siteRetainedWriteBytes() < SiteSettings.DEFAULTS.siteRetainedWriteBytes()) {
       siteSettings = settings.drawSiteSettings();
@@ -243,7 +244,7 @@ public final class SimulationRun {
     trace.accept("all faults end");
     restores.stop();
     if (!waitUntil(() -> hasConverged(0) && restores.isFinished())) {
-      reportStatuses("the cluster did not converge after a restore");
+      reportStatuses("the cluster did not converge after a restore; " + restores);
       return;
     }
     restores.checkFinalState();

@@ -174,7 +174,7 @@ final class ViewOracle {
     }
     WriteId previous = contents.getFirst().findPredecessor();
     Optional<WriteId> absent =
-        previous == null
+        previous == null || ledger.hasDroppedGuarantees(id)
             ? Optional.empty()
             : absentPredecessors.getOrDefault(previous, Optional.of(previous));
     if (absentPredecessors.containsKey(id)) {

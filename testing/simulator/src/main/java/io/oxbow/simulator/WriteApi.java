@@ -53,12 +53,8 @@ final class WriteApi {
       Consumer<Answer<List<WriteResult>>> onAnswer) {
     List<SentWrite> writes =
         submissions.stream()
-            .map(submission -> ledger.recordSubmission(context.caller(), submission.request()))
+            .map(submission -> ledger.recordSubmission(context.caller(), submission))
             .toList();
-    for (int index = 0; index < writes.size(); index++) {
-      writes.get(index).wasResentAfterConflict |=
-          submissions.get(index).attempt() == WriteSubmission.Attempt.AFTER_CONFLICT;
-    }
     openSubmissionCount++;
     cluster.<List<WriteResult>>sendRequest(
         node,

@@ -13,6 +13,7 @@ import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -40,6 +41,7 @@ final class WriteLedger {
 
   private final Map<WriteId, SentWrite> undecidedWrites = new LinkedHashMap<>();
   private final Set<WriteId> exclusiveIds = new HashSet<>();
+  private final Set<WriteId> idsWithoutGuarantees = new HashSet<>();
   private final Set<WriteId> skippedIds = new HashSet<>();
   private final Map<String, Long> acknowledgedSequences = new HashMap<>();
 
@@ -55,6 +57,15 @@ final class WriteLedger {
   /** Declares that only the write's own session writes its records. */
   void markExclusive(WriteId id) {
     exclusiveIds.add(id);
+  }
+
+  /** Declares that the write's client asked for a prediction that may lack its predecessor. */
+  void markGuaranteesDropped(WriteId id) {
+    idsWithoutGuarantees.add(id);
+  }
+
+  boolean hasDroppedGuarantees(WriteId id) {
+    return idsWithoutGuarantees.contains(id);
   }
 
   boolean isExclusive(WriteId id) {
@@ -86,6 +97,20 @@ final class WriteLedger {
       }
     }
     return Long.MAX_VALUE;
+  }
+
+  SentWrite recordSubmission(Caller caller, WriteSubmission submission) {
+    SentWrite write = recordSubmission(caller, submission.request());
+    boolean hasObservations = submission.firstAcceptance() != null;
+    boolean followsConflict = submission.attempt() == WriteSubmission.Attempt.AFTER_CONFLICT;
+    write.wasResentAfterConflict |= followsConflict;
+    write.followsReads |= submission.writesFollowReads();
+    if (hasObservations || followsConflict) {
+      WriteId id = write.getId();
+      recorder.recordEvent(
+          new HistoryEvent.Resend(id.session(), id.sequence(), hasObservations, followsConflict));
+    }
+    return write;
   }
 
   SentWrite recordSubmission(Caller caller, WriteRequest request) {
@@ -215,6 +240,8 @@ final class WriteLedger {
     } else if (refusal.code() == ErrorCode.FORBIDDEN
         && isInOtherSitesPartition(write, getSite(node))) {
       recorder.incrementCount("forbidden_writes");
+    } else if (refusal.code() == ErrorCode.SESSION_AHEAD && write.followsReads) {
+      recorder.incrementCount("writes_ahead_of_reads");
     } else if (write.verdict == null || !refusal.code().isRetrySafe()) {
       // Only the retry of a decided write may depend on the commit group, which has its verdict.
       recorder.recordEvent(

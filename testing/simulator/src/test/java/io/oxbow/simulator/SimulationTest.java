@@ -30,9 +30,15 @@ class SimulationTest {
       results = runs.stream().map(CompletableFuture::join).toList();
     }
 
+    assertThat(results)
+        .flatMap(
+            result ->
+                result.violations().stream()
+                    .map(violation -> "seed " + result.seed() + ": " + violation)
+                    .toList())
+        .isEmpty();
     Map<String, Long> totals = new TreeMap<>();
     for (RunResult result : results) {
-      assertThat(result.violations()).as("seed %d", result.seed()).isEmpty();
       result.counts().forEach((name, count) -> totals.merge(name, count, Long::sum));
     }
     for (String name :
@@ -107,6 +113,11 @@ class SimulationTest {
             "digest_matches",
             "restores",
             "recovered_writes",
+            "reads_during_recovery",
+            "forked_tokens",
+            "followed_reads",
+            "writes_ahead_of_reads",
+            "fault_site_node_removal",
             "changed_verdicts",
             "unknown_verdicts",
             "site_repairs",

@@ -49,6 +49,15 @@ public sealed interface HistoryEvent {
   /** A client sent a write. Optional, but if one sending of a write is recorded, all must be. */
   record Submission(String session, long sequence, long micros) implements HistoryEvent {}
 
+  /**
+   * A client sent a write again, with what a node had told it about an earlier copy.
+   *
+   * @param hasObservations whether it carried the observations of its first acknowledgement
+   * @param followsConflict whether its attempt was {@code after_conflict}
+   */
+  record Resend(String session, long sequence, boolean hasObservations, boolean followsConflict)
+      implements HistoryEvent {}
+
   /** A node that accepted a write predicted that it is applied or merged. Optional. */
   record PredictedSuccess(String session, long sequence, long micros) implements HistoryEvent {}
 
@@ -159,8 +168,13 @@ public sealed interface HistoryEvent {
   /**
    * The operator told a recovery not to wait for missing nodes, and this write is listed as having
    * run after a later one of its session.
+   *
+   * @param reportCsn the CSN of the last node report that arrived before the write ran
    */
-  record LateWrite(String session, long sequence) implements HistoryEvent {}
+  record LateWrite(String session, long sequence, long reportCsn) implements HistoryEvent {}
+
+  /** The operator authorized a history that lacks this write's verdict, without a recovery. */
+  record AbandonedWrite(String session, long sequence) implements HistoryEvent {}
 
   /** The report of a recovery lists this write's verdict as changed or unknown. */
   record ListedWrite(String session, long sequence) implements HistoryEvent {}

@@ -14,7 +14,7 @@ public record ModelResult(RecordedOutcome outcome, Map<String, Object> detail) {
   public static final ModelResult DEPENDENCY_REJECTED = createRejection("dependency_rejected");
 
   /** Replaces the reason of a binding conflict in a copy that was sent after it was reported. */
-  private static final String CONFLICT_REPORTED = "conflict_reported";
+  public static final ModelResult CONFLICT_REPORTED = createRejection("conflict_reported");
 
   static ModelResult createApplied(Map<String, Object> result) {
     return new ModelResult(RecordedOutcome.APPLIED, result);
@@ -41,7 +41,6 @@ public record ModelResult(RecordedOutcome outcome, Map<String, Object> detail) {
     return outcome == verdict.outcome()
         && (outcome == RecordedOutcome.CONFLICT
             ? verdict.detail().entrySet().containsAll(detail.entrySet())
-                || CONFLICT_REPORTED.equals(verdict.detail().get("code"))
             : detail.equals(verdict.detail()));
   }
 }

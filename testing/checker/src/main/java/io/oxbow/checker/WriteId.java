@@ -1,0 +1,3 @@
+package io.oxbow.checker;
+
+record WriteId(String session, long sequence) {}

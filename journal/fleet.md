@@ -33,6 +33,8 @@ Credits now name an interval that bounds the fleet's block rate. It costs latenc
 **Compaction did not start.** In run 5, members had over 500 table files although level 0's trigger was 96, and store reads took three quarters of the leader's workers. One member compacted normally and was 60% idle.
 The suspected cause was that RocksDB looks for a compaction while the ingestion still reserves its key range, and then not again; its source refutes that ([library-review.md](library-review.md)), so the cause is unknown. With a request after each ingestion, and a trigger of 48, two members had 46 and 95
 files where they were sampled. The drain still slows as the store grows, from 280,000 to 160,000 backlog writes/s in run 6.
+A later experiment gave RocksDB 11.8.1 that run's options and 250 ingestions of three key ranges. Level 0 peaked at 196 and 240 files without the request, paced and unpaced, and at 200 and 238 with it. So the request changes nothing there, and the 500 files were not reproduced.
+Those options do let level 0 grow far past its trigger, because a compaction takes only one key range. [compaction.md](compaction.md) found and removed that later, and it is the likeliest cause.
 
 **The checker walked a partition for every scan.** With an index of scanned prefixes, 58 million writes take 6.5 minutes in place of 11. It used 7-10 GB of memory.
 

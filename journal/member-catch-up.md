@@ -77,3 +77,5 @@ This is one run. Its check of the answers had not finished when the machines wer
 During the first download the group replaced its leader once, for lagging behind its followers. Another member was the sender, and the cause was not found.
 The reason rules out the probes of [slow links](slow-members.md): the leader had really synced or executed 1.5 s less than the three other live members. Its only extra work was streaming the missed log
 from disk to the returning member, which goes on during a download, but no run has confirmed that as the cause. The log line now names the stage that lagged.
+A later reading of `ProgressSupervisor` found no way for the returning member to make a healthy leader seem to lag: its low indexes can only lower the median of the applied indexes, and not raise the highest commit index.
+So the leader was slow, and its replacement is the intended response, at the cost of one election. Why it was slow stays unknown; the run's logs are gone, and its machines cannot be repeated on one host.

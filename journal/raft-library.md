@@ -64,7 +64,8 @@ closing the leader took 1.03-1.28 s.
   for that checkpoint. A leader now describes any applied index.
 - **Seeds 213, 570: a member fetched one checkpoint for ever.** Its source had installed a later checkpoint itself, so
   the source's log no longer continued the one that it served. Resetting the log now discards the outgoing checkpoint.
-  Seed 294, a replacement that never finished, passed after these two fixes and was not diagnosed separately.
+  Seed 294, a replacement that never finished, was diagnosed much later, on 59938a00 with its fixes reverted. It has the first cause: the leader had
+  applied index 34 with a commit index of 32, and three followers waited for its checkpoint. That fix alone makes the seed pass.
 - **With a small retention, the log stayed at 108 KB against a limit of 4 KB.** The leader truncated entries that a
   healthy follower was about to receive, and serving a checkpoint then holds the log. The leader now keeps up to 64
   batches for a connected follower. That includes a crashed one until its link times out, so the test now waits for

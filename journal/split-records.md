@@ -74,7 +74,9 @@ The site's machines had 3 cores and 12 GB for the 22 minutes of loading. Then ea
 The fleet was then upgraded in place to `44f8bc1` plus the deferred compaction above, with three of its members left and no client load. A wiped site node was ready 122 s after it could reach its peers. It used 110 CPU-seconds and 284 MB, and wrote 11.4 GB.
 
 While the site was cut, headquarters created 200,000 SKUs, and the members truncated their logs past the site's position. It returned by one snapshot in **52 s**, with every SKU right. The target for the 0.9 MB that were sent is 2.5 s.
-The sender scanned 1.04 GB. Its retained changes held 3.6 GB, mostly of the initial load, because the log's retention had been cut from 2 GB to 1 MB at the upgrade. So that scan seems to cost what the retained changes hold, not what the site missed. It was not examined further.
+The sender scanned 1.04 GB. Its retained changes held 3.6 GB, mostly of the initial load, because the log's retention had been cut from 2 GB to 1 MB at the upgrade. A later reading of `RetainedChanges` confirms that the scan costs what they hold for the site's partitions, not what the site missed.
+They are sorted by key, and a partition's copy starts at the start of the log, not at the lagging site's CSN. Normally the two are close, because copying starts when truncation reaches that CSN. Cutting the retention expired the whole log at once.
+The scan never reads more keys than a scan of the store, and no answer depends on it, so nothing was changed.
 
 ## Tests
 

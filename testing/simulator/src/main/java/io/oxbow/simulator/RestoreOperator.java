@@ -144,7 +144,8 @@ final class RestoreOperator {
           NodeService service = cluster.findService(name);
           return service != null
               && service.getStatus().csn() >= csn
-              && service.getStatus().tentativeCount() == 0;
+              && service.getStatus().tentativeCount() == 0
+              && Boolean.FALSE.equals(service.getStatus().details().get("has_uncopied_writes"));
         },
         "the removed node " + name + " does not upload its writes");
     cluster.removeNode(name);

@@ -75,6 +75,7 @@ final class Components implements AutoCloseable {
   final DemandMonitor demand;
   final RequestWaiters waiters;
   final PredictionWatchers watchers = new PredictionWatchers();
+  private final SingleDiskCopier singleDiskCopier;
   private final PageCache viewPages;
   private final PageCache logIndexPages;
 
@@ -168,10 +169,12 @@ final class Components implements AutoCloseable {
     catchUp =
         new CatchUp(disk, replica, membership.getSitePeers(), peerLinks, durability, settings);
     RetainedCopier.Parts copyParts =
-        new RetainedCopier.Parts(disk, storeLoop, storage, replica, membership.getSitePeers());
+        new RetainedCopier.Parts(disk, storeLoop, storage, replica, membership);
     new RetainedCopier(environment, copyParts, catchUp, 3 * settings.siteDiskReserveBytes())
         .start();
-    new SingleDiskCopier(environment, copyParts, settings.siteFailureTimeoutMillis()).start();
+    singleDiskCopier =
+        new SingleDiskCopier(environment, copyParts, settings.siteFailureTimeoutMillis());
+    singleDiskCopier.start();
     uplink =
         new Uplink(
             environment,
@@ -227,6 +230,7 @@ final class Components implements AutoCloseable {
     details.compute("not_ready_reason", (_, _) -> readiness.findNotReadyReason());
     uplink.describe(details);
     details.put("alone", durability.isAlone());
+    details.put("has_uncopied_writes", singleDiskCopier.hasUncopiedWrites());
     details.put("received_csn", replica.getCommitLog().getCsn());
     details.put("commit_group_csn", Math.max(replica.getCsn(), uplink.getCommitGroupCsn()));
     details.put("log_start_csn", replica.getCommitLog().getStartCsn());

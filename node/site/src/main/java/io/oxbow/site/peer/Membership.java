@@ -54,6 +54,15 @@ public final class Membership {
     return isRetired;
   }
 
+  /** Returns whether the catalog omits this node, so that its peers exchange no entries with it. */
+  public boolean isRemoved() {
+    return !isRegistered;
+  }
+
+  public String getSiteName() {
+    return identity.siteName();
+  }
+
   /** Returns whether this node knows that {@code site}, its own or another, was retired. */
   boolean isSiteRetired(String site) {
     return site.equals(identity.siteName())

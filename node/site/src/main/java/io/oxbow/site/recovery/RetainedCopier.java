@@ -1,6 +1,7 @@
 package io.oxbow.site.recovery;
 
 import com.google.protobuf.ByteString;
+import io.oxbow.engine.Histories;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.Vectors;
@@ -16,6 +17,7 @@ import io.oxbow.site.log.AbandonedEntries;
 import io.oxbow.site.log.RetainedCopy;
 import io.oxbow.site.log.RetainedWrites;
 import io.oxbow.site.log.TentativeLog;
+import io.oxbow.site.peer.Membership;
 import io.oxbow.site.peer.PeerState;
 import io.oxbow.site.replica.Replica;
 import io.oxbow.site.replica.SiteStorage;
@@ -34,11 +36,15 @@ public final class RetainedCopier implements MessageLink.Handler {
 
   /** What both ends of a copy use of their node. */
   public record Parts(
-      Disk disk,
-      Executor storeLoop,
-      SiteStorage storage,
-      Replica replica,
-      List<PeerState> sitePeers) {}
+      Disk disk, Executor storeLoop, SiteStorage storage, Replica replica, Membership membership) {
+    List<PeerState> sitePeers() {
+      return membership.getSitePeers();
+    }
+
+    boolean isSitePeer(String nodeName) {
+      return sitePeers().stream().anyMatch(peer -> peer.getIdentity().name().equals(nodeName));
+    }
+  }
 
   private final Environment environment;
   private final Parts parts;
@@ -72,7 +78,8 @@ public final class RetainedCopier implements MessageLink.Handler {
         environment.getMainLoop(),
         MessageLink.Timeouts.DEFAULT,
         Channel.RECOVERY,
-        _ -> new RetainedSender(environment.getMainLoop(), parts, _ -> true, this));
+        _ ->
+            new RetainedSender(environment.getMainLoop(), parts, _ -> true, /* minCsn= */ 0, this));
     scheduleAttempt();
   }
 
@@ -137,7 +144,14 @@ public final class RetainedCopier implements MessageLink.Handler {
 
   /** Takes a chunk of a peer's {@link SingleDiskCopier}, which tries again if the link closes. */
   void storeSingleDiskChunk(MessageLink source, RetainedChunk chunk) {
-    if (link != null || isStoring || !hasSpace()) {
+    // A removed node sends no status, so its chunks show where in which history it is.
+    long ownCsn = parts.replica().getCsn();
+    boolean lacksCommits =
+        !parts.isSitePeer(source.getPeerName())
+            && (chunk.getCsn() == 0
+                || chunk.getCsn() > ownCsn
+                || Histories.getGeneration(chunk.getCsn()) != Histories.getGeneration(ownCsn));
+    if (link != null || isStoring || !hasSpace() || lacksCommits) {
       source.close();
       return;
     }

@@ -29,6 +29,7 @@ final class RetainedSender implements MessageLink.Handler {
   private final EventLoop mainLoop;
   private final RetainedCopier.Parts parts;
   private final Predicate<Entry> isSelected;
+  private final long minCsn;
   private final @Nullable RetainedCopier receiver;
   private EventLoop.@Nullable Timer timeout;
   private boolean hasSentLastChunk;
@@ -36,12 +37,19 @@ final class RetainedSender implements MessageLink.Handler {
   /** Owned by the store's loop. */
   private @Nullable RetainedScan scan;
 
-  /** {@code receiver} gets the chunks that a peer sends unasked, on a link that it has opened. */
+  /**
+   * Creates the sender of one link.
+   *
+   * @param minCsn raises the CSN of each chunk; if not 0, every entry has committed by it
+   * @param receiver gets the chunks that a peer sends unasked, on a link that it has opened
+   */
   RetainedSender(
       EventLoop mainLoop,
       RetainedCopier.Parts parts,
       Predicate<Entry> isSelected,
+      long minCsn,
       @Nullable RetainedCopier receiver) {
+    this.minCsn = minCsn;
     this.isSelected = isSelected;
     this.receiver = receiver;
     this.mainLoop = mainLoop;
@@ -50,8 +58,8 @@ final class RetainedSender implements MessageLink.Handler {
 
   @Override
   public void onOpen(MessageLink link) {
-    if (parts.sitePeers().stream()
-        .noneMatch(peer -> peer.getIdentity().name().equals(link.getPeerName()))) {
+    // A node that was removed from the site may still send its own writes.
+    if (!link.getPeerSite().equals(parts.membership().getSiteName())) {
       link.close();
     }
   }
@@ -59,7 +67,9 @@ final class RetainedSender implements MessageLink.Handler {
   @Override
   public void onMessage(MessageLink link, Envelope message) {
     RecoveryMessage request = message.getRecovery();
-    if (request.hasCopyFromCsn()) {
+    if (request.hasCopyFromCsn() && !parts.isSitePeer(link.getPeerName())) {
+      link.close();
+    } else if (request.hasCopyFromCsn()) {
       sendChunk(link, request.getCopyFromCsn());
     } else if (request.hasRetained() && receiver != null) {
       receiver.storeSingleDiskChunk(link, request.getRetained());
@@ -136,6 +146,7 @@ final class RetainedSender implements MessageLink.Handler {
     }
     long droppedCsn = parts.storage().getRetainedWrites().getDroppedCsn();
     return chunk
+        .setCsn(Math.max(minCsn, chunk.getCsn()))
         .setDiscardedVector(
             encodeVector(discarded.merge(RetainedCopy.read(parts.disk()).discardedVector())))
         .setDroppedCsn(Math.max(droppedCsn, records.getDamagedCsn()));

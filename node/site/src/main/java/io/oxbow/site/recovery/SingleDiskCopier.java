@@ -1,5 +1,7 @@
 package io.oxbow.site.recovery;
 
+import io.oxbow.engine.Histories;
+import io.oxbow.replication.Entry;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.runtime.Channel;
@@ -10,6 +12,7 @@ import io.oxbow.site.peer.PeerState;
 import io.oxbow.site.replica.Replica;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,9 @@ public final class SingleDiskCopier implements MessageLink.Handler {
   private RetainedSender sender;
   private int attemptCount;
 
+  /** The CSN at which this node was removed from its site and had an empty tail, or 0. */
+  private long drainedCsn;
+
   /** Blocks on the disk. */
   public SingleDiskCopier(
       Environment environment, RetainedCopier.Parts parts, long failureTimeoutMillis) {
@@ -49,6 +55,12 @@ public final class SingleDiskCopier implements MessageLink.Handler {
     scheduleTick();
   }
 
+  /** Returns whether a recovery may need writes that only this node retains. */
+  public boolean hasUncopiedWrites() {
+    return !range.firstTimestamps().isEmpty()
+        || (parts.membership().isRemoved() && drainedCsn == 0);
+  }
+
   private void scheduleTick() {
     samples.add(new Sample(readOwnTimestamp(), parts.replica().getCsn()));
     if (samples.size() > maxSampleCount) {
@@ -58,6 +70,37 @@ public final class SingleDiskCopier implements MessageLink.Handler {
   }
 
   private void runTick() {
+    if (parts.membership().isRemoved()) {
+      copyAfterRemoval();
+    } else {
+      drainedCsn = 0;
+      copyToReturnedPeer();
+    }
+    scheduleTick();
+  }
+
+  /**
+   * The site's nodes stopped taking this node's entries before it learned of its removal. The copy
+   * has the recent entries of all origins, since the node may have restarted meanwhile.
+   */
+  private void copyAfterRemoval() {
+    Replica replica = parts.replica();
+    if (drainedCsn == 0
+        || Histories.getGeneration(drainedCsn) != Histories.getGeneration(replica.getCsn())) {
+      if (link != null) {
+        link.close();
+      }
+      if (!range.hasOrigin(replica.getOriginId())) {
+        Sample first = samples.getFirst();
+        storeRange(range.withOrigin(replica.getOriginId(), first.timestamp() + 1, first.csn()));
+      }
+      drainedCsn = replica.getTail().getWriteCount() == 0 ? replica.getCsn() : 0;
+    } else {
+      startCopy(parts.sitePeers());
+    }
+  }
+
+  private void copyToReturnedPeer() {
     long historyId = parts.replica().getCommitLog().getPosition().getHistoryId();
     List<PeerState> peers =
         parts.sitePeers().stream()
@@ -66,7 +109,13 @@ public final class SingleDiskCopier implements MessageLink.Handler {
             .toList();
     if (peers.isEmpty()) {
       extendRange();
-    } else if (link == null && !range.firstTimestamps().isEmpty()) {
+    } else {
+      startCopy(peers);
+    }
+  }
+
+  private void startCopy(List<PeerState> peers) {
+    if (link == null && !peers.isEmpty() && !range.firstTimestamps().isEmpty()) {
       sender = createSender();
       link =
           MessageLink.connect(
@@ -77,7 +126,6 @@ public final class SingleDiskCopier implements MessageLink.Handler {
               Channel.RECOVERY,
               this);
     }
-    scheduleTick();
   }
 
   private void extendRange() {
@@ -125,7 +173,8 @@ public final class SingleDiskCopier implements MessageLink.Handler {
   }
 
   private RetainedSender createSender() {
-    return new RetainedSender(environment.getMainLoop(), parts, range::includesEntry, null);
+    Predicate<Entry> isSelected = drainedCsn == 0 ? range::includesEntry : _ -> true;
+    return new RetainedSender(environment.getMainLoop(), parts, isSelected, drainedCsn, null);
   }
 
   private void storeRange(SingleDiskRange next) {

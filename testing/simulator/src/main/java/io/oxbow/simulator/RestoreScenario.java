@@ -218,8 +218,11 @@ final class RestoreScenario implements Participant {
   /** A write may be late only if the admin gave it up, or the wait for it. */
   private void excuseOrder(ExceptionRecord late) {
     String session = late.write().getSessionKey().getSession();
-    if (isWaitAbandoned || ledger.isAbandoned(new WriteId(session, late.write().getSequence()))) {
-      long reportCsn = Objects.requireNonNull(reportCsns.floor(late.verdict().csn()));
+    boolean isAbandoned = ledger.isAbandoned(new WriteId(session, late.write().getSequence()));
+    if (isWaitAbandoned || isAbandoned) {
+      // A write that was given up returns by itself, from the tail of any node that lagged.
+      long csn = late.verdict().csn();
+      long reportCsn = isAbandoned ? csn : Objects.requireNonNull(reportCsns.floor(csn));
       run.recorder()
           .recordEvent(new HistoryEvent.LateWrite(session, late.write().getSequence(), reportCsn));
     }

@@ -42,6 +42,11 @@ abstract class CredentialScenarios extends SecureScenarios {
     Instant since = Instant.now().plusMillis(1);
     fleet.runAdmin("admin revoke --principal lost");
     fleet.runAdmin("admin revoke --principal stolen --since " + since);
+    String repetition = "admin revoke --principal stolen --since %s --dir %s --timeout 60s";
+    assertThat(
+            Commands.runCommand(repetition, since.plusSeconds(3600), cluster.getDirectory())
+                .output())
+        .contains("The earlier revocation's options still apply");
     fleet.runAdmin("admin revoke --principal forged --all-pending-writes");
     WriteReply later = scanners.get(1).sendWrite(NOOP, Duration.ZERO);
     cluster.heal(FIRST_SITE);

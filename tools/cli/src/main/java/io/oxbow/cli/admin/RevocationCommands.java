@@ -118,11 +118,14 @@ final class RevocationCommands {
       options.put("all_pending_writes", rejectsAllPendingWrites);
       String consequence =
           isRepeated
-              ? " The earlier revocation's options still apply."
+              ? ""
               : " Writes that it accepted until then run, and are listed as exceptions.";
       if (since != null) {
         options.put("since", since.toInstant().toString());
         consequence = " Pending writes accepted from " + since.toInstant() + " are rejected.";
+      }
+      if (names.stream().anyMatch(name -> subject.isRevoked(catalog, name))) {
+        consequence += " The earlier revocation's options still apply.";
       }
       subject.commitChange(
           "revoke",

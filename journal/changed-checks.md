@@ -14,5 +14,7 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 
 - After a recovery's wait is abandoned, the product says which writes are late. A session's late writes must keep their order only if no node's report arrived between them, since each report may hold an earlier one.
 - A write that `authorize-history` gives up may still run if a node has a copy in its tail, and then needs no order. The first form of that check failed on seeds 225 and 237 for this reason. Seed 29 showed that a site which misses an authorization still reports to a recovery from the same backup, because nothing that it reaches knows of that authorization.
+- After the loss of a site's disk, a scanner drops its read guarantees if a write that follows reads heads its outbox. `ViewOracle` then needs no predecessor for its pending writes (seed 6), and that run does not check the order of writes that follow reads.
+- A node that loses power before it has noticed its peers' failure keeps its last committed writes alone. The seeds rarely meet that, and do not excuse it.
 - The simulator has no HTTP layer, so `RestoreReader` applies `ForkCheck` itself.
 - About one new seed in 300 failed while these fixes were made, so more seeds will probably find more bugs.

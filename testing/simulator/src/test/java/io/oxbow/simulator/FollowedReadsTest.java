@@ -16,6 +16,7 @@ import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.SiteSettings;
+import io.oxbow.testkit.ExpectedFailure;
 import io.oxbow.testkit.SimulatedNetwork;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ final class FollowedReadsTest {
   private static final String FIRST_SITE = "site-002";
   private static final String SECOND_SITE = "site-003";
   private static final String FIRST_NODE = FIRST_SITE + "-a";
+  private static final String SECOND_NODE = SECOND_SITE + "-a";
   private static final List<String> SECOND_NODES = SimulatedCluster.getNodeNames(SECOND_SITE);
 
   private final RecoveryCluster fleet =
@@ -72,9 +74,41 @@ final class FollowedReadsTest {
 
   @Test
   void earlierCopyThatWaitsHidesNoWriteThatAReaderHasSeen() {
-    List<String> firstNodes = SimulatedCluster.getNodeNames(FIRST_SITE);
-    String secondNode = SECOND_NODES.getFirst();
-    SimulatedNetwork network = fleet.simulation.getNetwork();
+    resendAtLaggingSite();
+    submitFollowingReads(SECOND_NODE, createReceipt("effect", 2, 1));
+    ScriptedScanner reader = new ScriptedScanner(fleet.cluster);
+    assertThat(reader.readRecord(SECOND_NODE, "global", "stock/bolt"))
+        .containsEntry("available", 11L);
+
+    exchangeEntriesWithoutFrames();
+
+    assertThat(fleet.readStock(SECOND_NODE, ReadView.TENTATIVE)).isZero();
+    RecordKey key = RecordKey.of("global", "stock/bolt");
+    SimulatedCluster.Answer<RecordResult> answer =
+        reader.sendRequest(
+            SECOND_NODE,
+            (service, responder) ->
+                service.getRecord(reader.getContext(), key, ReadView.TENTATIVE, responder));
+    SessionTestBase.assertRefused(answer.refusal(), ErrorCode.SESSION_AHEAD);
+  }
+
+  @Test
+  void writeOfAnotherSessionIsNotShownWithoutTheCopyThatItFollowed() {
+    resendAtLaggingSite();
+    scanner.token = SessionToken.EMPTY;
+    assertThat(scanner.readRecord(SECOND_NODE, "global", "stock/bolt"))
+        .containsEntry("available", 10L);
+    submitFollowingReads(SECOND_NODE, createReceipt("follower", 1, 1));
+
+    exchangeEntriesWithoutFrames();
+
+    long stock = fleet.readStock(SECOND_NODE, ReadView.TENTATIVE);
+    ExpectedFailure.expectFailure(
+        "earlier-copy-hides-followed-write", () -> assertThat(stock).isIn(0L, 10L, 11L));
+  }
+
+  /** Both cut sites accept a receipt of 10. Only the first has the commit of another 100. */
+  private void resendAtLaggingSite() {
     fleet.cutSite(SECOND_SITE);
     fleet.commitWrite("hq-1", createReceipt("cause", 1, 100));
     fleet.simulation.runFor(1000);
@@ -84,15 +118,14 @@ final class FollowedReadsTest {
     // The second site's copy must sort later.
     for (int sequence = 1; sequence <= 5; sequence++) {
       fleet.submitWrite(
-          secondNode, WriteRequest.createCall("other", sequence, "noop", Map.of()), 0);
+          SECOND_NODE, WriteRequest.createCall("other", sequence, "noop", Map.of()), 0);
     }
     scanner.token = SessionToken.EMPTY;
-    submitFollowingReads(secondNode, createReceipt("effect", 1, 10));
-    submitFollowingReads(secondNode, createReceipt("effect", 2, 1));
-    ScriptedScanner reader = new ScriptedScanner(fleet.cluster);
-    assertThat(reader.readRecord(secondNode, "global", "stock/bolt"))
-        .containsEntry("available", 11L);
+    submitFollowingReads(SECOND_NODE, createReceipt("effect", 1, 10));
+  }
 
+  private void exchangeEntriesWithoutFrames() {
+    SimulatedNetwork network = fleet.simulation.getNetwork();
     network.interceptMessages(
         Channel.PEER,
         (message, send) -> {
@@ -100,17 +133,10 @@ final class FollowedReadsTest {
             send.accept(message);
           }
         });
-    firstNodes.forEach(node -> SECOND_NODES.forEach(other -> network.heal(node, other)));
+    for (String node : SimulatedCluster.getNodeNames(FIRST_SITE)) {
+      SECOND_NODES.forEach(other -> network.heal(node, other));
+    }
     fleet.simulation.runFor(5000);
-
-    assertThat(fleet.readStock(secondNode, ReadView.TENTATIVE)).isZero();
-    RecordKey key = RecordKey.of("global", "stock/bolt");
-    SimulatedCluster.Answer<RecordResult> answer =
-        reader.sendRequest(
-            secondNode,
-            (service, responder) ->
-                service.getRecord(reader.getContext(), key, ReadView.TENTATIVE, responder));
-    SessionTestBase.assertRefused(answer.refusal(), ErrorCode.SESSION_AHEAD);
   }
 
   private WriteStatus submitFollowingReads(String node, WriteRequest request) {

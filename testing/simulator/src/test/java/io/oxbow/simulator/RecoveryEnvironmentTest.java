@@ -417,14 +417,23 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     commitCall(OTHER_NODE, "inspect", Map.of("partition", "global", "text", "bolt"));
     List<String> missingNodes = List.of(RestoreRunbook.THIRD_SITE + "-c");
     fleet.killNodes(missingNodes);
-    recoverGroup(3);
-    fleet.simulation.runFor(10_000);
+    PendingRestore restore = restoreGroup();
+    fleet.submitWrite(
+        RestoreRunbook.THIRD_SITE + "-a",
+        WriteRequest.createCall("c", 1, "inspect", Map.of("partition", "global", "text", "bolt")),
+        0);
+    fleet.commitWrite("hq-1", createRecovery(restore, 3));
+    fleet.simulation.runFor(20_000);
+    assertThat(getStatus()).containsEntry("authorized", false);
+    assertThat(getStatus().get("blockers").toString()).contains("index");
 
     fleet.startNodes(missingNodes);
 
     waitForConvergence();
-    assertThat(getStatus()).containsEntry("recovered_writes", 2L);
-    assertThat(listWrites()).isEmpty();
+    assertThat(listExceptions(RestoreRunbook.THIRD_SITE + "-a")).isEmpty();
+    assertThat(getVerdict(WriteRequest.createCall("a", 2, "noop", Map.of())).isRejected())
+        .isFalse();
+    assertThat(listWrites()).noneMatch(write -> write.startsWith("changed"));
   }
 
   /** Only the late site has seen the redefinition. The admin may have made a newer one. */

@@ -319,6 +319,32 @@ final class RecoveryOrderTest extends RecoveryTestBase {
         "headquarters-write-overtakes-late-site", () -> assertThat(refusal).isNotNull());
   }
 
+  /** The predecessor was headquarters'. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void siteThatIsAddedAfterACompleteRecoveryHoldsNoUpload(boolean changesLeader) {
+    fleet = new RecoveryCluster(1, SETTINGS, SITE, OTHER_SITE);
+    fleet.startSite(SITE);
+    fleet.startSite(OTHER_SITE);
+    fleet.commitWrite(NODE_A, createReceipt("s", 1, 100));
+    runbook = RestoreRunbook.takeBackup(fleet, backup);
+    fleet.commitWrite("hq-1", RECEIPT);
+    recoverGroup(600);
+    fleet.simulation.runFor(10_000);
+
+    commitCall(
+        "hq-1",
+        "put_site",
+        fleet.cluster.describeSite(RestoreRunbook.THIRD_SITE, false, List.of()));
+    if (changesLeader) {
+      fleet.killNodes(MEMBERS);
+      fleet.startNodes(MEMBERS);
+    }
+    fleet.simulation.runFor(5000);
+
+    fleet.commitWrite(NODE_A, createSuccessor(RECEIPT, 10));
+  }
+
   @Test
   void heldUploadContinuesOnceTheLateSiteIsGivenUp() {
     PendingRestore restore = loseReceiptOfACutSite();

@@ -290,6 +290,23 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
     assertThat(listWrites()).containsExactly("changed a 1");
   }
 
+  /** The archive lacks both writes, and only the first one's verdict has expired. */
+  @Test
+  void undoKeepsTheSessionOrderOfALateSite(@TempDir Path archive) {
+    startFleetWithArchive(archive, Map.of("retention", createShortRetention()));
+    fleet.commitWrite(NODE_A, createReceipt("a", 1, 50));
+    fleet.simulation.runFor(120_000);
+    fleet.commitWrite(NODE_A, createReservation("a", 2, 120));
+    fleet.simulation.runFor(500);
+    fleet.cutSite(SITE);
+    recoverGroup(3);
+    commitCall("hq-1", "noop", Map.of());
+
+    recoverHistory(restoreWithUndo(archive, lastCsn), 600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(30);
+  }
+
   @Test
   void reportOutlivesFurtherRestores() {
     startFleet(SETTINGS);

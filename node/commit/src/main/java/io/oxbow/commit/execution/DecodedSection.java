@@ -212,11 +212,9 @@ sealed interface DecodedSection {
     if (!chunk.hasArchivedGeneration() || !write.hasOrderCsn()) {
       return write;
     }
-    if (ReportCodec.hasExpiredVerdict(write)) {
-      return write.clearOrderCsn();
-    }
     int generation = chunk.getArchivedGeneration();
     return Histories.getGeneration(write.getOrderCsn()) >= generation
+            && !ReportCodec.hasExpiredVerdict(write)
         ? write
         : write
             .setReportedOrderCsn(Math.max(1, write.getOrderCsn()))

@@ -236,6 +236,9 @@ final class RecoveryWriter {
       byte[] record = step.getIndexRecord().toByteArray();
       result = applyCatalogEffect(result, IndexRecord.decode(record, csn).createUpdate(), csn);
     }
+    if (step.getHasAllReports()) {
+      totals.setHasAllReports(true);
+    }
     if (step.hasFinish()) {
       totals.setFinishedCsn(csn);
       totals.clearHeldReplicaSets().addAllHeldReplicaSets(step.getHeldReplicaSetsList());

@@ -58,7 +58,9 @@ final class StagedPositions {
   /** Stages the write again behind its predecessor if that sorts later, and returns true. */
   boolean tryMoveWrite(RecoveredWrite recovered, SessionRecord session, long csn) {
     ReportedWrite report = recovered.report();
-    StagedPosition predecessor = hasPosition(report) ? findPredecessor(recovered, session) : null;
+    // The archive has the exact order, whatever a site estimates for its copy of the predecessor.
+    StagedPosition predecessor =
+        hasPosition(report) && !report.getArchived() ? findPredecessor(recovered, session) : null;
     // Two verdicts show the order in which their writes ran, even if that was not the session's.
     if (predecessor == null || !(predecessor.getEstimated() || isEstimated(report))) {
       return false;

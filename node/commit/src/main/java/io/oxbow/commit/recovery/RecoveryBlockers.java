@@ -10,6 +10,7 @@ import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.CatalogChange;
 import io.oxbow.replication.wire.NodeReport;
+import io.oxbow.replication.wire.RecoveryStep;
 import io.oxbow.service.CommittedReads;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,22 @@ final class RecoveryBlockers {
       addMissingSites(view, keys, blockers);
     }
     return blockers;
+  }
+
+  /** Returns why a replay that has started waits for missing nodes, if it does. */
+  static List<String> listReplayBlockers(StateView view, RestoreRecord restore) {
+    RecoveryRecords keys = new RecoveryRecords(restore.generation());
+    if (restore.authorized()
+        || restore.recoveryTimeoutSeconds() == 0
+        || keys.readTotals(view).getStalledReplicaSetsCount() == 0) {
+      return List.of();
+    }
+    IndexRedefinitions indexes = new IndexRedefinitions(view, keys);
+    RecoveryStep.Builder step = indexes.planStep(Long.MAX_VALUE);
+    return step != null && indexes.mustKeepDefinition(step)
+        ? List.of(
+            "a write that waits for missing nodes precedes the redefinition of an index; start those nodes, or pass --wait-seconds 0")
+        : List.of();
   }
 
   /** The group refuses the reports of a site that it does not know. */

@@ -25,10 +25,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -87,6 +89,13 @@ final class RecoveryCoordinator {
   private Catalog retirementCatalog = Catalog.EMPTY;
   private boolean hasIncompleteSets = true;
   private boolean isUndo;
+
+  /** Whether every expected report has been replayed at some time. */
+  private boolean hasHadAllReports;
+
+  /** The incomplete sets without whose reports the first round could not go on. */
+  private @Nullable Set<String> blockingSets;
+
   private long roundMillis;
   private int stagingCount;
 
@@ -113,7 +122,7 @@ final class RecoveryCoordinator {
 
   /** Returns whether every expected report has arrived, and none of its writes is still staged. */
   boolean hasReplayedAllReports() {
-    return !hasIncompleteSets && !hasPendingReplay() && heldSets.isEmpty();
+    return hasHadAllReports || (!hasIncompleteSets && !hasPendingReplay() && heldSets.isEmpty());
   }
 
   void stageChunk(ReportLink link, ReportChunk chunk) {
@@ -161,6 +170,15 @@ final class RecoveryCoordinator {
             ? Set.of()
             : roster.listIncompleteSets(listExpectedSites(catalog));
     hasIncompleteSets = !incompleteSets.isEmpty();
+    if (!hasHadAllReports
+        && restore.authorized()
+        && restore.recoveryTimeoutSeconds() > 0
+        && hasReplayedAllReports()) {
+      hasHadAllReports = true;
+      submitStep(RecoveryStep.newBuilder().setHasAllReports(true), 0, _ -> {});
+    }
+    blockingSets =
+        !incompleteSets.isEmpty() && incompleteSets.equals(blockingSets) ? blockingSets : null;
     boolean isRoundOpen =
         !restore.authorized()
             || !unreplayedNodes.isEmpty()
@@ -191,12 +209,13 @@ final class RecoveryCoordinator {
           link.release(restore, state.getApplied().csn());
         }
       } else if (reportingCount < MAX_CONCURRENT_REPORTS
-          && (requestedNodes.add(nodeName) || !hasTimedOut)) {
+          && (requestedNodes.add(nodeName) || !hasTimedOut || blockingSets != null)) {
         reportingCount++;
         link.requestReport(catalog.getRestores());
       }
     }
     if (isRoundOpen
+        && blockingSets == null
         && reportingCount + stagingCount == 0
         && (hasTimedOut || haveExpectedNodesReported(catalog, restore.authorized()))) {
       startReplay(restore, incompleteSets);
@@ -251,6 +270,7 @@ final class RecoveryCoordinator {
         loaded -> {
           RecoveryTotals totals = loaded.totals();
           isUndo = loaded.isUndo();
+          hasHadAllReports = totals.getHasAllReports();
           loaded
               .nodeRecords()
               .forEach(
@@ -296,22 +316,28 @@ final class RecoveryCoordinator {
       return;
     }
     readState(
-        view -> planner.planStep(view, previousStep),
-        step ->
-            submitStep(
-                step,
-                0,
-                status -> {
-                  Invariants.check(
-                      status == CommandResult.Status.COMPLETED, "a replay step is %s", status);
-                  if (step.hasFinish()) {
-                    finishRound(step.getHeldReplicaSetsList(), planner.incompleteSets());
-                  } else {
-                    replayAfter(
-                        planner,
-                        step.hasReplay() ? step.getReplay().getWritesList() : previousStep);
-                  }
-                }));
+        view -> Optional.ofNullable(planner.planStep(view, previousStep)),
+        planned -> {
+          if (planned.isEmpty()) {
+            blockingSets = planner.incompleteSets();
+            phase = Phase.COLLECTING;
+            return;
+          }
+          RecoveryStep.Builder step = planned.get();
+          submitStep(
+              step,
+              0,
+              status -> {
+                Invariants.check(
+                    status == CommandResult.Status.COMPLETED, "a replay step is %s", status);
+                if (step.hasFinish()) {
+                  finishRound(step.getHeldReplicaSetsList(), planner.incompleteSets());
+                } else {
+                  replayAfter(
+                      planner, step.hasReplay() ? step.getReplay().getWritesList() : previousStep);
+                }
+              });
+        });
   }
 
   private void finishRound(List<String> newHeldSets, Set<String> incompleteSets) {

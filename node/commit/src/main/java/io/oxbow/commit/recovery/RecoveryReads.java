@@ -186,7 +186,11 @@ public final class RecoveryReads {
             .distinct()
             .sorted()
             .toList());
-    status.put("blockers", RecoveryBlockers.listBlockers(view, restore));
+    List<String> blockers = new ArrayList<>(RecoveryBlockers.listBlockers(view, restore));
+    if (!List.of().equals(status.get("missing_nodes"))) {
+      blockers.addAll(RecoveryBlockers.listReplayBlockers(view, restore));
+    }
+    status.put("blockers", blockers);
     return status;
   }
 

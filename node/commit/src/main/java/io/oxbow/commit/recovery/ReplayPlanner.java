@@ -20,6 +20,7 @@ import io.oxbow.replication.wire.SessionEnd;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans the steps of one round's replay. It reads on a reader.
@@ -32,8 +33,11 @@ record ReplayPlanner(
   private static final int STEP_BYTES = 1 << 20;
   private static final int MIN_STEP_WRITES = 4;
 
-  /** Returns the step that follows the one with the writes {@code previousStep}, which has run. */
-  RecoveryStep.Builder planStep(StateView view, List<ReportedWrite> previousStep) {
+  /**
+   * Returns the step that follows the one with the writes {@code previousStep}, which has run.
+   * Returns null if the first round cannot go on without the missing reports.
+   */
+  RecoveryStep.@Nullable Builder planStep(StateView view, List<ReportedWrite> previousStep) {
     List<ReportedWrite> writes = readStagedWrites(view, previousStep).getWritesList();
     long nextCsn =
         writes.isEmpty() ? Long.MAX_VALUE : RecoveryRecords.getSortCsn(writes.getFirst());
@@ -54,6 +58,10 @@ record ReplayPlanner(
       return redefinition;
     }
     if (redefinition != null) {
+      if (isFirstRound) {
+        // After the authorization, the fleet's new writes would meet the former definition.
+        return null;
+      }
       // The later writes need the new definition, so they stay staged with the held ones.
       writes = List.of();
       nextCsn = Long.MAX_VALUE;

@@ -8,11 +8,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.PendingRestore;
+import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.replication.Vectors;
+import io.oxbow.runtime.ByteWriter;
 import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
+import io.oxbow.site.log.LogDirectories;
+import io.oxbow.site.replica.SiteStorage;
+import io.oxbow.testkit.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -237,6 +244,68 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
 
       assertThat(runbook.waitForCommonStock()).isEqualTo(111);
     }
+  }
+
+  /** The fork point follows the first or the second receipt of one batch. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiredWriteOfABatchThatAnAuthorizationKeptIsRecovered(
+      boolean splitsBatch, @TempDir Path archive) {
+    startFleetWithArchive(archive, Map.of("retention", createShortRetention()));
+    List<WriteSubmission> batch =
+        List.of(
+            new WriteSubmission(createReceipt("a", 1, 10)),
+            new WriteSubmission(createReceipt("a", 2, 5)));
+    List<WriteResult> results =
+        fleet.sendRequest(
+            NODE_A,
+            (service, responder) -> service.submitWrites(NodePair.CONTEXT, batch, 5000, responder));
+    long forkCsn = ((WriteStatus) results.get(splitsBatch ? 0 : 1)).csn();
+    long expectedStock = splitsBatch ? 110 : 115;
+    fleet.commitWrite(NODE_A, createReceipt("b", 1, 999));
+    fleet.simulation.runFor(3000);
+    runbook.authorizeHistory(restoreGroup(new ArchiveReplay(archive, forkCsn)));
+    fleet.simulation.runFor(120_000);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(expectedStock);
+
+    recoverGroup(600);
+
+    long stock = runbook.waitForCommonStock();
+    if (splitsBatch) {
+      ExpectedFailure.expectFailure(
+          "authorization-abandons-split-batch", () -> assertThat(stock).isEqualTo(expectedStock));
+    } else {
+      assertThat(stock).isEqualTo(expectedStock);
+    }
+  }
+
+  /**
+   * Release 0.3.0 stored a node's whole committed vector as abandoned, in version 1 of the file.
+   */
+  @Test
+  void expiredWriteThatAnAuthorizationOfAnEarlierReleaseKeptIsRecovered(@TempDir Path laterBackup) {
+    startFleetWithShortRetention();
+    fleet.commitWrite(NODE_A, createReceipt("a", 1, 10));
+    runbook.waitForCommonStock();
+    runbook.authorizeHistory(RestoreRunbook.takeBackup(fleet, laterBackup).restoreGroup());
+    fleet.simulation.runFor(120_000);
+    List<String> nodes = SimulatedCluster.getNodeNames(SITE);
+    fleet.killNodes(nodes);
+    for (String node : nodes) {
+      ByteWriter output = new ByteWriter(64);
+      Vectors.writeVector(
+          output,
+          SiteStorage.readDiscardedVector(fleet.getDisk(node), LogDirectories.TAIL_DIRECTORY));
+      fleet.getDisk(node).replaceSmallFile("abandoned-vector", 1, output.toByteArray());
+    }
+    fleet.startNodes(nodes);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(110);
+
+    recoverGroup(600);
+
+    long stock = runbook.waitForCommonStock();
+    ExpectedFailure.expectFailure(
+        "earlier-release-abandons-kept-writes", () -> assertThat(stock).isEqualTo(110));
   }
 
   @Test

@@ -12,12 +12,15 @@ import io.oxbow.commit.PendingRestore;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.ReadView;
+import io.oxbow.testkit.ExpectedFailure;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site that follows no restored history reports the first one's verdicts to each recovery. */
@@ -25,6 +28,7 @@ final class RetiredSiteRecoveryTest extends RecoveryTestBase {
   private static final String THIRD_NODE = THIRD_SITE + "-a";
 
   @TempDir private Path archive;
+  @TempDir private Path laterBackup;
 
   /** The site is retired before the undo, or cut throughout it. */
   @ParameterizedTest
@@ -109,6 +113,85 @@ final class RetiredSiteRecoveryTest extends RecoveryTestBase {
     }
   }
 
+  /** The catalog's first three sites keep the notes, and {@code cutSiteCount} of them are late. */
+  @ParameterizedTest
+  @CsvSource({"2,false", "3,false", "2,true", "3,true"})
+  void noteOfARetiredSitesWriteOutlivesCutSites(int cutSiteCount, boolean isUndone) {
+    startFleetWithArchive(archive);
+    String activeNode = addSingleNodeSite("site-004");
+    String retiredNode = addSingleNodeSite("site-005");
+    backup = laterBackup;
+    runbook = RestoreRunbook.takeBackup(fleet, backup);
+    fleet.commitWrite(activeNode, createReceipt("a", 1, 50));
+    fleet.simulation.runFor(1000);
+    long reservationCsn = fleet.commitWrite(retiredNode, createReservation("b", 1, 20)).csn();
+    if (!isUndone) {
+      fleet.commitWrite(retiredNode, createReservation("b", 2, 100));
+    }
+    retireSite("site-005");
+    if (isUndone) {
+      recoverHistory(restoreWithUndo(archive, reservationCsn), 600);
+    } else {
+      PendingRestore restore = restoreGroup();
+      retireSite("site-005");
+      recoverHistory(restore, 600);
+    }
+    long expectedStock = isUndone ? 150 : 30;
+    assertThat(readFinalStock()).isEqualTo(expectedStock);
+
+    PendingRestore restore = restoreGroup();
+    SimulatedCluster.SITES.subList(0, cutSiteCount).forEach(fleet::cutSite);
+    retireSite("site-005");
+    recoverHistory(restore, 10);
+    network.healAll();
+
+    long stock = readFinalStock();
+    if (cutSiteCount == 3) {
+      ExpectedFailure.expectFailure(
+          "position-notes-at-late-sites", () -> assertThat(stock).isEqualTo(expectedStock));
+    } else {
+      assertThat(stock).isEqualTo(expectedStock);
+    }
+  }
+
+  /** The site is retired before the authorization, or cut throughout it. */
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void givenUpWriteDoesNotReturnFromAnAbsentSite(boolean isRetired, boolean usesSameBackup) {
+    startFleet(SETTINGS);
+    fleet.commitWrite(OTHER_NODE, createReceipt("mistake", 1, 999));
+    runbook.waitForCommonStock();
+    if (isRetired) {
+      retireSite(OTHER_SITE);
+    } else {
+      fleet.cutSite(OTHER_SITE);
+    }
+    PendingRestore authorized = restoreGroup();
+    if (isRetired) {
+      retireSite(OTHER_SITE);
+    }
+    runbook.authorizeHistory(authorized);
+    assertThat(readFinalStock()).isEqualTo(100);
+    if (!usesSameBackup) {
+      runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    }
+
+    PendingRestore restore = restoreGroup();
+    network.healAll();
+    if (isRetired && usesSameBackup) {
+      retireSite(OTHER_SITE);
+    }
+    recoverHistory(restore, 600);
+
+    long stock = readFinalStock();
+    if (usesSameBackup) {
+      ExpectedFailure.expectFailure(
+          "older-backup-returns-given-up-writes", () -> assertThat(stock).isEqualTo(100));
+    } else {
+      assertThat(stock).isEqualTo(100);
+    }
+  }
+
   @Test
   void positionOfAWriteIsKeptAlthoughTheRetirementIsNotRepeated() {
     startFleet(SETTINGS);
@@ -146,6 +229,18 @@ final class RetiredSiteRecoveryTest extends RecoveryTestBase {
     assertThat(readFinalStock()).isEqualTo(30);
     assertThat(getStatus()).containsEntry("missing_nodes", List.of());
     assertThat(listWrites()).isEmpty();
+  }
+
+  /** Registers and starts {@code site}, and returns the name of its node. */
+  private String addSingleNodeSite(String site) {
+    String node = site + "-a";
+    fleet.simulation.addNode(node, site);
+    Map<String, Object> arguments =
+        new HashMap<>(fleet.cluster.describeSite(site, false, List.of()));
+    arguments.put("nodes", List.of(node));
+    commitCall("hq-1", "put_site", arguments);
+    fleet.startNodes(List.of(node));
+    return node;
   }
 
   private void retireSite(String site) {

@@ -9,4 +9,4 @@
 - **Not chosen.** Holding the block back at the peer would make acknowledgements wait for its frames.
 - **Cost.** A flag in write format 4. A node that lags shows it only once it has the commits.
 - **Why the checks missed it.** No simulated scanner set `writes_follow_reads`, and its tests read only at the accepting node.
-- **Test.** `FollowedReadsTest`, both tests. `OwnedPartitionTest.writeThatFollowsReadsHasSiteScope` guards the scope.
+- **Test.** `FollowedReadsTest`. `OwnedPartitionTest.writeThatFollowsReadsHasSiteScope` guards the scope.

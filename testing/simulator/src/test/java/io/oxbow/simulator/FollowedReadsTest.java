@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A peer site gets a write with {@code writes_follow_reads} before the commit that it follows. */
 final class FollowedReadsTest {
@@ -30,6 +32,9 @@ final class FollowedReadsTest {
   private static final String FIRST_NODE = FIRST_SITE + "-a";
   private static final String SECOND_NODE = SECOND_SITE + "-a";
   private static final List<String> SECOND_NODES = SimulatedCluster.getNodeNames(SECOND_SITE);
+  private static final WriteRequest PREDECESSOR =
+      WriteRequest.createCall(
+          "effect", 1, "receive_stock", Map.of("partition", "global", "sku", "nut", "quantity", 1));
 
   private final RecoveryCluster fleet =
       new RecoveryCluster(
@@ -74,8 +79,8 @@ final class FollowedReadsTest {
 
   @Test
   void earlierCopyThatWaitsHidesNoWriteThatAReaderHasSeen() {
-    resendAtLaggingSite();
-    submitFollowingReads(SECOND_NODE, createReceipt("effect", 2, 1));
+    resendAfterTentativePredecessor();
+    submitFollowingReads(SECOND_NODE, createReceipt("effect", 3, 1));
     ScriptedScanner reader = new ScriptedScanner(fleet.cluster);
     assertThat(reader.readRecord(SECOND_NODE, "global", "stock/bolt"))
         .containsEntry("available", 11L);
@@ -93,35 +98,102 @@ final class FollowedReadsTest {
   }
 
   @Test
-  void writeOfAnotherSessionIsNotShownWithoutTheCopyThatItFollowed() {
-    resendAtLaggingSite();
-    scanner.token = SessionToken.EMPTY;
-    assertThat(scanner.readRecord(SECOND_NODE, "global", "stock/bolt"))
-        .containsEntry("available", 10L);
-    submitFollowingReads(SECOND_NODE, createReceipt("follower", 1, 1));
+  void earlierCopyRunsWithItsSuccessorAtTheCsnOfTheLaterCopy() {
+    resendAtLaggingSite(1);
+    submitFollowingReads(SECOND_NODE, createReceipt("effect", 2, 1));
+    ScriptedScanner reader = new ScriptedScanner(fleet.cluster);
+    assertThat(reader.readRecord(SECOND_NODE, "global", "stock/bolt"))
+        .containsEntry("available", 11L);
+
+    exchangeEntriesWithoutFrames();
+
+    assertThat(reader.readRecord(SECOND_NODE, "global", "stock/bolt"))
+        .containsEntry("available", 11L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeOfAnotherSessionIsNotShownWithoutTheCopyThatItFollowed(boolean hasRoamed) {
+    if (hasRoamed) {
+      scanner.decideWrite("hq-1", PREDECESSOR);
+      fleet.simulation.runFor(2000);
+    }
+    resendAtLaggingSite(hasRoamed ? 2 : 1);
+    submitFollower();
+
+    exchangeEntriesWithoutFrames();
+
+    for (String node : SECOND_NODES) {
+      assertThat(fleet.readStock(node, ReadView.TENTATIVE)).isEqualTo(11);
+    }
+    fleet
+        .simulation
+        .getNetwork()
+        .interceptMessages(Channel.PEER, (message, send) -> send.accept(message));
+    fleet.simulation.getNetwork().healAll();
+    fleet.waitUntil(() -> fleet.readStock(SECOND_NODE, ReadView.COMMITTED) == 111);
+    assertThat(fleet.readStock(SECOND_NODE, ReadView.TENTATIVE)).isEqualTo(111);
+  }
+
+  /**
+   * A restart reads the tail in tentative order, so the earlier copy waits before the later one.
+   */
+  @Test
+  void laterCopyRunsTheEarlierOneThatAlreadyWaits() {
+    resendAtLaggingSite(1);
+    submitFollower();
+    exchangeEntriesWithoutFrames();
+
+    fleet.killNodes(List.of(SECOND_NODE));
+    fleet.startNodes(List.of(SECOND_NODE));
+
+    assertThat(fleet.readStock(SECOND_NODE, ReadView.TENTATIVE)).isEqualTo(11);
+  }
+
+  @Test
+  void writeIsNotShownWithoutAFollowedCopyThatAwaitsItsPredecessor() {
+    resendAfterTentativePredecessor();
+    submitFollower();
 
     exchangeEntriesWithoutFrames();
 
     long stock = fleet.readStock(SECOND_NODE, ReadView.TENTATIVE);
     ExpectedFailure.expectFailure(
-        "earlier-copy-hides-followed-write", () -> assertThat(stock).isIn(0L, 10L, 11L));
+        "awaiting-copy-hides-followed-write", () -> assertThat(stock).isIn(0L, 10L, 11L));
+  }
+
+  /** Another session reads the resent receipt at the second site, and follows it with 1. */
+  private void submitFollower() {
+    scanner.token = SessionToken.EMPTY;
+    assertThat(scanner.readRecord(SECOND_NODE, "global", "stock/bolt"))
+        .containsEntry("available", 10L);
+    submitFollowingReads(SECOND_NODE, createReceipt("follower", 1, 1));
+  }
+
+  /** The resent write's predecessor is committed at the first site, and tentative at the second. */
+  private void resendAfterTentativePredecessor() {
+    fleet.cutSite(SECOND_SITE);
+    scanner.logWrite(SECOND_NODE, PREDECESSOR);
+    scanner.token = SessionToken.EMPTY;
+    scanner.decideWrite("hq-1", PREDECESSOR);
+    resendAtLaggingSite(2);
   }
 
   /** Both cut sites accept a receipt of 10. Only the first has the commit of another 100. */
-  private void resendAtLaggingSite() {
+  private void resendAtLaggingSite(long sequence) {
     fleet.cutSite(SECOND_SITE);
     fleet.commitWrite("hq-1", createReceipt("cause", 1, 100));
     fleet.simulation.runFor(1000);
     fleet.cutSite(FIRST_SITE);
     fleet.simulation.runFor(5000);
-    submitFollowingReads(FIRST_NODE, createReceipt("effect", 1, 10));
+    submitFollowingReads(FIRST_NODE, createReceipt("effect", sequence, 10));
     // The second site's copy must sort later.
-    for (int sequence = 1; sequence <= 5; sequence++) {
+    for (int otherSequence = 1; otherSequence <= 5; otherSequence++) {
       fleet.submitWrite(
-          SECOND_NODE, WriteRequest.createCall("other", sequence, "noop", Map.of()), 0);
+          SECOND_NODE, WriteRequest.createCall("other", otherSequence, "noop", Map.of()), 0);
     }
     scanner.token = SessionToken.EMPTY;
-    submitFollowingReads(SECOND_NODE, createReceipt("effect", 1, 10));
+    submitFollowingReads(SECOND_NODE, createReceipt("effect", sequence, 10));
   }
 
   private void exchangeEntriesWithoutFrames() {

@@ -28,12 +28,17 @@ final class DisplacedCopies {
   /** Notes that the view has {@code first} in place of {@code later}, a copy of the same write. */
   void addCopy(Stamp firstStamp, Write first, Stamp laterStamp, Write later, long viewCsn) {
     if ((first.getPredictedOutcome() == Outcome.DEFERRED || first.getRequiredCsn() > viewCsn)
-        && (later.getPredictedOutcome() != Outcome.DEFERRED || later.getAwaitedCsn() != 0)) {
+        && isRunnable(later)) {
       pairs.merge(
           new Key(first.getSessionKey(), firstStamp.originId(), laterStamp.originId()),
           new Pair(firstStamp, laterStamp, firstStamp),
           (known, added) -> new Pair(known.first(), known.later(), added.first()));
     }
+  }
+
+  /** Returns whether any view may run {@code copy}. */
+  static boolean isRunnable(Write copy) {
+    return copy.getPredictedOutcome() != Outcome.DEFERRED || copy.getAwaitedCsn() != 0;
   }
 
   boolean isEmpty() {

@@ -42,6 +42,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   private final FrameApplier applier;
   private final SessionTable sessions;
   private final TentativeRunner runner;
+  private final RequiredCsns requiredCsns;
   private final TentativeView view;
   private final int maxInsertionCount;
   private final PublicationListener listener;
@@ -57,7 +58,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   /** The uncommitted entries in the published view. */
   private VersionVector publishedVector = VersionVector.EMPTY;
 
-  /** The last stamp given to the view. */
+  /** The last stamp given to the view, or a later one through which entries need a rebase. */
   private Stamp lastStamp = new Stamp(0, 0, 0);
 
   private long lastCommittedTimestamp;
@@ -99,6 +100,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     this.applier = parts.applier();
     this.sessions = parts.sessions();
     this.runner = parts.runner();
+    this.requiredCsns = runner.getRequiredCsns();
     this.view = parts.view();
     this.maxInsertionCount = maxInsertionCount;
     this.listener = listener;
@@ -229,7 +231,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
         prefix.getState(),
         prefix,
         entries,
-        new TentativeRunner(prefix.getCatalog()),
+        new TentativeRunner(prefix.getCatalog(), requiredCsns.copyPublished()),
         view,
         this::isOnlyInRebase);
   }
@@ -377,6 +379,11 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
         isAppendBlocked = true;
         break;
       }
+      if (lowersRequiredCsn(entry, writes, getCsn())) {
+        // Only a rebase runs the first copy again. One rebase takes all received entries.
+        lastStamp = new Stamp(tail.getLastTimestamp(), Long.MAX_VALUE, 0);
+        break;
+      }
       for (int index = 0; index < writes.size(); index++) {
         Write write = writes.get(index);
         SessionState session = sessions.getSession(write.getSessionKey());
@@ -387,7 +394,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
           view.appendPredicted(lastStamp, write);
           session.putStamp(write.getSequence(), lastStamp);
         } else {
-          noteOtherCopy(session, lastStamp, write);
+          noteOtherCopy(session, lastStamp, write, getCsn());
         }
       }
       publishedVector = publishedVector.advance(entry.originId(), entry.timestamp());
@@ -401,7 +408,10 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
 
   /** Returns false during a rebase or its scans, and while only the log shows a displaced copy. */
   boolean canTransferState() {
-    return pass == null && displacedCopies.isEmpty() && sessions.stepScans(1);
+    return pass == null
+        && displacedCopies.isEmpty()
+        && requiredCsns.isEmpty()
+        && sessions.stepScans(1);
   }
 
   /** Saves or loads the state that goes with a view of the entries in {@code vector}. */
@@ -433,19 +443,43 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   }
 
   /** Notes a received {@code write}, if the session already has a copy of it. */
-  private void noteOtherCopy(SessionState session, Stamp stamp, Write write) {
-    Stamp knownStamp = session.findStamp(write.getSequence());
-    if (knownStamp == null
-        || knownStamp.timestamp() <= prefix.readTimestamp(knownStamp.originId())) {
+  private void noteOtherCopy(SessionState session, Stamp stamp, Write write, long targetCsn) {
+    Stamp knownStamp = findUncommittedStamp(session, write);
+    if (knownStamp == null) {
       return;
     }
     session.markOtherCopy(write.getSequence());
     Write known = tail.readWrite(knownStamp);
     if (knownStamp.compareTo(stamp) < 0) {
       displacedCopies.addCopy(knownStamp, known, stamp, write, getCsn());
+      requiredCsns.addCopy(knownStamp, known, write, targetCsn);
     } else {
       displacedCopies.addCopy(stamp, write, knownStamp, known, getCsn());
+      requiredCsns.addCopy(stamp, write, known, targetCsn);
     }
+  }
+
+  private @Nullable Stamp findUncommittedStamp(SessionState session, Write write) {
+    Stamp stamp = session.findStamp(write.getSequence());
+    return stamp == null || stamp.timestamp() <= prefix.readTimestamp(stamp.originId())
+        ? null
+        : stamp;
+  }
+
+  /** Returns whether {@code entry} has a later copy that lowers the CSN for which a write waits. */
+  private boolean lowersRequiredCsn(Entry entry, List<Write> writes, long csn) {
+    if (csn >= runner.getHighestAwaitedCsn()) {
+      return false;
+    }
+    for (Write write : writes) {
+      Stamp first = findUncommittedStamp(sessions.getSession(write.getSessionKey()), write);
+      if (first != null
+          && first.compareTo(entry.getStamp(0)) < 0
+          && requiredCsns.isLoweredBy(tail.readWrite(first), write, csn)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isSettled(Write write) {
@@ -475,7 +509,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     VersionVector insertedVector =
         defersInsertions
             ? VersionVector.EMPTY
-            : collectInsertions(committed, target.getCsn(), insertions, removals);
+            : collectInsertions(
+                committed, target.getCsn(), /* isContinuation= */ false, insertions, removals);
     if (batch != null || !insertedVector.isEmpty()) {
       insertionsDeferred = defersInsertions;
       pass = new Pass(batch, insertedVector);
@@ -485,7 +520,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
           new Rebase(
               target,
               batch == null ? List.of() : batch.changes(),
-              isFullReplay,
+              // No read set shows the CSN that another copy of a write requires.
+              isFullReplay || requiredCsns.hasPendingReductions(),
               committed,
               removals,
               insertions,
@@ -518,7 +554,11 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       Collection<Rebase.Insertion> insertions, Collection<Stamp> removals) {
     VersionVector inserted = Objects.requireNonNull(pass).insertedVector();
     pass =
-        new Pass(null, inserted.merge(collectInsertions(inserted, getCsn(), insertions, removals)));
+        new Pass(
+            null,
+            inserted.merge(
+                collectInsertions(
+                    inserted, getCsn(), /* isContinuation= */ true, insertions, removals)));
     return insertions.size() >= maxInsertionCount;
   }
 
@@ -526,6 +566,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   private VersionVector collectInsertions(
       VersionVector excludedVector,
       long targetCsn,
+      boolean isContinuation,
       Collection<Rebase.Insertion> insertions,
       Collection<Stamp> removals) {
     VersionVector cursor = tail.mergeHeldOrigins(publishedVector, excludedVector);
@@ -536,12 +577,16 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
         break;
       }
       List<Write> writes = entry.decodeWrites();
+      // The running rebase may have passed the first copy.
+      if (isContinuation && lowersRequiredCsn(entry, writes, targetCsn)) {
+        break;
+      }
       for (int index = 0; index < writes.size(); index++) {
         Write write = writes.get(index);
         Stamp stamp = entry.getStamp(index);
         SessionState session = sessions.getSession(write.getSessionKey());
         Stamp otherCopy = session.findStamp(write.getSequence());
-        noteOtherCopy(session, stamp, write);
+        noteOtherCopy(session, stamp, write, targetCsn);
         if (write.getSequence() <= session.getNextVerdictSequence()
             || (otherCopy != null && otherCopy.compareTo(stamp) < 0)) {
           continue;
@@ -576,6 +621,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     pass = null;
     isAppendBlocked = false;
     cleaning = true;
+    requiredCsns.finishRebase();
     FrameApplier.Batch batch = finished.batch();
     viewChanges.publishRebase(getCommittedChanges(batch));
     if (batch != null) {
@@ -583,6 +629,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       prefix = batch.prefix();
       tail.removeCommitted(prefix.readVector(tail.getReceivedVector()));
       displacedCopies.retainHeld(tail.getReceivedVector(), prefix.getVector());
+      requiredCsns.retainWaiting(getCsn(), tail.getReceivedVector(), prefix.getVector());
       recoveredVector = recoveredVector.subtract(prefix.getVector());
       lastCommittedTimestamp =
           Math.max(lastCommittedTimestamp, prefix.getVector().getMaxTimestamp());

@@ -36,6 +36,8 @@ public final class TentativeRunner implements WriteRunner {
   /** The CSNs that deferred writes wait for. The writes of one session share theirs. */
   private final NavigableSet<Long> awaitedCsns = new TreeSet<>();
 
+  private final RequiredCsns requiredCsns;
+
   private long highestAwaitedCsn;
   private Catalog publishedCatalog;
 
@@ -47,6 +49,11 @@ public final class TentativeRunner implements WriteRunner {
   private @Nullable ChangeList targetChanges;
 
   public TentativeRunner(Catalog catalog) {
+    this(catalog, new RequiredCsns());
+  }
+
+  TentativeRunner(Catalog catalog, RequiredCsns requiredCsns) {
+    this.requiredCsns = requiredCsns;
     publishedCatalog = catalog;
     targetCatalog = catalog;
   }
@@ -70,6 +77,10 @@ public final class TentativeRunner implements WriteRunner {
     highestAwaitedCsn = archive.transferLong(highestAwaitedCsn);
   }
 
+  RequiredCsns getRequiredCsns() {
+    return requiredCsns;
+  }
+
   /** Returns a CSN from which on no view has a write that waits. */
   long getHighestAwaitedCsn() {
     return highestAwaitedCsn;
@@ -91,28 +102,31 @@ public final class TentativeRunner implements WriteRunner {
 
   @Override
   public Execution run(Write write, RecordReader reader) {
-    return runWithScope(targetCatalog, write, reader);
+    return runWithScope(
+        targetCatalog, write, requiredCsns.getCsn(write, /* isInRebase= */ true), reader);
   }
 
   @Override
   public Execution predict(Write write, RecordReader reader) {
-    return runWithScope(publishedCatalog, write, reader);
+    return runWithScope(
+        publishedCatalog, write, requiredCsns.getCsn(write, /* isInRebase= */ false), reader);
   }
 
-  private Execution runWithScope(Catalog catalog, Write write, RecordReader reader) {
+  private Execution runWithScope(
+      Catalog catalog, Write write, long awaitedCsn, RecordReader reader) {
     PartitionSet owned = ConflictScopes.getOwnedPartitions(catalog, write);
     if (owned.isEmpty()) {
-      return runInSession(catalog, write, reader);
+      return runInSession(catalog, write, awaitedCsn, reader);
     }
     // The write may not reach the executor, which then has an earlier write's keys.
     var _ = executor.takeUsedKeys();
-    Execution execution = runInSession(catalog, write, reader);
+    Execution execution = runInSession(catalog, write, awaitedCsn, reader);
     return new ConflictScopes(catalog, write, reader, owned)
         .addEffects(execution, executor.takeUsedKeys());
   }
 
-  private Execution runInSession(Catalog catalog, Write write, RecordReader reader) {
-    long awaitedCsn = write.getRequiredCsn();
+  private Execution runInSession(
+      Catalog catalog, Write write, long awaitedCsn, RecordReader reader) {
     Execution execution;
     if (awaitedCsn != 0 && reader.read(VirtualRecords.createCsnKey(awaitedCsn)) == null) {
       watchCsn(awaitedCsn);
@@ -143,10 +157,7 @@ public final class TentativeRunner implements WriteRunner {
    * ones.
    */
   private boolean followsAwaitingWrite(Write write, RecordReader reader) {
-    // The accepting node exempts a write by naming a CSN that it has already reached.
-    if (awaitedCsns.isEmpty()
-        || (write.getAwaitedCsn() > INITIAL_CSN
-            && write.getAwaitedCsn() <= write.getAcceptedCsn())) {
+    if (awaitedCsns.isEmpty() || isExemptFromWait(write)) {
       return false;
     }
     SessionKey session = write.getSessionKey();
@@ -155,6 +166,11 @@ public final class TentativeRunner implements WriteRunner {
     return write.getSequence()
         > VirtualRecords.readFirstAwaitingSequence(
             reader, previous == null ? session : session.withSession(previous.session()));
+  }
+
+  /** The accepting node exempts a write by naming a CSN that it has already reached. */
+  static boolean isExemptFromWait(Write write) {
+    return write.getAwaitedCsn() > INITIAL_CSN && write.getAwaitedCsn() <= write.getAcceptedCsn();
   }
 
   /**
@@ -174,7 +190,7 @@ public final class TentativeRunner implements WriteRunner {
 
   private Execution execute(Catalog catalog, Write write, RecordReader reader) {
     // Its client was told that it has no local effect, and every node of the site agrees.
-    if (write.getPredictedOutcome() == Outcome.DEFERRED && write.getAwaitedCsn() == 0) {
+    if (!DisplacedCopies.isRunnable(write)) {
       return Execution.DEFERRED;
     }
     for (long required : write.getRequires()) {

@@ -316,13 +316,9 @@ export class OxbowClient {
 
   /** Sends a rejected write again as the caller's. If it succeeds, its exception is resolved. */
   async retryException(csn: number, note = "", waitMillis = 0): Promise<WriteReply> {
-    // A browser repeats a request by itself if its connection closes.
-    const retryId = Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) =>
-      byte.toString(16).padStart(2, "0"),
-    ).join("");
     const request = createExceptionAction(
       [csn, "retry"],
-      { note, retry_id: retryId },
+      { note, retry_id: createRequestId() },
       { waitMillis },
     );
     return this.#fetchReply(request.target, { ...request, isNotIdempotent: true });
@@ -384,7 +380,12 @@ export class OxbowClient {
     options: Omit<ExceptionChangeOptions, "csns">,
   ): Promise<ExceptionChangeReply> {
     return this.#readPermits.runTask(async () => {
-      const exchange = new Exchange(this.#pool, createExceptionAction([action], body, options));
+      const request = createExceptionAction(
+        [action],
+        { ...body, request_id: createRequestId() },
+        options,
+      );
+      const exchange = new Exchange(this.#pool, request);
       const reply = await exchange.fetchReply<ExceptionChangeReply>();
       if (reply.count === 0 && exchange.listUnanswered().length > 0) {
         throw new UnavailableError(
@@ -406,6 +407,13 @@ export class OxbowClient {
       hasErrorCode(error, "not_found") ? undefined : Promise.reject(error),
     );
   }
+}
+
+/** A browser repeats a request by itself if its connection closes. A node recognizes it by this id. */
+function createRequestId(): string {
+  return Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) =>
+    byte.toString(16).padStart(2, "0"),
+  ).join("");
 }
 
 function createExceptionAction(

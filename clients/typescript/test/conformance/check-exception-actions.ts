@@ -32,6 +32,7 @@ await checkUnseenResolution();
 await checkUndoOfReopening();
 await checkUndoAfterRetry();
 await checkRetryWithLostReply();
+await checkRepeatedResolutionAndUndo();
 await browser.close();
 process.exit();
 
@@ -112,6 +113,17 @@ async function checkRetryWithLostReply(): Promise<void> {
   assert.deepEqual(statuses, [201, 201]);
   await page.unrouteAll();
   await clickButton("Retry", cards.nth(1), "it is already resolved");
+  assert.deepEqual(await listStates(), ["retried", "", "open", "open"]);
+}
+
+async function checkRepeatedResolutionAndUndo(): Promise<void> {
+  await page.route(/\/(resolve|reopen)\?/, async (route) => {
+    await route.fetch();
+    await route.fulfill({ response: await route.fetch() });
+  });
+  await clickButton("Resolve", cards.nth(2), "1 exception resolved");
+  await clickButton("Undo", cards.nth(2), "Undone.");
+  await page.unrouteAll();
   assert.deepEqual(await listStates(), ["retried", "", "open", "open"]);
 }
 

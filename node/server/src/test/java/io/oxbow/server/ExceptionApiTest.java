@@ -248,6 +248,27 @@ final class ExceptionApiTest extends FleetTestBase {
   }
 
   @Test
+  void repeatedRequestIdGetsTheChangeOfItsFirstRequest() throws Exception {
+    service.acceptsResends = true;
+    String path = "/v1/exceptions/resolve?through=2";
+    String body = "{\"request_id\":\"%s\"}".formatted("f0".repeat(16));
+    JsonNode firstReply = supervisor.post(path, body).parseBody(JsonNode.class);
+    service.exceptions.clear();
+
+    assertThat(firstReply.path("count").asInt()).isEqualTo(2);
+    assertThat(supervisor.post(path, body).parseBody(JsonNode.class)).isEqualTo(firstReply);
+    assertThat(service.submissions.stream().map(write -> write.request().session()).distinct())
+        .hasSize(1);
+    for (TestClient.Reply other :
+        List.of(
+            supervisor.post(path, body.replace("f0", "f1")),
+            supervisor.post(path.replace("resolve", "reopen"), body),
+            createClient("sue", Role.SUPERVISOR).post(path, body))) {
+      assertThat(other.parseBody(JsonNode.class).path("count").asInt(-1)).isZero();
+    }
+  }
+
+  @Test
   void retryIdNamesTheSessionOfTheRetry() throws Exception {
     String path = "/v1/exceptions/1/retry";
     supervisor.post(path, "{\"retry_id\":\"1\"}").assertProblem(ErrorCode.INVALID);

@@ -71,6 +71,7 @@ final class FakeService implements NodeService {
   volatile byte[] scanValue;
   volatile boolean isReady = true;
   volatile boolean isAlone;
+  volatile boolean acceptsResends;
   volatile RuntimeException readFailure;
   volatile int listedVerdictCount;
   volatile boolean hasVerdictRequest;
@@ -151,7 +152,8 @@ final class FakeService implements NodeService {
           request.link() != null ? request.sequence() : lastSequences.getOrDefault(session, 0L) + 1;
       if (request.sequence() > expected) {
         results.add(Refusal.createSequenceGap(request.sequence(), expected));
-      } else if (request.sequence() < expected) {
+      } else if (request.sequence() < expected
+          && !(acceptsResends && submissions.contains(submission))) {
         results.add(Refusal.createSequenceReused(request.sequence()));
       } else {
         lastSequences.put(session, expected);

@@ -27,6 +27,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Lists exceptions, and resolves, reopens and retries them by ordinary writes. */
@@ -42,6 +43,7 @@ final class ExceptionEndpoints {
   private final ApiContext api;
   private final ExceptionRequests requests;
   private final CompetitorFinder competitorFinder;
+  private final RecentChanges recentChanges = new RecentChanges();
 
   ExceptionEndpoints(ApiContext api) {
     this.api = api;
@@ -93,13 +95,15 @@ final class ExceptionEndpoints {
   void resolveExceptions(Exchange exchange) {
     changeExceptions(
         exchange,
-        ExceptionRequests.parseBody(exchange, "csns", "note", "restore"),
+        ExceptionRequests.parseBody(exchange, "csns", "note", "restore", "request_id"),
         ExceptionCriteria.State.OPEN);
   }
 
   void reopenExceptions(Exchange exchange) {
     changeExceptions(
-        exchange, ExceptionRequests.parseBody(exchange, "csns"), ExceptionCriteria.State.RESOLVED);
+        exchange,
+        ExceptionRequests.parseBody(exchange, "csns", "request_id"),
+        ExceptionCriteria.State.RESOLVED);
   }
 
   /** Resolves one exception of the node's own list, and answers with the write's status. */
@@ -186,24 +190,39 @@ final class ExceptionEndpoints {
         isResolving
             ? new ExceptionResolution(exchange.getCaller().principal(), "", 0, body.note(), null)
             : null;
+    Supplier<RecentChanges.Change> changeFactory =
+        () -> {
+          checkDigest(selection, expectedDigest);
+          return new RecentChanges.Change(
+              selection, createBatchWrites(selection, isResolving, body), resolution);
+        };
     runScan(
         exchange,
         scan,
         () -> {
-          checkDigest(selection, expectedDigest);
+          UUID requestId = body.requestId();
+          RecentChanges.Change change =
+              requestId == null
+                  ? changeFactory.get()
+                  : recentChanges.computeIfAbsent(
+                      new RecentChanges.Key(exchange.getCaller().principal(), state, requestId),
+                      changeFactory);
           submitWrites(
               exchange,
-              createBatchWrites(selection, isResolving, body),
+              change.writes(),
               statuses ->
                   sendChange(
                       exchange,
                       statuses,
                       (json, isTentative) ->
                           json.writeChange(
-                              selection,
+                              change.selection(),
                               isTentative,
                               expectedDigest != null,
-                              batch -> body.restore() ? null : batch.computeDigest(resolution))));
+                              batch ->
+                                  body.restore()
+                                      ? null
+                                      : batch.computeDigest(change.resolution()))));
         });
   }
 

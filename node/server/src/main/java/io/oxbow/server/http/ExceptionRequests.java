@@ -29,7 +29,11 @@ final class ExceptionRequests {
 
   /** A request's body, whose fields are optional. */
   record Body(
-      @Nullable NavigableSet<Long> csns, String note, boolean restore, @Nullable UUID retryId) {}
+      @Nullable NavigableSet<Long> csns,
+      String note,
+      boolean restore,
+      @Nullable UUID retryId,
+      @Nullable UUID requestId) {}
 
   private final ApiContext api;
 
@@ -110,7 +114,7 @@ final class ExceptionRequests {
 
   static Body parseBody(Exchange exchange, String... fieldNames) {
     if (exchange.getRequest().bodyLength() == 0) {
-      return new Body(null, "", false, null);
+      return new Body(null, "", false, null, null);
     }
     try {
       ValueNode body = ValueNode.decode("body", RequestJson.readBody(exchange, Values::readJson));
@@ -122,22 +126,23 @@ final class ExceptionRequests {
             "must have at most " + ExceptionProcedures.MAX_NOTE_BYTES + " bytes");
       }
       boolean restore = body.getField("restore").withDefault(false).getBoolean();
+      UUID requestId = parseId(body.getField("request_id"));
       ValueNode csnsField = body.getField("csns");
       if (!csnsField.isPresent()) {
-        return new Body(null, note, restore, parseRetryId(body.getField("retry_id")));
+        return new Body(null, note, restore, parseId(body.getField("retry_id")), requestId);
       }
       NavigableSet<Long> csns = new TreeSet<>();
       csnsField.getElements().forEach(csn -> csns.add(csn.getLong(1, Long.MAX_VALUE)));
       if (csns.isEmpty()) {
         throw csnsField.createError("must not be empty");
       }
-      return new Body(csns, note, restore, null);
+      return new Body(csns, note, restore, null, requestId);
     } catch (InvalidFieldException e) {
       throw createInvalid(e.getPath(), Objects.requireNonNull(e.getMessage()));
     }
   }
 
-  private static @Nullable UUID parseRetryId(ValueNode field) {
+  private static @Nullable UUID parseId(ValueNode field) {
     if (!field.isPresent()) {
       return null;
     }

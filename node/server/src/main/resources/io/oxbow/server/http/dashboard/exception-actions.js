@@ -18,6 +18,11 @@ function formatDigest(digest) {
   return digest.toString(16).padStart(16, "0");
 }
 
+/** A browser repeats a request by itself if its connection closes. The node recognizes it by this id. */
+function createRequestId() {
+  return Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
 function describeFailure(error) {
   if (error.field === "digest") return "Not done: these exceptions have changed since they were shown. Update the list.";
   return error.hadNoEffect ? `Failed: ${error.message}.` : `The outcome is unknown (${error.message}). Update the list to see it.`;
@@ -102,7 +107,7 @@ export class ActionBar {
     let count = 0;
     let reply;
     do {
-      reply = await this.#sendAction(resource, { ...filter, digest: formatDigest(this.#digest) }, body);
+      reply = await this.#sendAction(resource, { ...filter, digest: formatDigest(this.#digest) }, { ...body, request_id: createRequestId() });
       const changedDigest = this.#digest ^ parseDigest(reply.remaining_digest);
       this.#toggleEntries(changedDigest);
       if (reply.count > 0) this.#changedDigest ^= changedDigest;
@@ -119,7 +124,7 @@ export class ActionBar {
     while (this.#batches.length > 0) {
       const { replica_set: site, csns, digest } = this.#batches.at(-1);
       const [resource, body] = this.#isResolved ? ["/resolve", { csns, restore: true }] : ["/reopen", { csns }];
-      const { count } = await this.#sendAction(resource, { site, digest }, body);
+      const { count } = await this.#sendAction(resource, { site, digest }, { ...body, request_id: createRequestId() });
       if (count < csns.length) throw createFailure("another action has changed these exceptions since, so this one was not undone");
       this.#batches.pop();
     }
@@ -130,9 +135,7 @@ export class ActionBar {
 
   async #retryWrite({ csn, digest }) {
     const note = this.#context.getNote();
-    // A browser repeats a request by itself if its connection closes.
-    const retryId = Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
-    const write = await this.#sendAction(`/${csn}/retry`, {}, { note, retry_id: retryId });
+    const write = await this.#sendAction(`/${csn}/retry`, {}, { note, retry_id: createRequestId() });
     if (write.reason) throw createFailure(`${write.reason.code === "exception_not_open" ? "not retried" : "rejected again"}: ${write.reason.message}`);
     this.#isRetried = true;
     this.#context.clearNote(note);

@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.PutRecords;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.value.Values;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CountTest {
   private final FreightStore store = new FreightStore();
@@ -22,6 +27,21 @@ class CountTest {
   void receiveStock() throws Exception {
     store.assertApplied("receive_stock", "'sku':'A','quantity':10");
     cut = store.cutSite("site");
+  }
+
+  @Test
+  void editedStockRowCanBeImportedAgain() throws Exception {
+    FreightStore admin = new FreightStore().connectCaller("hq", Role.ADMIN);
+    admin.putRecord("site", "stock/A", "{'available':5}");
+    String arguments =
+        "'records':{'stock/A':{'available':7}},'expected_digests':{'stock/A':'%s'}"
+            .formatted(PutRecords.computeDigest(Values.fromJava(Map.of("available", 5))));
+    admin.assertApplied("put_records", arguments);
+
+    String verdict = FreightStore.formatVerdict(admin.execute("put_records", arguments));
+    assertThat(verdict).isIn("APPLIED", "record_changed");
+    ExpectedFailure.expectFailure(
+        "edited-stock-export-stops", () -> assertThat(verdict).isEqualTo("APPLIED"));
   }
 
   @Test
@@ -202,6 +222,59 @@ class CountTest {
     assertThat(store.commitWrites(second)).containsExactly("count_superseded");
     store.assertRecord("site", "stock/A", "{'available':10}");
     store.assertVerdict("count_stock", "'sku':'A','counted':9", "APPLIED");
+  }
+
+  @Test
+  void deletionOfAnEmptyRecordSupersedesAPendingDeletion() throws Exception {
+    FreightStore admin = cut.connectCaller("site", Role.ADMIN);
+    admin.assertApplied("put_records", "'records':{'stock/A':null}");
+    headquarters.assertApplied("count_stock", "'sku':'A','counted':0");
+    headquarters.assertApplied("put_records", "'records':{'stock/A':null}");
+    headquarters.assertApplied("receive_stock", "'sku':'A','quantity':10");
+
+    assertThat(store.commitWrites(admin)).containsExactly("count_superseded");
+    store.assertRecord("site", "stock/A", "{'available':10}");
+  }
+
+  @Test
+  void ownDeletionDoesNotSupersedeACount() throws Exception {
+    FreightStore admin = cut.connectCaller("site", Role.ADMIN);
+    admin.assertApplied("put_records", "'records':{'stock/A':null}");
+    admin.assertApplied("count_stock", "'sku':'A','counted':7");
+    headquarters.assertApplied("reserve_stock", "'sku':'A','reservation_id':'r','quantity':10");
+
+    assertThat(store.commitWrites(admin))
+        .containsExactly("APPLIED count_shortfall@site", "APPLIED");
+    store.assertRecord("site", "stock/A", "{'available':7}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "receive_stock|'sku':'A','quantity':3",
+        "release_stock|'reservation_id':'r'",
+        "transfer_stock|'partition':'region','to_partition':'site','sku':'A','quantity':3"
+      })
+  void additionIsListedOnlyIfItsSiteHadNotSeenTheDeletion(String procedure, String arguments)
+      throws Exception {
+    store.assertApplied("receive_stock", "'partition':'region','sku':'A','quantity':10");
+    store.assertApplied("reserve_stock", "'sku':'A','reservation_id':'r','quantity':3");
+    Map<RecordKey, byte[]> initialRecords = new TreeMap<>(store.records);
+    for (boolean hasSeenDeletion : new boolean[] {false, true}) {
+      store.records.clear();
+      store.records.putAll(initialRecords);
+      FreightStore earlierSite = store.cutSite("site");
+      headquarters.assertApplied("put_records", "'records':{'stock/A':null}");
+      FreightStore site = hasSeenDeletion ? store.cutSite("site") : earlierSite;
+      site.assertApplied(procedure, arguments);
+      site.assertApplied("receive_stock", "'sku':'A','quantity':1");
+
+      assertThat(store.commitWrites(site))
+          .containsOnly(hasSeenDeletion ? "APPLIED" : "APPLIED concurrent_count@site");
+      store.assertRecord("site", "stock/A", "{'available':4}");
+    }
   }
 
   @Test

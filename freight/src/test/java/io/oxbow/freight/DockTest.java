@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
+import io.oxbow.testkit.ExpectedFailure;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -94,6 +95,24 @@ class DockTest {
             + "]",
         MERGED,
         free);
+  }
+
+  @Test
+  void fullDayCanBeImported() throws Exception {
+    for (int minute = 0; minute < 1440; minute++) {
+      store.assertApplied(
+          "book_dock", formatBooking("b" + minute, minute, minute + 1, ZoneOffset.UTC));
+    }
+    String key = "dock/D/2027-03-01";
+
+    String verdict =
+        FreightStore.formatVerdict(
+            store
+                .connectCaller("hq", Role.ADMIN)
+                .importRecords("region", Map.of(key, store.getRecord("site", key)), false));
+    assertThat(verdict).isIn("APPLIED", "limit_exceeded");
+    ExpectedFailure.expectFailure(
+        "full-dock-day-import", () -> assertThat(verdict).isEqualTo("APPLIED"));
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
-import io.oxbow.testkit.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,14 +155,18 @@ class ImportedHoldingTest {
     headquarters.assertApplied("put_records", "'records':{'%s':null}".formatted(key));
   }
 
-  @Test
-  void storedHoldingWithAListAsItsHolderSiteCanBeDeleted() throws Exception {
-    store.putRecord("site", "reservation/r", "{'sku':'A','quantity':1,'holder_site':[17]}");
+  @ParameterizedTest
+  @ValueSource(strings = {"17.5", "[17]", "{'id':17}"})
+  void storedHoldingWhoseHolderSiteIsNoTextCanBeChanged(String holderSite) throws Exception {
+    String field = ",'holder_site':" + holderSite + "}";
+    store.putRecord("site", "reservation/r", "{'sku':'A','quantity':1" + field);
+    store.putRecord("site", "pallet/P", "{'holder':'h'" + field);
+    store.putRecord("site", "booking/b", "{'dock':'D'," + SLOT + field);
 
-    Outcome outcome =
-        headquarters.execute("put_records", "'records':{'reservation/r':null}").getOutcome();
-    ExpectedFailure.expectFailure(
-        "numeric-holder-site", () -> assertThat(outcome).isEqualTo(Outcome.APPLIED));
+    headquarters.assertApplied("put_records", "'records':{'reservation/r':null}");
+    headquarters.assertApplied(
+        "put_records", "'records':{'pallet/P':{'holder':'h','holder_site':'site'}}");
+    headquarters.assertApplied("cancel_booking", "'booking_id':'b'");
   }
 
   @Test

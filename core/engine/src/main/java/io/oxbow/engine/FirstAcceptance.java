@@ -68,10 +68,12 @@ public record FirstAcceptance(
 
   /**
    * Returns {@code copy}, a write that has just been created, with these facts. The site counts
-   * only if {@code caller} could have sent the write there, and the values only for their version.
+   * only if {@code caller} could have sent the write there, or for a retry, whose site is read from
+   * its stored original. The values count only for their version.
    */
   public Write applyTo(Write copy, Catalog catalog, Caller caller) {
-    boolean isSiteValid = catalog.getSite(site) != null && caller.isValidAt(site);
+    boolean isSiteValid =
+        catalog.getSite(site) != null && (copy.getRetry() != null || caller.isValidAt(site));
     Write marked = copy.withFirstCopy(isSiteValid ? site : copy.getSite(), wasDeferred);
     return observed == null || procedureVersion != copy.getProcedureVersion()
         ? marked

@@ -243,7 +243,11 @@ final class WriteContext implements WriteAccess {
 
   @Override
   public void addException(Frame frame, int site, int reason) {
-    String replicaSet = findReplicaSet(frame.getString(site));
+    // No expression can test for a string, so another type counts as an unknown site.
+    String replicaSet =
+        getWrite().getFormatVersion() >= 4 && !Encoding.isString(frame.getTag(site))
+            ? null
+            : findReplicaSet(frame.getString(site));
     if (causeCounts.merge(replicaSet, 1, Integer::sum) <= ExecutionLimits.MAX_CAUSES) {
       causes.add(
           new ExceptionCause(

@@ -68,6 +68,32 @@ class WriteContextTest {
         .isEmpty();
   }
 
+  @Test
+  void exceptionSiteThatIsNoStringIsUnknownFromWriteVersion4On() throws Exception {
+    WriteRequest request =
+        TestStore.createInline("{`update`:[{`exception`:{`code`:`late`,`site`:`dyn([17])`}}]}");
+    byte[] encoded = store.accept(request, TestStore.ADMIN, Catalog.HEADQUARTERS).getEncoded();
+
+    assertThat(store.commit(Write.wrap(encoded.clone())).getCauses())
+        .singleElement()
+        .matches(cause -> cause.replicaSet() == null);
+    encoded[0] = 3;
+    assertRejected(store.commit(Write.wrap(encoded)), "evaluation_error");
+  }
+
+  @Test
+  void onlyARetryKeepsAFirstSiteAtWhichItsCallerIsNotValid() throws Exception {
+    store.createPartition("first");
+    FirstAcceptance original = new FirstAcceptance("first", 0, /* wasDeferred= */ false, null);
+    WriteRequest call = createCall("noop", "{}");
+    Write resend = Write.create(call, SCANNER, "a", 0);
+    Write retry =
+        Write.create(call.withRetry(new ExceptionRetry(1, "id", "", 1L)), SCANNER, "a", 0);
+
+    assertThat(original.applyTo(resend, store.catalog, SCANNER).getFirstSite()).isEqualTo("a");
+    assertThat(original.applyTo(retry, store.catalog, SCANNER).getFirstSite()).isEqualTo("first");
+  }
+
   private void putRecords(int number) {
     store.records.put(RecordKey.of("held", "k"), encodeJson("{`n`:" + number + "}"));
     store.records.put(RecordKey.of("remote", "k"), encodeJson("{`n`:" + number + "}"));

@@ -72,6 +72,7 @@ final class CsvRowConverter {
     valueIndex = names.indexOf(ImportLayout.EXPORTED_VALUE);
     boolean isExported = header.isExported() && layout.readsExports();
     Set<String> exportedNames = new HashSet<>();
+    Set<String> typedNames = new HashSet<>();
     for (String field : layout.listAddressFields()) {
       indexesByField.put(field, names.indexOf(CsvHeader.normalizeName(field)));
     }
@@ -94,7 +95,7 @@ final class CsvRowConverter {
       if (isRepeated) {
         throw new InputException(header.lineNumber(), "column " + name + " appears twice");
       }
-      if (declaredTypes.containsKey(name) && names.indexOf(name) != index) {
+      if (isField && declaredTypes.containsKey(name) && !typedNames.add(name)) {
         throw new InputException(
             header.lineNumber(),
             "--type " + name + " fits two columns; export one of them, or JSON Lines");
@@ -103,7 +104,11 @@ final class CsvRowConverter {
         exportedIndexes.add(index);
       }
       boolean stored = layout.key() != null && isField && !isAddress[index];
-      types[index] = declaredTypes.getOrDefault(name, stored ? ColumnType.TEXT : ColumnType.SKIP);
+      // A declared type belongs to the field, and not to the export's own column of that name.
+      types[index] =
+          !isField && names.indexOf(name) != names.lastIndexOf(name)
+              ? ColumnType.SKIP
+              : declaredTypes.getOrDefault(name, stored ? ColumnType.TEXT : ColumnType.SKIP);
       isUndeclared[index] = stored && !declaredTypes.containsKey(name);
     }
     generator = JsonInput.MAPPER.createGenerator(value).setRootValueSeparator(null);

@@ -150,6 +150,17 @@ class ExportRoundTripTest {
   }
 
   @Test
+  void declaredTypeAppliesToTheFieldAndNotToTheAddressOfThatName() throws IOException {
+    Path file = exportFields("{\"key\":7,\"name\":\"old\"}", List.of("key", "name"));
+    Files.writeString(file, Files.readString(file).replace("old", "new"));
+
+    ImportRecord row = readRows(file, "{key}", Map.of("key", ColumnType.INTEGER)).getFirst();
+
+    assertThat(row.key()).isEqualTo("stock/A ");
+    assertThat(new String(row.value(), UTF_8)).isEqualTo("{\"key\":7,\"name\":\"new\"}");
+  }
+
+  @Test
   void largestStorableRecordIsImported() throws IOException {
     Path file = exportFields("{\"note\":\"" + "x".repeat(500 << 10) + "\"}", List.of());
     assertThat(readRows(file, null, Map.of())).hasSize(1);

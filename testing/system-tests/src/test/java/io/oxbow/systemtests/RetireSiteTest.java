@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.oxbow.api.ApiJson;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -59,6 +60,36 @@ class RetireSiteTest {
       assertThat(result.path("open_exceptions").asText()).isEqualTo("0");
     } finally {
       proxy.stop(0);
+      runForJson("cluster stop --dir %s", cluster);
+    }
+  }
+
+  @Test
+  void removedNodeOfAPeerSiteBlocksTheRetirementBeforeAnyChange() throws IOException {
+    Path cluster = directory.resolve("cluster");
+    runForJson(
+        "cluster start --dir %s --sites 2 --peers site-001,site-002 --base-port 0 --jvm-option hq=%s --jvm-option sites=%s",
+        cluster, TestClusters.QUICK_START_OPTION, TestClusters.QUICK_START_OPTION);
+    try {
+      JsonNode topology = ApiJson.MAPPER.readTree(cluster.resolve("topology.json").toFile());
+      topology
+          .withArrayProperty("nodes")
+          .removeIf(node -> node.path("name").asText().equals("site-001-c"));
+      Path topologyFile =
+          Files.writeString(directory.resolve("topology.json"), topology.toString());
+      String options =
+          "--topology %s --token-file %s".formatted(topologyFile, cluster.resolve("admin.token"));
+      runForJson("admin apply-topology " + options);
+
+      assertThat(runForError("admin retire-site site-002 " + options))
+          .contains("site-001-c was removed");
+      runForJson(
+          "write receive_stock partition=site-002 sku=A quantity=1 --node site-002-a --dir %s",
+          cluster);
+
+      runForJson("admin revoke --principal node:site-001-c --force " + options);
+      runForJson("admin retire-site site-002 " + options);
+    } finally {
       runForJson("cluster stop --dir %s", cluster);
     }
   }

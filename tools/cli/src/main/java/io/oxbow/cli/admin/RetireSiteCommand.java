@@ -60,7 +60,11 @@ final class RetireSiteCommand implements Runnable {
         throw new CommandException(
             "the topology has no node of " + siteName + ", so its tail cannot be checked");
       }
-      List<String> blockers = RemovedNodes.listBlockers(catalog, site);
+      // The seal also awaits the removed nodes of peer sites.
+      List<String> blockers =
+          catalog.getReplicaSetMembers(site.replicaSet()).stream()
+              .flatMap(member -> RemovedNodes.listBlockers(catalog, member).stream())
+              .toList();
       if (!blockers.isEmpty()) {
         throw new CommandException(String.join("; ", blockers));
       }

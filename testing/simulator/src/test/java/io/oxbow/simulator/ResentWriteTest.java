@@ -19,6 +19,7 @@ import io.oxbow.service.WriteSubmission;
 import io.oxbow.testkit.Simulation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +90,27 @@ final class ResentWriteTest extends SessionTestBase {
     }
 
     assertThat(isServed).isTrue();
+  }
+
+  @Test
+  void resendsResolveMoreReadTokensThanOneRequestAsksAbout() {
+    isolateNodes(OTHER_SITE_NODES);
+    List<SessionToken> readTokens = new ArrayList<>();
+    for (int sequence = 1; sequence <= 70; sequence++) {
+      new ScriptedScanner(cluster).logWrite(OTHER_SITE_NODE, createReceipt("other", sequence, 1));
+      readStock(OTHER_SITE_NODE);
+      readTokens.add(scanner.token);
+    }
+    scanner.token = SessionToken.EMPTY;
+    healNetwork();
+    isolateNodes(List.of(NODE_A));
+    scanner.logWrite(NODE_A, RECEIPT);
+    readStock(NODE_A);
+    WriteSubmission submission =
+        new WriteSubmission(RECEIPT, 1, true, WriteSubmission.Attempt.UNKNOWN, readTokens);
+
+    assertRefused(submit(NODE_B, scanner.getContext(), submission), ErrorCode.SESSION_AHEAD);
+    assertThat(submit(NODE_B, scanner.getContext(), submission)).isInstanceOf(WriteStatus.class);
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -50,10 +51,15 @@ final class FollowedReads {
   /** Asks the commit group about each token that {@code submission} waits for. */
   void resolveTokens(WriteSubmission submission) {
     List<SessionToken> readTokens = Objects.requireNonNullElse(submission.readTokens(), List.of());
-    Stream.concat(Stream.of(context.token()), readTokens.stream())
-        .filter(token -> !isCovered(token))
-        .distinct()
-        .limit(MAX_QUERY_COUNT)
+    Map<Boolean, List<SessionToken>> tokensByIsResolved =
+        Stream.concat(Stream.of(context.token()), readTokens.stream())
+            .filter(token -> !isCovered(token))
+            .distinct()
+            .collect(Collectors.partitioningBy(support::isTokenResolved));
+    // A resolved token needs no query, so each resend asks about further ones.
+    Stream.concat(
+            tokensByIsResolved.getOrDefault(true, List.of()).stream(),
+            tokensByIsResolved.getOrDefault(false, List.of()).stream().limit(MAX_QUERY_COUNT))
         .forEach(
             token ->
                 support.scheduleTokenResolution(

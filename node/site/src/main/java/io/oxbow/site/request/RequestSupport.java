@@ -49,6 +49,12 @@ public record RequestSupport(
     return settings.siteSessionWaitMillis() * (queries.isAvailable() ? CONNECTED_WAIT_FACTOR : 1);
   }
 
+  /** Returns whether the commit group has already named a CSN that covers {@code token}. */
+  boolean isTokenResolved(SessionToken token) {
+    long historyId = published.getPrefix().getPosition().getHistoryId();
+    return tokenResolutions.findCoveringCsn(historyId, token) != null;
+  }
+
   /**
    * Asks which CSN covers the token of {@code context}, which may name writes of another site, if
    * {@code isWaiting} still holds after a short delay. It then retries the waiting requests.

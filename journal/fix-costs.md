@@ -15,8 +15,3 @@ Each file `bug-NAME.md` has the cost of its own fix.
 Only the download differs by more than the runs do, by about 5%.
 
 An earlier series, with most of the fixes (`924bde89`), healed in 29.6, 14.4 and 13.5 s, against 13.6, 14.3 and 14.5 s. In its slow run the processors waited 1,073 s for their host, and the longest acknowledgement took 279 ms.
-
-## The waits of the 300-site storm
-
-[That run](fleet.md) had 392 waits of over 15 s for an acknowledgement, which were attributed to its overloaded load drivers. The storm above keeps about 24 of the 32 cores busy while it heals, so it is close to the largest that one machine
-carries with processors to spare. Its longest wait was 0.3 s. That does not show that 300 sites have none: the full-size run has not been repeated, and is not a pass.

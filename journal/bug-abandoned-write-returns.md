@@ -5,5 +5,5 @@
 - **Cause.** [The fix for expired verdicts](bug-second-recovery-drops-expired-writes.md) abandoned only the committed vector, which recovered writes do not advance.
 - **Fix.** A node that leaves a history without a report also abandons the entries of its earlier histories.
 - **Cost.** A recovery from an older backup does not bring those back once their verdicts have expired.
-- **Why the checks missed it.** No seed authorizes a history without a recovery.
+- **Why the checks missed it.** No seed authorized a history without a recovery.
 - **Test.** `RecoveryRetentionTest.recoveredWriteThatWasGivenUpDoesNotReturn`.

@@ -5,5 +5,5 @@
 - **Cause.** The node left its history after a report, so it abandoned nothing. A write without a verdict was reported whatever the restores said.
 - **Fix.** The first restore after the node's CSN decides. If that had no recovery, the node reports no committed write without a verdict, and abandons what followed that fork point.
 - **Cost.** None.
-- **Why the checks missed it.** No seed authorizes a history without a recovery.
+- **Why the checks missed it.** No seed authorized a history without a recovery.
 - **Test.** `RecoveryRetentionTest.givenUpWriteOfASiteThatMissedTheAuthorizationDoesNotReturn`.

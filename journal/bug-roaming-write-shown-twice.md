@@ -10,6 +10,6 @@
   It is cut off, and gets the receipt of S without a token: a resend in the first history, and a new write in the second. The right stock is 5 in one and 10 in the other. It could only defer the write, and so would have to defer every new session's writes while it is cut.
 - **Not chosen.** A resend with `observations` or a token shows that it is one, but not whether it has committed. The only bound that a site has on expired marks is its own seal, which every expiring reservation advances.
   Deferring the resends from before that seal would refuse the reads of ordinary scanners that move between two cut sites.
-- **Cost.** One more record for each session and partition in a command, in unshared partitions too. A dead site node delays the expiry of the last verdicts of the sessions that share a partition with it, until it is replaced or removed.
+- **Cost.** One more record for each session and partition in a command, in unshared partitions too. A dead site node delays the expiry of the last verdicts of the sessions that share a partition with it, until it is replaced, or removed and revoked.
 - **Why the checks missed it.** The oracle waived the check for every write that was older than the retention. It now waives it only for a copy that was accepted at a CSN past a verdict that may have expired, or at a site that has lost a disk.
 - **Test.** `DuplicateWriteTest.retryIsHiddenAtASiteThatGotThePartitionAfterTheCommit` and `marksOutliveTheRetentionWhileACutSiteMayHoldACopy`. `retryThatFollowsTheExpiryOfItsMarksIsHiddenAtACutSite` is expected to fail.

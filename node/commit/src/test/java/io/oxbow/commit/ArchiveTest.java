@@ -12,9 +12,11 @@ import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.Histories;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.LoggedWrite;
+import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
@@ -401,8 +403,12 @@ final class ArchiveTest {
 
   /** Also leaves out the fork vectors that the restore of {@code generation} has added. */
   private List<Effect> listReplayedRecords(int generation) {
+    List<RecordKey> prefixes =
+        Stream.of("hq", "site-1", "site-2")
+            .map(set -> new SetRecords(set).createForkOriginPrefix(generation))
+            .toList();
     return listAllRecords().stream()
-        .filter(record -> record.version() != Histories.getStartCsn(generation))
+        .filter(record -> prefixes.stream().noneMatch(record.key()::startsWith))
         .toList();
   }
 

@@ -136,8 +136,7 @@ final class OperationAudit implements Participant {
   }
 
   private void checkFollowedReads(Submission submission) {
-    // A device drops its read guarantees only after the loss of a disk.
-    if (submission.verdictCsn == 0 || run.hasLostSiteDisk()) {
+    if (submission.verdictCsn == 0) {
       return;
     }
     for (WriteId id : submission.followedIds) {

@@ -1,5 +1,6 @@
 package io.oxbow.simulator;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.checker.Check;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.Operation;
@@ -14,6 +15,8 @@ import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.service.NodeService;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.site.node.SiteNode;
 import io.oxbow.testkit.SimulatedNode;
@@ -37,6 +40,8 @@ final class RestoreLedger {
   /** The CSN of each write's latest verdict, or 0. */
   private final Map<WriteId, Long> verdictCsns = new LinkedHashMap<>();
 
+  private final Map<WriteId, Long> creationMillis = new HashMap<>();
+
   /** The site of each acknowledged write that is sent nowhere else, and never again. */
   private final Map<WriteId, String> finalSites = new HashMap<>();
 
@@ -58,11 +63,34 @@ final class RestoreLedger {
 
   WriteRequest createRequest(WriteId id, Operation operation) {
     verdictCsns.put(id, 0L);
+    creationMillis.put(id, run.getNowMillis());
     run.recorder()
         .recordEvent(
             new HistoryEvent.Write(id.session(), id.sequence(), operation, List.of(), false));
     return WriteRequest.createCall(
         id.session(), id.sequence(), operation.procedure(), operation.arguments());
+  }
+
+  /** Returns whether the reply refuses the write as expired, which must not be early. */
+  boolean checkExpiredReply(WriteRequest request, @Nullable List<WriteResult> results) {
+    boolean isExpired =
+        results != null
+            && results.getFirst() instanceof Refusal refusal
+            && refusal.code() == ErrorCode.EXPIRED;
+    if (isExpired) {
+      checkExpiry(request.getId(), "was refused as expired");
+    }
+    return isExpired;
+  }
+
+  /** No client of a restore acknowledges a verdict, so each has the longer retention. */
+  private void checkExpiry(WriteId id, String event) {
+    long ageMillis = run.getNowMillis() - creationMillis.getOrDefault(id, 0L);
+    if (ageMillis < run.ledger().getVerdictRetentionMillis()) {
+      run.recorder()
+          .addViolation(
+              Check.EXACTLY_ONE_VERDICT, "%s %s after %d ms".formatted(id, event, ageMillis));
+    }
   }
 
   void recordFinalSite(WriteId id, String site) {
@@ -154,6 +182,9 @@ final class RestoreLedger {
     }
     run.recorder().recordVerdict(WriteStatus.fromVerdict(id.session(), verdict), false);
     verdictCsns.replace(id, verdict.csn());
+    if (verdict.hasReason("rejected_before_restore")) {
+      checkExpiry(id, "has lost its reason");
+    }
     if (discardedWrites.containsKey(id)) {
       run.recorder()
           .addViolation(

@@ -114,7 +114,7 @@ final class RestoreReader implements Participant {
                     .recordEvent(new HistoryEvent.Acknowledgement(session, request.sequence()));
                 token = answer.token();
                 scheduleStep(this::runStep);
-              } else if (isForked || SequentialWriters.hasExpired(results)) {
+              } else if (ledger.checkExpiredReply(request, results) || isForked) {
                 isForked = true;
                 scheduleStep(this::runStep);
               } else {

@@ -165,14 +165,16 @@ final class ScannerReads {
                       isPointRead ? HistoryEvent.Extent.KEY : HistoryEvent.Extent.PREFIX,
                       page.csn(),
                       Recorder.toReadRecords(page.records()),
-                      new HistoryEvent.SessionContext(
-                          current.name,
-                          minimumCsn,
-                          writtenSequence,
-                          current.issuedSequence,
-                          isExclusive,
-                          startMicros,
-                          getNowMicros())));
+                      hasDroppedGuarantees
+                          ? HistoryEvent.SessionContext.NONE
+                          : new HistoryEvent.SessionContext(
+                              current.name,
+                              minimumCsn,
+                              writtenSequence,
+                              current.issuedSequence,
+                              isExclusive,
+                              startMicros,
+                              getNowMicros())));
           seenCsn = Math.max(seenCsn, page.csn());
         });
   }
@@ -187,7 +189,7 @@ final class ScannerReads {
         result -> {
           openReadCount--;
           RecordPage page = result.value();
-          if (page != null && !hasDroppedGuarantees) {
+          if (page != null) {
             onPage.accept(nodeNames.get(result.nodeIndex()), page);
           }
           onEnd.accept(page != null);

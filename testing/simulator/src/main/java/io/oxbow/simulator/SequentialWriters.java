@@ -1,11 +1,9 @@
 package io.oxbow.simulator;
 
-import io.oxbow.api.ErrorCode;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.Operation;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteRequest;
-import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
@@ -106,7 +104,7 @@ final class SequentialWriters {
                     context, List.of(new WriteSubmission(request)), 300, responder),
             answer -> {
               WriteStatus status = recordAcknowledgement(answer.value());
-              if (hasExpired(answer.value())) {
+              if (ledger.checkExpiredReply(request, answer.value())) {
                 roamingIds.remove(id);
               }
               if (!roamingIds.contains(id)) {
@@ -119,12 +117,6 @@ final class SequentialWriters {
                 startRoamingWrite(new WriteId(id.session(), id.sequence() + 1), answer.token());
               }
             });
-  }
-
-  static boolean hasExpired(@Nullable List<WriteResult> results) {
-    return results != null
-        && results.getFirst() instanceof Refusal refusal
-        && refusal.code() == ErrorCode.EXPIRED;
   }
 
   private @Nullable WriteStatus recordAcknowledgement(@Nullable List<WriteResult> results) {
@@ -153,7 +145,8 @@ final class SequentialWriters {
                 service.submitWrites(CONTEXT, List.of(new WriteSubmission(request)), 0, responder),
             answer -> {
               Runnable next = () -> sendUntilAcknowledged(site, request, onAcknowledged);
-              if (recordAcknowledgement(answer.value()) != null || hasExpired(answer.value())) {
+              if (recordAcknowledgement(answer.value()) != null
+                  || ledger.checkExpiredReply(request, answer.value())) {
                 next = onAcknowledged;
               }
               run.scheduleTask(run.getRandom().nextInt(2 * MEAN_PAUSE_MILLIS), next);

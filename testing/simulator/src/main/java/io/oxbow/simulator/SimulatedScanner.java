@@ -135,9 +135,10 @@ final class SimulatedScanner implements SessionObserver {
     reads.readRecords(drawPartition(), onEnd);
   }
 
-  /** Lets a write go on that follows the read of a lost write. Later reads are not checked. */
+  /** Lets a write go on that follows the read of a lost write. */
   void dropReadGuarantees() {
     for (SessionCore.Entry entry : core.listPendingWrites()) {
+      getSubmission(entry.write()).followedIds = List.of();
       run.ledger()
           .markGuaranteesDropped(new WriteId(entry.write().session(), entry.write().sequence()));
     }

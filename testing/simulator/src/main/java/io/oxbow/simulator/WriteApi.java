@@ -2,16 +2,22 @@ package io.oxbow.simulator;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.checker.Check;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.ReadView;
+import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responders;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.simulator.SimulatedCluster.Answer;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +61,8 @@ final class WriteApi {
         submissions.stream()
             .map(submission -> ledger.recordSubmission(context.caller(), submission))
             .toList();
+    BooleanSupplier wasCovered =
+        submissions.getFirst().writesFollowReads() ? probeCoverage(node, context) : () -> false;
     openSubmissionCount++;
     cluster.<List<WriteResult>>sendRequest(
         node,
@@ -63,6 +71,15 @@ final class WriteApi {
         answer -> {
           openSubmissionCount--;
           List<WriteResult> results = answer.value();
+          if (wasCovered.getAsBoolean()) {
+            recorder.incrementCount("covered_writes_that_follow_reads");
+          }
+          if (wasCovered.getAsBoolean() && isSessionAhead(answer)) {
+            recorder.addViolation(
+                Check.ALWAYS_WRITABLE,
+                "%s answered session_ahead for %s, after it had served a read with its token"
+                    .formatted(node, writes.getFirst()));
+          }
           if (results != null) {
             for (int index = 0; index < writes.size(); index++) {
               ledger.recordResult(node, writes.get(index), results.get(index));
@@ -72,6 +89,37 @@ final class WriteApi {
           }
           onAnswer.accept(answer);
         });
+  }
+
+  /**
+   * Reads with the token. The result shows whether the node has answered at once, and so from its
+   * own view. A later response may be a peer's.
+   */
+  private BooleanSupplier probeCoverage(String node, RequestContext context) {
+    AtomicBoolean isServed = new AtomicBoolean();
+    AtomicBoolean isCovered = new AtomicBoolean();
+    RecordKey key = RecordKey.of(SimulatedCluster.SHARED_PARTITION, "probe");
+    cluster.<RecordResult>sendRequest(
+        node,
+        TIMEOUT_MILLIS,
+        (service, _) -> {
+          service.getRecord(
+              context,
+              key,
+              ReadView.TENTATIVE,
+              Responders.create((_, _) -> isServed.set(true), _ -> {}));
+          isCovered.set(isServed.get());
+        },
+        _ -> {});
+    return isCovered::get;
+  }
+
+  private static boolean isSessionAhead(Answer<List<WriteResult>> answer) {
+    List<WriteResult> results = answer.value();
+    return results == null
+        ? hasCode(answer, ErrorCode.SESSION_AHEAD)
+        : results.getFirst() instanceof Refusal refusal
+            && refusal.code() == ErrorCode.SESSION_AHEAD;
   }
 
   void getWrite(

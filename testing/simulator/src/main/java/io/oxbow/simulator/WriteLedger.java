@@ -188,6 +188,10 @@ final class WriteLedger {
     return recorder.getLostDiskCount(cluster.getReplicaSet(site)) > 0;
   }
 
+  long getVerdictRetentionMillis() {
+    return retention.verdictMillis();
+  }
+
   boolean hasShortRetention() {
     return retention.verdictMillis() < RetentionSettings.DEFAULTS.verdictMillis();
   }
@@ -279,8 +283,8 @@ final class WriteLedger {
     }
   }
 
-  private static void addPrediction(SentWrite write, WriteStatus status) {
-    if (status.outcome() != Outcome.DEFERRED) {
+  private void addPrediction(SentWrite write, WriteStatus status) {
+    if (status.outcome() != Outcome.DEFERRED && !hasDroppedGuarantees(write.getId())) {
       write.predictions.add(status);
     }
   }

@@ -116,6 +116,7 @@ class SimulationTest {
             "reads_during_recovery",
             "forked_tokens",
             "followed_reads",
+            "covered_writes_that_follow_reads",
             "writes_ahead_of_reads",
             "fault_site_node_removal",
             "changed_verdicts",

@@ -14,7 +14,8 @@ import io.oxbow.runtime.MalformedDataException;
  * <ul>
  *   <li>{@code 'k' csn}: the recovery's report lists this write of the set.
  *   <li>{@code 'n' csn}: the position and any rejection of a write whose site may not follow the
- *       history, such as a retired one. Its nodes then know only the former verdict.
+ *       history, such as a retired one. Its nodes then know only the former verdict. Each later
+ *       recovery retains it.
  * </ul>
  */
 public record RecoveryNotes(String replicaSet) {

@@ -64,6 +64,37 @@ final class RetiredSiteRecoveryTest extends RecoveryTestBase {
     }
   }
 
+  /** The last restore starts from the first backup, or from one after the missed recovery. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void undoneWriteDoesNotReturnFromASiteThatMissesAnotherRecovery(boolean usesLaterBackup) {
+    startFleetWithArchive(archive);
+    WriteRequest mistake = createReceipt("mistake", 1, 999);
+    long mistakeCsn = fleet.commitWrite(OTHER_NODE, mistake).csn();
+    fleet.commitWrite(OTHER_NODE, createReceipt("mistake", 2, 50));
+    fleet.commitWrite(OTHER_NODE, createReservation("b", 1, 120));
+    PendingRestore undo = restoreWithUndo(archive, mistakeCsn);
+    fleet.cutSite(OTHER_SITE);
+    recoverHistory(undo, 5);
+    assertThat(readFinalStock()).isEqualTo(30);
+    for (int count = 0; count < 2; count++) {
+      recoverGroup(5);
+      assertThat(readFinalStock()).isEqualTo(100);
+    }
+    if (usesLaterBackup) {
+      runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    }
+
+    PendingRestore restore = restoreGroup();
+    network.healAll();
+    recoverHistory(restore, 600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(30);
+    assertThat(Values.toJavaMap(getVerdict(mistake).detail())).containsEntry("code", "undone");
+    recoverGroup(600);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(30);
+  }
+
   /** The site reports both receipts with their CSNs from before the first undo. */
   @Test
   void undoRejectsTheWriteOfASiteThatMissedThePreviousRestore() {

@@ -199,6 +199,7 @@ final class RecoveryWriter {
           keys.createPositionKey(session, position.getSequence(), position.getCsn()),
           csn,
           ByteString.copyFrom(new byte[] {1}).concat(position.getRejection()).toByteArray());
+      retainPosition(catalog, position, csn);
     }
     chunk.getCatalogChangesList().forEach(change -> stageCatalogChange(change, csn));
     chunk.getSessionEndsList().forEach(end -> stageSessionEnd(end, csn));
@@ -355,6 +356,21 @@ final class RecoveryWriter {
         note.setRejection(ReportCodec.encodeVerdict(current.withholdDetail()));
       }
       noteSets.forEach(replicaSet -> writePosition(replicaSet, note));
+    }
+  }
+
+  /**
+   * Stores a reported note again in the set that reported it, since the write's own site may miss
+   * this recovery too. A step of release 0.3.0 did not.
+   */
+  private void retainPosition(Catalog catalog, RecoveryNote note, long csn) {
+    String replicaSet = step.getStage().getReplicaSet();
+    if (!step.getRecordsPositions() || catalog.getReplicaSetMembers(replicaSet).isEmpty()) {
+      return;
+    }
+    RecordKey key = new RecoveryNotes(replicaSet).createPositionKey(note.getCsn());
+    if (read(key) == null) {
+      write(key, csn, note.toByteArray());
     }
   }
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,15 +122,20 @@ final class StoreReport {
         readNextRecord(
             runs.getPrefix(),
             afterKey,
+            Effect::version,
             run -> chunk.addScheduledRuns(ScheduledRuns.decodeRun(run)));
     lastRunKey = record == null ? null : record.key();
     return record == null ? 0 : record.getSizeBytes();
   }
 
   private long readPosition(ReportedWrites.Builder chunk, RecordKey afterKey) {
+    // A note that a later recovery retained has a newer version than the CSN that it names.
     Effect record =
         readNextRecord(
-            positionPrefix, afterKey, note -> chunk.addPositions(RecoveryNotes.decodeNote(note)));
+            positionPrefix,
+            afterKey,
+            note -> SetRecords.getKeyNumber(note.key()),
+            note -> chunk.addPositions(RecoveryNotes.decodeNote(note)));
     lastPositionKey = record == null ? null : record.key();
     return record == null ? 0 : record.getSizeBytes();
   }
@@ -138,12 +144,15 @@ final class StoreReport {
    * Returns the record after {@code afterKey}, and gives {@code onLost} the value of a lost one.
    */
   private @Nullable Effect readNextRecord(
-      RecordKey prefix, RecordKey afterKey, Consumer<byte[]> onLost) {
+      RecordKey prefix,
+      RecordKey afterKey,
+      ToLongFunction<Effect> getCsn,
+      Consumer<byte[]> onLost) {
     List<Effect> next = state.scan(prefix, afterKey, 1);
     if (next.isEmpty()) {
       return null;
     }
-    if (isLost.test(next.getFirst().version())) {
+    if (isLost.test(getCsn.applyAsLong(next.getFirst()))) {
       onLost.accept(next.getFirst().getLiveValue());
     }
     return next.getFirst();

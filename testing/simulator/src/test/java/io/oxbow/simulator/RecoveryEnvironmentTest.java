@@ -433,7 +433,8 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     assertThat(listExceptions(RestoreRunbook.THIRD_SITE + "-a")).isEmpty();
     assertThat(getVerdict(WriteRequest.createCall("a", 2, "noop", Map.of())).isRejected())
         .isFalse();
-    assertThat(listWrites()).noneMatch(write -> write.startsWith("changed"));
+    assertThat(getStatus()).containsEntry("recovered_writes", 2L);
+    assertThat(listWrites()).isEmpty();
   }
 
   /** Only the late site has seen the redefinition. The admin may have made a newer one. */

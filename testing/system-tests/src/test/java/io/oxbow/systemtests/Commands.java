@@ -54,8 +54,13 @@ public final class Commands {
   public static String runForError(String template, Object... values) {
     Result result = runCommand(template, values);
     assertThat(result.exitCode()).as("%s: %s", template, result).isNotZero();
-    assertThat(result.errors()).startsWith("oxbow: ").hasLineCount(1);
-    return result.errors();
+    // An import that takes over a second prints its progress first.
+    String errors =
+        result
+            .errors()
+            .replaceAll("(?m)^(Checked|Committed) [\\d,]+ (lines|of [\\d,]+ rows)\\R", "");
+    assertThat(errors).startsWith("oxbow: ").hasLineCount(1);
+    return errors;
   }
 
   /** Returns a command that runs in a JVM of its own, with both streams in its output. */

@@ -410,7 +410,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   boolean canTransferState() {
     return pass == null
         && displacedCopies.isEmpty()
-        && requiredCsns.isEmpty()
+        && requiredCsns.getReductionCount() == 0
         && sessions.stepScans(1);
   }
 

@@ -74,8 +74,8 @@ final class RequiredCsns {
                     || committed.covers(reduction.firstStamp()));
   }
 
-  boolean isEmpty() {
-    return published.isEmpty();
+  int getReductionCount() {
+    return published.size();
   }
 
   RequiredCsns copyPublished() {

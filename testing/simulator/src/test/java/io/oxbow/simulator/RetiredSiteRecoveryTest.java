@@ -240,15 +240,7 @@ final class RetiredSiteRecoveryTest extends RecoveryTestBase {
 
   @Test
   void replayWaitsUntilASiteThatWasAddedAndRetiredAfterTheBackupIsRegistered() {
-    fleet = new RecoveryCluster(1, SETTINGS, SITE, OTHER_SITE);
-    fleet.startSite(SITE);
-    fleet.startSite(OTHER_SITE);
-    runbook = RestoreRunbook.takeBackup(fleet, backup);
-    Map<String, Object> site = fleet.cluster.describeSite(THIRD_SITE, false, List.of());
-    commitCall("hq-1", "put_site", site);
-    fleet.startSite(THIRD_SITE);
-    fleet.commitWrite(THIRD_NODE, createReceipt("c", 1, 30));
-    retireSite(THIRD_SITE);
+    Map<String, Object> site = addAndRetireSiteAfterBackup();
 
     fleet.commitWrite("hq-1", createRecovery(restoreGroup(), 600));
     fleet.simulation.runFor(20_000);
@@ -262,6 +254,23 @@ final class RetiredSiteRecoveryTest extends RecoveryTestBase {
     assertThat(listWrites()).isEmpty();
   }
 
+  /** The wait ends while the replay is blocked, and the site's nodes need a moment to connect. */
+  @Test
+  void waitRestartsOnceARetiredSiteIsRegistered() {
+    Map<String, Object> site = addAndRetireSiteAfterBackup();
+    fleet.commitWrite(NODE_A, createReservation("a", 1, 20));
+    fleet.commitWrite("hq-1", createRecovery(restoreGroup(), 120));
+    fleet.simulation.runFor(130_000);
+    assertThat(getStatus().get("blockers").toString()).contains(THIRD_SITE);
+
+    commitCall("hq-1", "put_site", site);
+    retireSite(THIRD_SITE);
+
+    fleet.waitUntil(() -> getStatus().get("authorized").equals(true));
+    assertThat(readFinalStock()).isEqualTo(10);
+    assertThat(listWrites()).isEmpty();
+  }
+
   /** Registers and starts {@code site}, and returns the name of its node. */
   private String addSingleNodeSite(String site) {
     String node = site + "-a";
@@ -272,6 +281,20 @@ final class RetiredSiteRecoveryTest extends RecoveryTestBase {
     commitCall("hq-1", "put_site", arguments);
     fleet.startNodes(List.of(node));
     return node;
+  }
+
+  /** The site commits a receipt of 30. Returns its arguments for {@code put_site}. */
+  private Map<String, Object> addAndRetireSiteAfterBackup() {
+    fleet = new RecoveryCluster(1, SETTINGS, SITE, OTHER_SITE);
+    fleet.startSite(SITE);
+    fleet.startSite(OTHER_SITE);
+    runbook = RestoreRunbook.takeBackup(fleet, backup);
+    Map<String, Object> site = fleet.cluster.describeSite(THIRD_SITE, false, List.of());
+    commitCall("hq-1", "put_site", site);
+    fleet.startSite(THIRD_SITE);
+    fleet.commitWrite(THIRD_NODE, createReceipt("c", 1, 30));
+    retireSite(THIRD_SITE);
+    return site;
   }
 
   private void retireSite(String site) {

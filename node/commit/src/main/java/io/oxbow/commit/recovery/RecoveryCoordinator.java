@@ -227,11 +227,12 @@ final class RecoveryCoordinator {
     readState(
         view -> RecoveryBlockers.listBlockers(view, restore),
         blockers -> {
-          if (blockers.isEmpty()) {
+          Catalog catalog = state.getApplied().catalog();
+          // A site whose registration has just ended a blocker is not expected yet.
+          if (blockers.isEmpty() && (restore.authorized() || catalog.equals(retirementCatalog))) {
             LOG.info("replaying the reports of {} site nodes", unreplayedNodes.size());
             boolean hasAllReports =
                 incompleteSets.isEmpty() && restore.recoveryTimeoutSeconds() != 0;
-            Catalog catalog = state.getApplied().catalog();
             NotePlacement notes =
                 roster.createNotePlacement(catalog.getSites(), listExpectedSites(catalog));
             replayAfter(new ReplayPlanner(keys, incompleteSets, hasAllReports, notes), List.of());
@@ -245,6 +246,10 @@ final class RecoveryCoordinator {
     List<SiteRecord> sites = new ArrayList<>(catalog.getSites());
     sites.addAll(retiredSites);
     return sites;
+  }
+
+  private List<String> listExpectedSiteNames() {
+    return listExpectedSites(retirementCatalog).stream().map(SiteRecord::name).toList();
   }
 
   private boolean haveExpectedNodesReported(Catalog catalog, boolean isLateRound) {
@@ -299,8 +304,13 @@ final class RecoveryCoordinator {
               !restore.isRecovered() ? 0 : restore.authorized() ? authorizedCsn : Long.MAX_VALUE);
         },
         sites -> {
+          List<String> formerNames = listExpectedSiteNames();
           retiredSites = sites;
           retirementCatalog = catalog;
+          if (!restore.authorized() && !formerNames.containsAll(listExpectedSiteNames())) {
+            // The nodes of a new site could not report until now.
+            roundMillis = 0;
+          }
         });
   }
 

@@ -40,6 +40,7 @@ public final class QueryLink implements QueryClient.Transport, MessageLink.Handl
   private final ReconnectingLink connection;
   private final Map<Long, Pending> pendingQueries = new LinkedHashMap<>();
   private long lastQueryId;
+  private long lastQueryIdAtOpen;
   private long highestAnsweredQueryId;
   private long idleMillis;
 
@@ -104,6 +105,7 @@ public final class QueryLink implements QueryClient.Transport, MessageLink.Handl
 
   @Override
   public void onOpen(MessageLink link) {
+    lastQueryIdAtOpen = lastQueryId;
     pendingQueries.values().forEach(pending -> link.sendEncoded(pending.message()));
   }
 
@@ -152,7 +154,10 @@ public final class QueryLink implements QueryClient.Transport, MessageLink.Handl
       return;
     }
     pendingQueries.remove(queryId);
-    switchMember();
+    // An older query spent part of its timeout without this link, so it says nothing of the member.
+    if (queryId > lastQueryIdAtOpen) {
+      switchMember();
+    }
     pending.onFailure().accept(createUnreachableRefusal());
   }
 

@@ -56,7 +56,7 @@ final class ProvisionalPassTest {
 
   @Test
   void aDependencyThatOnlyARewriteReachesNeedsAFinalPass() {
-    applyTogether(site.buildReceipts(range(1, 10)), otherSite.buildReceipts(range(1, 10)));
+    applyTogether(site.buildReceipts(range(0, 10)), otherSite.buildReceipts(range(1, 10)));
     member.takeCount("commit_final_passes");
     applyTogether(otherSite.buildReceipts(range(0, 1)), site.buildDependencyOnALaterWrite());
 

@@ -146,12 +146,12 @@ final class TestBlocks {
   }
 
   /**
-   * Returns a reservation of SKU 0, a receipt that requires it and the block's last write, and that
-   * write, which is of another session and is rejected.
+   * Returns a reservation of two units of SKU 0, a receipt that requires it and the block's last
+   * write, and that write, which is of another session and is rejected.
    */
   Command.Section buildDependencyOnALaterWrite() {
     WriteRequest reservation =
-        createCall("reserve_stock", Map.of("sku", "0-sku", "reservation_id", "r", "quantity", 1L));
+        createCall("reserve_stock", Map.of("sku", "0-sku", "reservation_id", "r", "quantity", 2L));
     WriteRequest receipt =
         createCall("receive_stock", Map.of("sku", "bolt", "quantity", 1L))
             .withRequires(List.of(reservation.sequence()))

@@ -237,6 +237,33 @@ class CountTest {
   }
 
   @Test
+  void ownDeletionOfAnAbsentRecordDoesNotSupersedeACount() throws Exception {
+    FreightStore admin = cut.connectCaller("site", Role.ADMIN);
+    admin.assertApplied("put_records", "'records':{'stock/B':null}");
+    admin.assertApplied("count_stock", "'sku':'B','counted':7");
+    headquarters.assertApplied("receive_stock", "'sku':'B','quantity':2");
+
+    String verdict = store.commitWrites(admin).getLast();
+    assertThat(verdict).matches("APPLIED.*|count_superseded");
+    ExpectedFailure.expectFailure(
+        "deletion-of-absent-stock-supersedes-count",
+        () -> assertThat(verdict).startsWith("APPLIED"));
+  }
+
+  @Test
+  void stockRecordWithTheLongestKeyCanBeImported() throws Exception {
+    FreightStore admin = new FreightStore().connectCaller("hq", Role.ADMIN);
+    String key = "stock/" + "A".repeat(RecordKey.MAX_KEY_BYTES - "stock/".length());
+
+    String verdict =
+        FreightStore.formatVerdict(
+            admin.execute("put_records", "'records':{'%s':{'available':1}}".formatted(key)));
+    assertThat(verdict).isIn("APPLIED", "evaluation_error");
+    ExpectedFailure.expectFailure(
+        "long-stock-key-rejected", () -> assertThat(verdict).isEqualTo("APPLIED"));
+  }
+
+  @Test
   void ownDeletionDoesNotSupersedeACount() throws Exception {
     FreightStore admin = cut.connectCaller("site", Role.ADMIN);
     admin.assertApplied("put_records", "'records':{'stock/A':null}");

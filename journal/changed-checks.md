@@ -16,6 +16,8 @@ marked with *, which it has not read. Every seed draws differently from 0.3.0, s
 | `CutoffRuleTest`, `FleetChangeTest` | A dead node's block of the seal ends with its removal and revocation, not with the removal alone | A removed node may still upload a pick |
 | `ArchiveTest.listReplayedRecords`* | Two comparisons omit the fork vectors of the last restore | The lost history cannot have them |
 | `ReusedIdTest` | The expected failure has a narrower scenario | The earlier one now passes, as a test of its own |
+| `ProvisionalPassTest` | One set-up has too few units in place of no stock record. No assertion changed | An absent record is now followed by a read of its deletion marker, and the block no longer needed its final pass |
+| `Commands.runForError` | It skips an import's progress lines | They depend on the machine's speed |
 
 ## Release 0.3.0
 
@@ -35,4 +37,6 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 - A write that `authorize-history` gives up may still run if a node has a copy in its tail. The first form of that check failed on seeds 225 and 237 for this reason. Seed 29 showed that a site which misses an authorization still reports to a recovery from the same backup, because nothing that it reaches knows of that authorization. `RestoreLedger.recordRestore` excuses [that open bug](bug-older-backup-returns-given-up-writes.md).
 - A node that loses power before it has noticed its peers' failure keeps its last committed writes alone. The seeds do not excuse that.
 - The simulator has no HTTP layer, so `RestoreReader` applies `ForkCheck` itself.
+- `checkExpiry` measures from a write's creation, so an early expiry after a long cut passes. Any site's disk loss makes the scanners drop their read guarantees, and such predictions also escape the check of `conflict_reported`.
+- Seed 6400125 failed at `0834b5b6`: after a restore with expired verdicts, two roaming sessions ran out of order. It passes at `ad237768`, perhaps only because its trace changed. Its cause is unknown.
 - About one new seed in 300 failed while the fixes of 0.3.0 were made, so more seeds will probably find more bugs.

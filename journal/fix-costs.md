@@ -1,4 +1,4 @@
-# What the fixes of release 0.3.0 cost
+# What the fixes of releases 0.3.0 and 0.4.0 cost
 
 `./oxbow bench storm --sites 17 --cut-sites 7 --backlog 400000` ran alternately on both builds, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores. Nothing was tuned, and no run had a violation.
 Each file `bug-NAME.md` has the cost of its own fix.
@@ -15,3 +15,18 @@ Each file `bug-NAME.md` has the cost of its own fix.
 Only the download differs by more than the runs do, by about 5%.
 
 An earlier series, with most of the fixes (`924bde89`), healed in 29.6, 14.4 and 13.5 s, against 13.6, 14.3 and 14.5 s. In its slow run the processors waited 1,073 s for their host, and the longest acknowledgement took 279 ms.
+
+## Release 0.4.0
+
+The same method, in a later series. No run had a violation.
+
+| Figure | 0.2.0 (`ffac2f10`) | 0.4.0 (`1b8c804a`) |
+| --- | --- | --- |
+| Heal time, s | 24.5, 15.4, 15.0 | 18.7, 14.8, 14.8 |
+| Acknowledgement p99, ms | 77, 32, 35 | 35, 29, 30 |
+| Longest acknowledgement in the heal, the cut or the backlog's build, ms | 313, 115, 174 | 163, 166, 131 |
+| CPU time of the heal, s | 492, 356, 345 | 432, 360, 348 |
+| Downloaded bytes for each write | 37.2, 36.0, 35.9 | 39.1, 38.9, 38.5 |
+| Time that the processors waited for their host, s | 427, 49, 28 | 61, 3, 25 |
+
+Again only the download differs by more than the runs do, by about 7%.

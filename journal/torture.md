@@ -78,3 +78,7 @@ The fourth run repeats the failed seed with the fix for slow flushes. The machin
 fetched an added partition, and the run completed no prefetch. That was not investigated.
 
 The fifth run counted one verdict more than acknowledgements. A roaming scanner's write got `sequence_gap` at two nodes, and the next reply acknowledged its successor. The write had one verdict and one CSN.
+
+## Release 0.4.0
+
+Seed 198933312807470 passed 30 minutes of the warehouse workload with 200,000 records at `56ff7c3d`, on five sites and at a machine load of 100 to 230. It had 2,542,867 writes, and a longest verdict gap of 8.8 s. It completed no prefetch.

@@ -38,5 +38,4 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 - A node that loses power before it has noticed its peers' failure keeps its last committed writes alone. The seeds do not excuse that.
 - The simulator has no HTTP layer, so `RestoreReader` applies `ForkCheck` itself.
 - `checkExpiry` measures from a write's creation, so an early expiry after a long cut passes. Any site's disk loss makes the scanners drop their read guarantees, and such predictions also escape the check of `conflict_reported`.
-- Seed 6400125 failed at `0834b5b6`: after a restore with expired verdicts, two roaming sessions ran out of order. It passes at `ad237768`, perhaps only because its trace changed. Its cause is unknown.
 - About one new seed in 300 failed while the fixes of 0.3.0 were made, so more seeds will probably find more bugs.

@@ -98,10 +98,8 @@ final class StagedPositions {
     long firstSequence =
         Math.max(1, lastSequence - (isEstimated(recovered.report()) ? MAX_GAP_LENGTH : 0));
     StagedPosition position = null;
-    for (long sequence = lastSequence;
-        position == null && sequence >= firstSequence && !record.isDecided(sequence);
-        sequence--) {
-      position = readPosition(session, sequence);
+    for (long sequence = lastSequence; position == null && sequence >= firstSequence; sequence--) {
+      position = record.isDecided(sequence) ? null : readPosition(session, sequence);
     }
     return position;
   }

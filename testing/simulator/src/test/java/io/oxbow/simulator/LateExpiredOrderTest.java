@@ -1,0 +1,51 @@
+package io.oxbow.simulator;
+
+import static io.oxbow.simulator.RecoveryCluster.COMMIT_SETTINGS;
+import static io.oxbow.simulator.RecoveryCluster.NODE_A;
+import static io.oxbow.simulator.RecoveryCluster.NODE_B;
+import static io.oxbow.simulator.RecoveryCluster.SITE;
+import static io.oxbow.simulator.RecoveryCluster.createReceipt;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.commit.CommitSettings;
+import io.oxbow.commit.settings.RetentionSettings;
+import io.oxbow.engine.WriteRequest;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+final class LateExpiredOrderTest extends RecoveryTestBase {
+  /** The session's second write runs in the first round, and the other two in a late one. */
+  @Test
+  void lateWritesKeepTheirOrderAcrossAWriteThatHasRun() throws Exception {
+    RetentionSettings retention =
+        SettingsRecords.replaceComponents(
+            COMMIT_SETTINGS.retention(),
+            Map.of("acknowledgedVerdictMillis", 5000L, "sweepMillis", 100));
+    CommitSettings settings =
+        SettingsRecords.replaceComponents(COMMIT_SETTINGS, Map.of("retention", retention));
+    runbook = RestoreRunbook.startFleetAndBackUp(1, SETTINGS, settings, backup);
+    fleet = runbook.fleet();
+    network = fleet.simulation.getNetwork();
+    List<WriteRequest> writes =
+        List.of(
+            createReceipt("a", 1, 500), createReceipt("a", 2, 1), createReservation("a", 3, 500));
+    List<String> nodes = List.of(NODE_A, OTHER_NODE, NODE_B);
+    fleet.commitWrite(NODE_A, createReceipt("unacknowledged", 1, 1));
+    for (int index = 0; index < writes.size(); index++) {
+      fleet.commitWrite(nodes.get(index), writes.get(index));
+      runbook.waitForCommonStock();
+    }
+    fleet.simulation.runFor(30_000);
+    fleet.commitWrite(
+        NODE_A, WriteRequest.createCall("a", 4, "noop", Map.of()).withAcknowledgedSequence(3));
+    fleet.simulation.runFor(120_000);
+
+    fleet.cutSite(SITE);
+    recoverHistory(restoreGroup(), 0);
+    fleet.simulation.runFor(20_000);
+    network.healAll();
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(102);
+  }
+}

@@ -9,6 +9,6 @@
 - **Gaps of the first version,** which a second tester found. The original's observation hid an expiry that the retry's node had seen, so a retry's first execution now also runs on fresh observations (`RetryTest`).
   A deferred original may have observed no holding, so the pack refuses its retry. The retry of a resent write keeps that write's first site.
 - **Rejected.** Refusing every retry of these procedures ends the chains too. Letting each procedure observe `write_id()` needs no new format, but adds 7 bytes to every reservation, and leaves custom procedures unprotected.
-- **Cost.** Write format 4, with 8 more bytes in a retry, and so link protocol 4. A freight write of release 0.1.0 has no retry if its procedure now observes.
+- **Cost.** Write format 4, with 8 more bytes in a retry, and so link protocol 4. It also [refused too many retries](bug-old-exception-has-no-retry.md).
 - **Why the checks missed it.** No test reused an id between a rejection and its retry.
 - **Tests.** `CommandLineTest.retryActsOnlyOnTheHoldingThatItsWriteSaw`, `ExceptionApiTest.retryNeedsAnObservationForEachOfTheLatestVersions` and `WriteTest.onlyARetryOfVersion4HasTheIdOfItsOriginal`.

@@ -331,7 +331,7 @@ class CountTest {
     assertThat(catalog.getProcedure("count_stock", 1).procedure().refusesRetry("count_superseded"))
         .isTrue();
     assertThat(pick.refusesRetry("holding_changed")).isTrue();
-    assertThat(pick.refusesRetry("deferred")).isTrue();
+    assertThat(pick.refusesRetry("unobserved")).isTrue();
     assertThat(pick.refusesRetry("unknown_reservation")).isFalse();
   }
 

@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ContestedRecords;
+import io.oxbow.engine.DeferredObservations;
 import io.oxbow.engine.ExceptionLocation;
 import io.oxbow.engine.ExceptionRetry;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.FirstAcceptance;
 import io.oxbow.engine.IndexStep;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.PartitionSet;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
+import io.oxbow.engine.RetryObservations;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.SplitRecords;
@@ -111,9 +114,20 @@ final class FreightStore {
     return execution;
   }
 
-  /** Runs the retry of the last write of {@code cut}, for an exception at this caller's site. */
+  /**
+   * Runs the retry of the last write of {@code cut}, for an exception at this caller's site.
+   * Returns null if that write has no retry.
+   */
   Execution retryLastWrite(FreightStore cut) throws WriteRefusedException {
     Write original = cut.acceptedWrites.getLast();
+    FirstAcceptance acceptance =
+        RetryObservations.createAcceptance(
+            catalog,
+            original,
+            catalog.getProcedure(original.getProcedure(), WriteRequest.LATEST_VERSION));
+    if (acceptance == null) {
+      return null;
+    }
     long csn = SEQUENCE.incrementAndGet();
     String site = caller.sites().getFirst();
     records.put(
@@ -123,7 +137,17 @@ final class FreightStore {
         WriteRequest.createCall("retry", csn, original.getProcedure(), original.getArgs())
             .withRetry(new ExceptionRetry(csn, "id" + csn, "", original.computeIdHash()));
     return applyWrite(
-        validator.validate(catalog, request, caller, site, 0).withObserved(original.getObserved()));
+        acceptance.applyTo(validator.validate(catalog, request, caller, site, 0), catalog, caller));
+  }
+
+  /** Accepts a call as a node that lags: deferred, with the observations of its view. */
+  void deferObservedCall(String procedure, String fields) throws WriteRefusedException {
+    Write write =
+        validator.validate(
+            catalog, createCall(procedure, fields), caller, caller.sites().getFirst(), 0);
+    acceptedWrites.add(
+        write.withPrediction(
+            DeferredObservations.observeView(executor, catalog, write, new SortedReader(records))));
   }
 
   /** Accepts a call as a node that does not hold its partition: deferred, without observations. */

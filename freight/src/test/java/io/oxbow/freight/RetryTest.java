@@ -3,6 +3,8 @@ package io.oxbow.freight;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.Role;
+import io.oxbow.engine.value.Values;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,5 +28,42 @@ class RetryTest {
     store.putRecord("site", "reservation/r", "{'sku':'A','quantity':5," + fields + "}");
 
     assertThat(FreightStore.formatVerdict(store.retryLastWrite(cut))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, APPLIED", "2, holding_changed"})
+  void deferredPickIsRetriedOnTheReservationThatItsNodeSaw(int holdingId, String expected)
+      throws Exception {
+    FreightStore store = new FreightStore().connectCaller("site", Role.SUPERVISOR);
+    String reservation = "{'sku':'A','quantity':5,'holder_principal':'ana','holding_id':%d}";
+    store.putRecord("site", "reservation/r", reservation.formatted(1));
+    FreightStore cut = store.cutSite("site");
+    cut.deferObservedCall("pick_stock", "'reservation_id':'r'");
+    store.putRecord("site", "reservation/r", reservation.formatted(holdingId));
+
+    assertThat(FreightStore.formatVerdict(store.retryLastWrite(cut))).isEqualTo(expected);
+  }
+
+  @Test
+  void deferredPickThatSawNoReservationHasNoRetry() throws Exception {
+    FreightStore store = new FreightStore().connectCaller("site", Role.SUPERVISOR);
+    FreightStore cut = store.cutSite("site");
+    cut.deferObservedCall("pick_stock", "'reservation_id':'r'");
+    assertThat(store.retryLastWrite(cut)).isNull();
+
+    cut.deferCall("pick_stock", "'reservation_id':'r'");
+    assertThat(store.retryLastWrite(cut)).isNull();
+  }
+
+  @Test
+  void stockChangeWithoutObservationsIsListedIfItsRetryFollowsACount() throws Exception {
+    FreightStore store = new FreightStore().connectCaller("site", Role.SUPERVISOR);
+    FreightStore cut = store.cutSite("site");
+    cut.deferCall("reserve_stock", "'sku':'A','reservation_id':'r','quantity':1");
+    store.putRecord("site", "stock/A", "{'available':5,'count_id':7}");
+
+    assertThat(store.retryLastWrite(cut).getCauses())
+        .extracting(cause -> Values.toJavaMap(cause.reason()).get("code"))
+        .containsExactly("concurrent_count");
   }
 }

@@ -3,16 +3,22 @@ package io.oxbow.freight;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Records and pending writes of the packs of earlier releases, after this one is registered. */
 class UpgradeTest {
@@ -145,6 +151,62 @@ class UpgradeTest {
     assertThat(FreightStore.formatVerdict(headquarters.cutSite("site").executeRequest(pick)))
         .isEqualTo("reservation_expired");
     assertThat(headquarters.commitWrites(cut)).containsExactly("APPLIED");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          reserve_stock  ; 'sku':'B','reservation_id':'s','quantity':1
+          receive_stock  ; 'sku':'B','quantity':1
+          transfer_stock ; 'sku':'B','to_partition':'region','quantity':1
+          reserve_order  ; 'reservation_id':'s','lines':[{'sku':'B','quantity':1}]
+          """)
+  void oldStockChangeIsRetriedAndListedOnlyAfterACount(String procedure, String fields)
+      throws Exception {
+    cut.execute(procedure, fields);
+    FreightStore supervisor = registerPack().connectCaller("second", Role.SUPERVISOR);
+    supervisor.assertApplied("receive_stock", "'sku':'B','quantity':5");
+
+    Execution uncounted = supervisor.retryLastWrite(cut);
+    supervisor.records.remove(RecordKey.of("site", "reservation/s"));
+    supervisor.putRecord("site", "stock/B", "{'available':5,'count_id':7}");
+    Execution counted = supervisor.retryLastWrite(cut);
+
+    assertThat(List.of(uncounted, counted)).allMatch(run -> run.getOutcome() == Outcome.APPLIED);
+    assertThat(uncounted.getCauses()).isEmpty();
+    assertThat(counted.getCauses())
+        .extracting(cause -> Values.toJavaMap(cause.reason()).get("code"))
+        .containsExactly("concurrent_count");
+  }
+
+  @Test
+  void oldMoveWithoutAHolderIsRetried() throws Exception {
+    cut.assertApplied("move_pallet", MOVE);
+    FreightStore supervisor = registerPack().connectCaller("second", Role.SUPERVISOR);
+
+    assertThat(FreightStore.formatVerdict(supervisor.retryLastWrite(cut))).isEqualTo("APPLIED");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          pick_stock     ; 'reservation_id':'r'
+          release_stock  ; 'reservation_id':'r'
+          cancel_booking ; 'booking_id':'b'
+          release_pallet ; 'pallet_id':'P','holder':'x'
+          move_pallet    ; 'pallet_id':'P','holder':'x','from':'A','to':'B'
+          """)
+  void oldChangeOfAHoldingHasNoRetry(String procedure, String fields) throws Exception {
+    cut.execute(procedure, fields);
+
+    assertThat(registerPack().connectCaller("second", Role.SUPERVISOR).retryLastWrite(cut))
+        .isNull();
   }
 
   private static void registerRelease(FreightStore fleet, String release) throws Exception {

@@ -116,7 +116,8 @@ public final class WriteExecutor {
         : cutoff.addCauses(execution, false);
   }
 
-  private Execution executeWithRights(
+  /** Ignores revocations and removed rights. */
+  Execution executeWithRights(
       Catalog catalog, Write write, @Nullable SiteRecord site, RecordReader reader) {
     rows.reset(reader);
     counterKey = isCommitGroup ? null : findCounterKey(catalog, write, reader);

@@ -9,6 +9,7 @@ import io.oxbow.engine.ExceptionRetry;
 import io.oxbow.engine.FirstAcceptance;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.ProcedureRecord;
+import io.oxbow.engine.RetryObservations;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.Write;
@@ -18,11 +19,9 @@ import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.ListedException;
 import io.oxbow.replication.Verdict;
 import io.oxbow.service.WriteSubmission;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -96,11 +95,10 @@ public record ExceptionEntry(
             .withVersion(version)
             .withRejectOnPredictedConflict(true)
             .withRetry(new ExceptionRetry(csn, computeId(), note, write.computeIdHash()));
-    FirstAcceptance original = Objects.requireNonNull(FirstAcceptance.fromWrite(write));
-    return new WriteSubmission(request)
-        .withFirstAcceptance(
-            new FirstAcceptance(
-                original.site(), version, /* wasDeferred= */ false, original.observed()));
+    FirstAcceptance acceptance =
+        latest == null ? null : RetryObservations.createAcceptance(catalog, write, latest);
+    WriteSubmission submission = new WriteSubmission(request);
+    return acceptance == null ? submission : submission.withFirstAcceptance(acceptance);
   }
 
   public boolean isResolvedByRetry(UUID retryId) {
@@ -127,8 +125,7 @@ public record ExceptionEntry(
     ProcedureRecord latest = findLatestProcedure();
     if (latest != null
         && (latest.procedure().refusesRetry(getCode())
-            || (wasDeferred() && latest.procedure().refusesRetry("deferred"))
-            || !hasObservationsFor(latest))) {
+            || RetryObservations.createAcceptance(catalog, write, latest) == null)) {
       return "its arguments refer to an earlier state; check the present one, and send a new write";
     }
     // Elsewhere the write would have other rights, and its holdings would go to another site.
@@ -137,28 +134,12 @@ public record ExceptionEntry(
         : "only a node of " + write.getSite() + ", which accepted its write, can do that";
   }
 
-  private boolean wasDeferred() {
-    FirstAcceptance acceptance = FirstAcceptance.fromWrite(write);
-    return acceptance != null && acceptance.wasDeferred();
-  }
-
   private String formatRetrySession(UUID retryId) {
     return ExceptionRetry.SESSION_PREFIX + listed.getCsn() + "-" + retryId;
   }
 
   private @Nullable ProcedureRecord findLatestProcedure() {
     return catalog.getProcedure(write.getProcedure(), WriteRequest.LATEST_VERSION);
-  }
-
-  /** Returns whether the variables that {@code latest} observes begin those of the write. */
-  private boolean hasObservationsFor(ProcedureRecord latest) {
-    if (latest.version() == write.getProcedureVersion()) {
-      return true;
-    }
-    ProcedureRecord original =
-        catalog.getProcedure(write.getProcedure(), write.getProcedureVersion());
-    List<String> names = original == null ? List.of() : original.listObservedNames();
-    return Collections.indexOfSubList(names, latest.listObservedNames()) == 0;
   }
 
   /** Returns the reason of the rejection, else the first cause, else an empty map. */

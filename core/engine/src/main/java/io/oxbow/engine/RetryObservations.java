@@ -1,0 +1,119 @@
+package io.oxbow.engine;
+
+import io.oxbow.engine.procedure.Procedure;
+import io.oxbow.engine.value.Values;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the retry of a rejected write takes from that write. Its arguments refer to the state that
+ * it observed, so the retry never observes in its place.
+ *
+ * <p>A write can lack values, because its version observed fewer or its node did not hold a
+ * partition. A procedure with {@code observe_when_deferred} accepts the values of any older view.
+ * Its retry gets the missing ones from the oldest, the empty view, and counts as deferred.
+ */
+public final class RetryObservations {
+  private static final RecordReader EMPTY_VIEW =
+      new RecordReader() {
+        @Override
+        public byte @Nullable [] read(RecordKey key) {
+          return null;
+        }
+
+        @Override
+        public List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
+          return List.of();
+        }
+      };
+
+  private RetryObservations() {}
+
+  /**
+   * Returns the facts for a call of {@code latest} that retries {@code original}, or null if they
+   * cannot keep that call from acting on a later state.
+   */
+  public static @Nullable FirstAcceptance createAcceptance(
+      Catalog catalog, Write original, ProcedureRecord latest) {
+    boolean wasDeferred =
+        original.wasFirstCopyDeferred() || original.getPredictedOutcome() == Outcome.DEFERRED;
+    Procedure procedure = latest.procedure();
+    // A list asks for each of its entries, and the names are parsed from the definition.
+    if (!wasDeferred
+        && original.getProcedureVersion() == latest.version()
+        && (original.getObserved() != null || !procedure.hasObservations())) {
+      return new FirstAcceptance(
+          original.getFirstSite(), latest.version(), wasDeferred, original.getObserved());
+    }
+    ProcedureRecord called = catalog.getProcedure(original);
+    List<String> calledNames = called == null ? List.of() : called.listObservedNames();
+    List<String> names = latest.listObservedNames();
+    int commonCount = Math.min(calledNames.size(), names.size());
+    if (!calledNames.subList(0, commonCount).equals(names.subList(0, commonCount))) {
+      return null;
+    }
+    List<@Nullable Object> values = decodeValues(original.getObserved());
+    int storedCount = values.size();
+    if (storedCount < names.size() && procedure.observesWhenDeferred()) {
+      values.addAll(
+          observeEmptyView(catalog, original, latest).stream().skip(storedCount).toList());
+    }
+    if (calledNames.size() < names.size() && values.size() < names.size()) {
+      return null;
+    }
+    boolean isCompleted = values.size() > storedCount;
+    if (isCompleted || wasDeferred) {
+      // A retry that its node defers cannot rely on the values either.
+      boolean isUnobserved =
+          storedCount < calledNames.size()
+              || Collections.frequency(values, null) > 0
+              || namesUnheldPartition(catalog, original);
+      if (procedure.refusesRetry("deferred")
+          || (isUnobserved && procedure.refusesRetry("unobserved"))) {
+        return null;
+      }
+    }
+    return new FirstAcceptance(
+        original.getFirstSite(),
+        latest.version(),
+        /* wasDeferred= */ isCompleted,
+        isCompleted ? Values.fromJava(values) : original.getObserved());
+  }
+
+  private static List<@Nullable Object> observeEmptyView(
+      Catalog catalog, Write original, ProcedureRecord latest) {
+    SessionKey session = original.getSessionKey();
+    Write call =
+        Write.create(
+            WriteRequest.createCall(
+                    session.getSession(), original.getSequence(), latest.name(), original.getArgs())
+                .withVersion(latest.version()),
+            new Caller(session.getPrincipal(), "", Role.ADMIN, original.getSite()),
+            original.getSite(),
+            original.getAcceptTimeMillis());
+    return decodeValues(
+        WriteExecutor.createForSite()
+            .executeWithRights(catalog, call, catalog.getSite(original.getSite()), EMPTY_VIEW)
+            .getObserved());
+  }
+
+  private static boolean namesUnheldPartition(Catalog catalog, Write write) {
+    List<String> held = catalog.getHeldPartitions(write.getSite());
+    return !write.getSite().equals(Catalog.HEADQUARTERS)
+        && Values.toJavaMap(write.getArgs()).values().stream()
+            .anyMatch(
+                argument ->
+                    argument instanceof String name
+                        && catalog.hasPartition(name)
+                        && !held.contains(name));
+  }
+
+  private static List<@Nullable Object> decodeValues(byte @Nullable [] observed) {
+    return observed == null
+        ? new ArrayList<>()
+        : new ArrayList<>((List<?>) Objects.requireNonNull(Values.toJava(observed)));
+  }
+}

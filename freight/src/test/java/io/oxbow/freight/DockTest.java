@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
-import io.oxbow.testkit.ExpectedFailure;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -110,9 +109,7 @@ class DockTest {
             store
                 .connectCaller("hq", Role.ADMIN)
                 .importRecords("region", Map.of(key, store.getRecord("site", key)), false));
-    assertThat(verdict).isIn("APPLIED", "limit_exceeded");
-    ExpectedFailure.expectFailure(
-        "full-dock-day-import", () -> assertThat(verdict).isEqualTo("APPLIED"));
+    assertThat(verdict).isEqualTo("APPLIED");
   }
 
   @Test

@@ -9,3 +9,13 @@
 - **Cost.** Removing a dead node no longer ends its block of the seal; revoking it does. A fleet with such nodes must revoke them at the upgrade, or those sites' reservations do not expire.
 - **Why the checks missed it.** The tests removed only a dead node without writes, and asserted that the seal then ended. They now revoke it too.
 - **Test.** `FleetChangeTest.expiryAwaitsThePickOfRemovedNodes`.
+
+## Why a removal alone cannot end the block
+
+The manual of release 0.2.0 said that removing a dead node ends its block. It also promised that a removed node still uploads its writes, that an expiry never takes what a site may have picked, and that a write
+accepted before a permission ended still runs. These cannot all hold. Compare two runs in which a silent node is removed: in one it is dead, and in the other it is cut off with an acknowledged pick. The commit group sees the same
+messages in both, for as long as the cut lasts. If it seals in the first run, it seals in the second, and rejects the pick. Only the operator knows which run it is, and the revocation states that the node will upload nothing more.
+
+So the promises about acknowledged writes hold, and the step that ends the block is the revocation. Making the removal revoke the node would lose those writes instead.
+The certificate's revocation, which that manual prescribed, does not suffice, because the catalog does not know whether the node has another.
+The other exception to these promises, a rolled-back disk, was in that manual too, for any node; it is [now limited](bug-expiry-after-disk-rollback.md) to one that starts without a peer.

@@ -1,11 +1,11 @@
-# An edited stock export stops at the rows that an earlier import committed
-
-This bug is open.
+# An edited export stopped at the rows that an earlier import had committed
 
 - **Found by** an independent tester (a model) of the clients.
-- **Symptom.** Some edited stock rows are imported, and then a changed file that has them too. It stops with "was changed after it was read", although nobody else wrote. The rejected chunk changes nothing.
-- **Cause.** `put_records` skips an outdated row only if it equals the stored record, in which `stock_rule` has set `count_id` and `count_time_ms`.
-- **Why it is open.** No fix was built. `put_records` cannot tell a rule's fields from another writer's. If the import named them, or left such rows out, its chunks and so its id would change, and an import that was begun earlier would repeat its other rows.
-  Export the named record again.
+- **Symptom.** Some edited stock rows were imported, and then a changed file that had them too. It stopped with "was changed after it was read", although nobody else wrote. The rejected chunk changed nothing.
+- **Cause.** `put_records` skipped an outdated row only if it equalled the stored record, in which `stock_rule` had set `count_id` and `count_time_ms`. The rules of reservations, pallets and bookings also add, keep or remove fields.
+- **Fix.** It runs the rules on such a row, discards their effects, and skips the row if the result is the stored record, apart from the rules' `generated_fields`. The import's chunks and its id are unchanged.
+- **Wrong first version.** A row with some fields is merged into the stored record, which hides another writer's change. Its edit of a generated field was then skipped silently. Such a field now has to match, unless the rule replaces it.
+- **Rejected.** Ignoring a list of fields without running the rules would need `holder_site` and `expires_at` in that list, and so could skip a real edit.
+- **Cost.** Program format 4 and link protocol 5. Only rules of that format take part, so logged writes keep their verdicts. An outdated row costs one run of its rules, within a second budget of 32,000,000 steps.
 - **Why the checks missed it.** They repeated only rows that no rule changes.
-- **Test.** `CountTest.editedStockRowCanBeImportedAgain`, an expected failure.
+- **Tests.** `CountTest.editedStockRowCanBeImportedAgain` and `EditedExportTest`.

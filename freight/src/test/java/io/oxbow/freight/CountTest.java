@@ -10,7 +10,6 @@ import io.oxbow.engine.Role;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.value.Values;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,10 +37,7 @@ class CountTest {
             .formatted(PutRecords.computeDigest(Values.fromJava(Map.of("available", 5))));
     admin.assertApplied("put_records", arguments);
 
-    String verdict = FreightStore.formatVerdict(admin.execute("put_records", arguments));
-    assertThat(verdict).isIn("APPLIED", "record_changed");
-    ExpectedFailure.expectFailure(
-        "edited-stock-export-stops", () -> assertThat(verdict).isEqualTo("APPLIED"));
+    admin.assertVerdict("put_records", arguments, "APPLIED");
   }
 
   @Test
@@ -243,11 +239,9 @@ class CountTest {
     admin.assertApplied("count_stock", "'sku':'B','counted':7");
     headquarters.assertApplied("receive_stock", "'sku':'B','quantity':2");
 
-    String verdict = store.commitWrites(admin).getLast();
-    assertThat(verdict).matches("APPLIED.*|count_superseded");
-    ExpectedFailure.expectFailure(
-        "deletion-of-absent-stock-supersedes-count",
-        () -> assertThat(verdict).startsWith("APPLIED"));
+    assertThat(store.commitWrites(admin))
+        .containsExactly("APPLIED concurrent_count@site", "APPLIED concurrent_count@site");
+    store.assertRecord("site", "stock/B", "{'available':9}");
   }
 
   @Test
@@ -255,12 +249,9 @@ class CountTest {
     FreightStore admin = new FreightStore().connectCaller("hq", Role.ADMIN);
     String key = "stock/" + "A".repeat(RecordKey.MAX_KEY_BYTES - "stock/".length());
 
-    String verdict =
-        FreightStore.formatVerdict(
-            admin.execute("put_records", "'records':{'%s':{'available':1}}".formatted(key)));
-    assertThat(verdict).isIn("APPLIED", "evaluation_error");
-    ExpectedFailure.expectFailure(
-        "long-stock-key-rejected", () -> assertThat(verdict).isEqualTo("APPLIED"));
+    admin.assertVerdict(
+        "put_records", "'records':{'%s':{'available':1}}".formatted(key), "APPLIED");
+    admin.assertVerdict("put_records", "'records':{'%s':null}".formatted(key), "APPLIED");
   }
 
   @Test

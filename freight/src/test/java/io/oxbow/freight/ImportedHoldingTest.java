@@ -163,6 +163,13 @@ class ImportedHoldingTest {
     store.putRecord("site", "pallet/P", "{'holder':'h'" + field);
     store.putRecord("site", "booking/b", "{'dock':'D'," + SLOT + field);
 
+    store.assertVerdict("pick_stock", "'reservation_id':'r'", "not_holder");
+    store.assertVerdict("release_pallet", "'pallet_id':'P','holder':'h'", "not_holder");
+    store.assertVerdict("cancel_booking", "'booking_id':'b'", "not_holder");
+    store.assertVerdict("claim_pallet", "'pallet_id':'P','holder':'i'", "pallet_held");
+    store.assertVerdict(
+        "reserve_stock", "'sku':'A','reservation_id':'r','quantity':1", "already_exists");
+    store.assertVerdict("book_dock", "'booking_id':'c','dock':'D'," + SLOT, "dock_unavailable");
     headquarters.assertApplied("put_records", "'records':{'reservation/r':null}");
     headquarters.assertApplied(
         "put_records", "'records':{'pallet/P':{'holder':'h','holder_site':'site'}}");

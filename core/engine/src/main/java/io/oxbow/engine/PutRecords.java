@@ -8,7 +8,6 @@ import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.Values;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -93,6 +92,8 @@ public final class PutRecords extends BuiltInProcedure {
   Execution execute(Catalog catalog, Write write, RecordReader reader) {
     Arguments arguments = Arguments.decode(write);
     RecordReader meteredReader = new MeteredReader(reader);
+    RepeatedImports repetitions =
+        new RepeatedImports(catalog, write, reader, arguments.keepOtherFields());
     SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
     for (Map.Entry<String, byte[]> record : arguments.records().entrySet()) {
       RecordKey key = RecordKey.of(arguments.partition(), record.getKey());
@@ -105,7 +106,7 @@ public final class PutRecords extends BuiltInProcedure {
         checkRecord(record.getKey(), value);
       }
       if (expectedDigest != null && !hasDigest(current, expectedDigest)) {
-        if (Arrays.equals(current, value)) {
+        if (repetitions.isAlreadyStored(key, value, current)) {
           continue;
         }
         return Execution.createConflict(

@@ -128,7 +128,7 @@ final class LinkTest extends FleetTestBase {
 
         tunnel.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(US_ASCII));
         assertThat(request.read()).as("first byte of the handshake's length").isZero();
-        tunnel.getOutputStream().write(new byte[] {0, 0, 0, 2, 4, 0, 0, 0, 0, 9, 7});
+        tunnel.getOutputStream().write(new byte[] {0, 0, 0, 2, 5, 0, 0, 0, 0, 9, 7});
 
         Link link = connected.expectOpen();
         TestFleet.waitUntil(() -> link.getPartialMessageBytes() == 5);
@@ -141,13 +141,13 @@ final class LinkTest extends FleetTestBase {
   void refusesBadHandshakesWithAReason() throws Exception {
     startCommitNode(null);
 
-    assertThat(sendHello(3, "test", 5, SITE_NODE, COMMIT_NODE)).contains("version 3, expected 4");
-    assertThat(sendHello(4, "other", 5, SITE_NODE, COMMIT_NODE)).contains("cluster id is other");
-    assertThat(sendHello(4, "test", 99, SITE_NODE, COMMIT_NODE)).contains("unknown channel");
-    assertThat(sendHello(4, "test", 3, SITE_NODE, COMMIT_NODE)).contains("does not serve");
-    assertThat(sendHello(4, "test", 1, SITE_NODE, COMMIT_NODE)).contains("may not use channel");
-    assertThat(sendHello(4, "test", 5, "nobody", COMMIT_NODE)).contains("not in the topology");
-    assertThat(sendHello(4, "test", 5, SITE_NODE, "hq-2")).contains("not hq-2");
+    assertThat(sendHello(4, "test", 5, SITE_NODE, COMMIT_NODE)).contains("version 4, expected 5");
+    assertThat(sendHello(5, "other", 5, SITE_NODE, COMMIT_NODE)).contains("cluster id is other");
+    assertThat(sendHello(5, "test", 99, SITE_NODE, COMMIT_NODE)).contains("unknown channel");
+    assertThat(sendHello(5, "test", 3, SITE_NODE, COMMIT_NODE)).contains("does not serve");
+    assertThat(sendHello(5, "test", 1, SITE_NODE, COMMIT_NODE)).contains("may not use channel");
+    assertThat(sendHello(5, "test", 5, "nobody", COMMIT_NODE)).contains("not in the topology");
+    assertThat(sendHello(5, "test", 5, SITE_NODE, "hq-2")).contains("not hq-2");
     try (Socket socket = openNodeSocket()) {
       socket.getOutputStream().write("GET ".getBytes(US_ASCII));
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
@@ -164,7 +164,7 @@ final class LinkTest extends FleetTestBase {
     new Topology("test", nodes, fleet.topology.sites())
         .write(fleet.directory.resolve("topology.json"));
 
-    TestFleet.waitUntil(() -> sendHello(4, "test", 1, "hq-2", COMMIT_NODE).isEmpty());
+    TestFleet.waitUntil(() -> sendHello(5, "test", 1, "hq-2", COMMIT_NODE).isEmpty());
     assertThat(accepted.expectOpen().getPeerName()).isEqualTo("hq-2");
   }
 

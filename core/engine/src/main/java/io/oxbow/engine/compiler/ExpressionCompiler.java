@@ -85,7 +85,7 @@ final class ExpressionCompiler {
     while (placeholder.find()) {
       parts.add(createConstant(text.substring(literalStart, placeholder.start())));
       ValueNode source = message.withValue(placeholder.group(1));
-      parts.add(List.of("string", compileText(source, scope, Inputs.ALL).code()));
+      parts.add(List.of("placeholder", compileText(source, scope, Inputs.ALL).code()));
       literalStart = placeholder.end();
     }
     parts.add(createConstant(text.substring(literalStart)));

@@ -3,6 +3,7 @@ package io.oxbow.engine.expression;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.RecordHead;
 import io.oxbow.engine.value.Timestamps;
+import io.oxbow.engine.value.ValueType;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.regex.Pattern;
@@ -24,6 +25,7 @@ final class FunctionCall extends Expression {
     NOT(1),
     SIZE(1),
     STRING(1),
+    PLACEHOLDER(1),
     INT(1),
     EPOCH_NANOS(1),
     READ(2),
@@ -72,6 +74,7 @@ final class FunctionCall extends Expression {
       case NOT -> toReference(!frame.getBoolean(first));
       case SIZE -> frame.appendInt(computeSize(frame, first));
       case STRING -> convertToString(frame, first);
+      case PLACEHOLDER -> formatPlaceholder(frame, first);
       case INT -> convertToInt(frame, first);
       case EPOCH_NANOS -> frame.appendInt(TimeFunctions.parseTimestamp(frame, first));
       case READ -> frame.getRecords().read(first, second);
@@ -127,6 +130,17 @@ final class FunctionCall extends Expression {
     }
     frame.chargeSteps(STEPS_PER_CONVERSION);
     return frame.appendString(text.getBytes(StandardCharsets.US_ASCII));
+  }
+
+  /** Accepts every type, so that a message cannot turn a verdict into an evaluation error. */
+  private static int formatPlaceholder(Frame frame, int value) {
+    frame.checkComplete(value);
+    ValueType type = Encoding.getType(frame.getBytes(), value);
+    return switch (type) {
+      case STRING, INT, BOOL -> convertToString(frame, value);
+      case NULL, DECIMAL, LIST, MAP ->
+          frame.appendString(("<" + type + ">").getBytes(StandardCharsets.US_ASCII));
+    };
   }
 
   private static int convertToInt(Frame frame, int value) {

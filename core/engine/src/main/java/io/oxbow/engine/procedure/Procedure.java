@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Procedure {
   /** Covers the operators, their semantics and their metering, all of which decide verdicts. */
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
 
   public static final int MAX_PROGRAM_BYTES = 256 << 10;
   public static final int MAX_VARIABLES = 4096;

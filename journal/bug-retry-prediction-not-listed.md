@@ -8,3 +8,4 @@
 - **Cost.** One more tentative write and one CSN for each such retry. Predictions in look-ups and streams stay advisory, since logging them would make reads write.
 - **Why the checks missed it.** `VerdictAudit` exempted every write that was sent twice, and compared only successes with rejections. It now compares every reply's outcome and result with the verdict.
 - **Test.** `ReportedPredictionTest.overturnedPredictionOfARetryIsListed` and `conflictThatAroseAfterAcceptanceIsNotReportedAsBinding`.
+  A review suspected that a second retry, which logs no copy, is acknowledged before the first one's is on two disks. It waits for the whole view: `secondRetryAlsoWaitsForTheFirstOnesPredictionToReachTwoDisks`.

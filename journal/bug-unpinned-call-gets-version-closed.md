@@ -12,4 +12,4 @@
 
 **Why the checks missed it.** The simulator runs each task to its end, so no other thread falls between two reads.
 
-**Test.** None in the repository, for the same reason: the window is a few instructions wide. The tester's load showed it after 87 and 76 registrations.
+**Test.** `ConcurrentRegistrationTest` commits a registration from within each access to the request's token, one of which lies between the two reads. The tester's load showed it after 87 and 76 registrations.

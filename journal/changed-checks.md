@@ -1,5 +1,13 @@
 # Checks that were relaxed
 
+## Release 0.5.0
+
+Three of the relaxations of 0.4.0 were narrowed:
+
+- A scanner drops its read guarantees only if a site that it has used lost a disk, and a node has refused its first pending write with `session_ahead`. Its last read may fail only in the first case.
+- `checkExpiry` measures from the last poll of the commit group that found no verdict.
+- The model reproduces `addition_count`, so `RecordDigest` and the checks of reads compare it.
+
 ## Release 0.4.0
 
 A model that had written none of the changes read each one. It found two that also weakened the seeds with default retention, and three that were wider than their reason. Those five were then narrowed to the forms
@@ -37,5 +45,5 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 - A write that `authorize-history` gives up may still run if a node has a copy in its tail. The first form of that check failed on seeds 225 and 237 for this reason. Seed 29 showed that a site which misses an authorization still reports to a recovery from the same backup, because nothing that it reaches knows of that authorization. `RestoreLedger.recordRestore` excuses [that open bug](bug-older-backup-returns-given-up-writes.md).
 - A node that loses power before it has noticed its peers' failure keeps its last committed writes alone. The seeds do not excuse that.
 - The simulator has no HTTP layer, so `RestoreReader` applies `ForkCheck` itself.
-- `checkExpiry` measures from a write's creation, so an early expiry after a long cut passes. Any site's disk loss makes the scanners drop their read guarantees, and such predictions also escape the check of `conflict_reported`.
+- A scanner may drop its read guarantees after a disk loss that took no write which it had read. Its pending writes' predictions then also escape the check of `conflict_reported`.
 - About one new seed in 300 failed while the fixes of 0.3.0 were made, so more seeds will probably find more bugs.

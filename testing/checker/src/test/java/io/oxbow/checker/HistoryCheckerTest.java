@@ -92,6 +92,17 @@ final class HistoryCheckerTest {
   }
 
   @Test
+  void detectsWrongAdditionCount() {
+    ReadRecord record =
+        new ReadRecord("stock/A", Map.of("available", 5L, "addition_count", 2L), 10, false);
+    events.add(
+        new Read(
+            "node", false, "p", "stock/A", Extent.KEY, 19, List.of(record), SessionContext.NONE));
+
+    assertThat(checkEvents().getMessages()).singleElement().asString().contains("addition_count");
+  }
+
+  @Test
   void detectsRefusalThatDependsOnCommitGroup() {
     assertOnlyFailure(Check.ALWAYS_WRITABLE, new Refusal("node", "ann", 1, "commit_unreachable"));
   }
@@ -345,10 +356,14 @@ final class HistoryCheckerTest {
     return new Verdict(session, sequence, csn, true, RecordedOutcome.APPLIED, result, false);
   }
 
+  /** Returns a stock record that has had one receipt. */
+  private static Map<String, Object> createStock(long available) {
+    return Map.of("available", available, "addition_count", 1L);
+  }
+
   private static Read createStockRead(
       boolean isTentative, long csn, long available, long version, SessionContext context) {
-    ReadRecord record =
-        new ReadRecord("stock/A", Map.of("available", available), version, isTentative);
+    ReadRecord record = new ReadRecord("stock/A", createStock(available), version, isTentative);
     return new Read("node", isTentative, "p", "stock/A", Extent.KEY, csn, List.of(record), context);
   }
 
@@ -356,8 +371,8 @@ final class HistoryCheckerTest {
       long csn, long written, long issued, long startMicros, long first, long second) {
     List<ReadRecord> records =
         List.of(
-            new ReadRecord("stock/K1", Map.of("available", first), 30, true),
-            new ReadRecord("stock/K2", Map.of("available", second), 31, true));
+            new ReadRecord("stock/K1", createStock(first), 30, true),
+            new ReadRecord("stock/K2", createStock(second), 31, true));
     SessionContext context =
         new SessionContext("kim", 0, written, issued, true, startMicros, startMicros + 1);
     return new Read("node", true, "p", "stock/K", Extent.PREFIX, csn, records, context);
@@ -365,14 +380,14 @@ final class HistoryCheckerTest {
 
   private static List<HistoryEvent> createHoldingDigests(String node, long holdingId) {
     RecordDigest digest = new RecordDigest();
-    digest.addRecord("stock/A", Map.of("available", 1L));
+    digest.addRecord("stock/A", createStock(1L));
     digest.addRecord("reservation/r1", Map.of("quantity", 4L, "sku", "A", "holding_id", holdingId));
     return digest.createEvents(node, "p", 25);
   }
 
   private static ReplicaDigest createDigest(long csn, long available) {
     RecordDigest digest = new RecordDigest();
-    digest.addRecord("stock/A", Map.of("available", available));
+    digest.addRecord("stock/A", createStock(available));
     digest.addRecord("reservation/r1", Map.of("quantity", 4L, "sku", "A"));
     return new ReplicaDigest("node", "p", csn, digest.getRecordCount(), digest.getDigest());
   }

@@ -40,7 +40,8 @@ final class RestoreLedger {
   /** The CSN of each write's latest verdict, or 0. */
   private final Map<WriteId, Long> verdictCsns = new LinkedHashMap<>();
 
-  private final Map<WriteId, Long> creationMillis = new HashMap<>();
+  /** The last time at which each write is known not to have had its first verdict. */
+  private final Map<WriteId, Long> undecidedMillis = new HashMap<>();
 
   /** The site of each acknowledged write that is sent nowhere else, and never again. */
   private final Map<WriteId, String> finalSites = new HashMap<>();
@@ -63,7 +64,7 @@ final class RestoreLedger {
 
   WriteRequest createRequest(WriteId id, Operation operation) {
     verdictCsns.put(id, 0L);
-    creationMillis.put(id, run.getNowMillis());
+    undecidedMillis.put(id, run.getNowMillis());
     run.recorder()
         .recordEvent(
             new HistoryEvent.Write(id.session(), id.sequence(), operation, List.of(), false));
@@ -85,7 +86,7 @@ final class RestoreLedger {
 
   /** No client of a restore acknowledges a verdict, so each has the longer retention. */
   private void checkExpiry(WriteId id, String event) {
-    long ageMillis = run.getNowMillis() - creationMillis.getOrDefault(id, 0L);
+    long ageMillis = run.getNowMillis() - undecidedMillis.getOrDefault(id, 0L);
     if (ageMillis < run.ledger().getVerdictRetentionMillis()) {
       run.recorder()
           .addViolation(
@@ -178,6 +179,9 @@ final class RestoreLedger {
   private void recordVerdict(StateView view, WriteId id) {
     Verdict verdict = findVerdict(view, id);
     if (verdict == null) {
+      if (Long.valueOf(0).equals(verdictCsns.get(id))) {
+        undecidedMillis.put(id, run.getNowMillis());
+      }
       return;
     }
     run.recorder().recordVerdict(WriteStatus.fromVerdict(id.session(), verdict), false);

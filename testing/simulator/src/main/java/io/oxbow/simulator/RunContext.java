@@ -22,11 +22,6 @@ record RunContext(
     return cluster.getSimulation().getSeed() % 7 == 2;
   }
 
-  /** Returns whether a token may name a write that no disk holds. */
-  boolean hasLostSiteDisk() {
-    return SimulatedCluster.SITES.stream().anyMatch(site -> recorder.getLostDiskCount(site) > 0);
-  }
-
   long getNowMillis() {
     return cluster.getSimulation().getNowMillis();
   }

@@ -1,12 +1,15 @@
 package io.oxbow.simulator;
 
 import io.oxbow.client.core.SessionCore;
+import io.oxbow.engine.WriteId;
 import io.oxbow.simulator.SimulatedScanner.Launch;
 import io.oxbow.simulator.SimulatedScanner.Storage;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
@@ -33,6 +36,10 @@ final class ScannerDevice implements Participant {
   private final List<Fault> faults;
   private final boolean isRoaming;
   private final List<ScannerDevice> clones = new ArrayList<>();
+
+  /** The sites whose tentative writes a token of this device can name. */
+  private final Set<String> visitedSites = new HashSet<>();
+
   private String principal;
   private String site;
   private Storage storage;
@@ -48,6 +55,7 @@ final class ScannerDevice implements Participant {
     name = launch.name();
     principal = launch.principal();
     site = launch.site();
+    visitedSites.add(site);
     isRoaming = launch.isRoaming();
     storage = launch.storage();
     scanner = new SimulatedScanner(run, audit, launch);
@@ -118,6 +126,7 @@ final class ScannerDevice implements Participant {
                 new Launch(
                     name, principal, isRoaming ? run.drawSite() : site, isRoaming, storage.copy()),
                 List.of());
+        clone.visitedSites.addAll(visitedSites);
         clones.add(clone);
         run.scheduleTask(random.nextInt(2000), clone::stop);
       }
@@ -142,6 +151,7 @@ final class ScannerDevice implements Participant {
   private void restartScanner() {
     run.trace().accept(name + " starts at " + site + " for " + principal);
     scanner.close();
+    visitedSites.add(site);
     scanner =
         new SimulatedScanner(run, audit, new Launch(name, principal, site, isRoaming, storage));
     if (stopped) {
@@ -162,8 +172,9 @@ final class ScannerDevice implements Participant {
     } else if (!first.write().principal().equals(principal)) {
       principal = first.write().principal();
       restartScanner();
-    } else if (run.hasLostSiteDisk()
-        && Boolean.TRUE.equals(first.write().toBody().writesFollowReads())) {
+    } else if (mayHaveReadLostWrite()
+        && run.ledger()
+            .isAheadOfReads(new WriteId(first.write().session(), first.write().sequence()))) {
       scanner.dropReadGuarantees();
     }
     run.scheduleTask(DRAIN_INTERVAL_MILLIS, this::drainOutbox);
@@ -173,13 +184,17 @@ final class ScannerDevice implements Participant {
   private void readOnceMore() {
     scanner.readRecords(
         isServed -> {
-          finished = isServed || run.hasLostSiteDisk();
+          finished = isServed || mayHaveReadLostWrite();
           if (finished) {
             scanner.close();
           } else {
             run.scheduleTask(DRAIN_INTERVAL_MILLIS, this::readOnceMore);
           }
         });
+  }
+
+  private boolean mayHaveReadLostWrite() {
+    return visitedSites.stream().anyMatch(run.ledger()::hasLostDisk);
   }
 
   private void scheduleStep(long delayMillis, Runnable step) {

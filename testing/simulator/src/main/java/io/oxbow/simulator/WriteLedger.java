@@ -42,6 +42,7 @@ final class WriteLedger {
   private final Map<WriteId, SentWrite> undecidedWrites = new LinkedHashMap<>();
   private final Set<WriteId> exclusiveIds = new HashSet<>();
   private final Set<WriteId> idsWithoutGuarantees = new HashSet<>();
+  private final Set<WriteId> idsAheadOfReads = new HashSet<>();
   private final Set<WriteId> skippedIds = new HashSet<>();
   private final Map<String, Long> acknowledgedSequences = new HashMap<>();
 
@@ -66,6 +67,11 @@ final class WriteLedger {
 
   boolean hasDroppedGuarantees(WriteId id) {
     return idsWithoutGuarantees.contains(id);
+  }
+
+  /** Returns whether a node lacked what the write follows, and none has accepted it since. */
+  boolean isAheadOfReads(WriteId id) {
+    return idsAheadOfReads.contains(id);
   }
 
   boolean isExclusive(WriteId id) {
@@ -142,6 +148,9 @@ final class WriteLedger {
 
   /** Records the answer of {@code node} to a submission of {@code write}. */
   void recordResult(String node, SentWrite write, WriteResult result) {
+    if (result instanceof WriteStatus) {
+      idsAheadOfReads.remove(write.getId());
+    }
     switch (result) {
       case WriteStatus status when status.isTentative() -> {
         write.acknowledgements.merge(getSite(node), !status.singleDisk(), Boolean::logicalOr);
@@ -246,6 +255,7 @@ final class WriteLedger {
       recorder.incrementCount("forbidden_writes");
     } else if (refusal.code() == ErrorCode.SESSION_AHEAD && write.followsReads) {
       recorder.incrementCount("writes_ahead_of_reads");
+      idsAheadOfReads.add(id);
     } else if (write.verdict == null || !refusal.code().isRetrySafe()) {
       // Only the retry of a decided write may depend on the commit group, which has its verdict.
       recorder.recordEvent(

@@ -74,6 +74,34 @@ final class ReportedPredictionTest extends SessionTestBase {
   }
 
   @Test
+  void secondRetryAlsoWaitsForTheFirstOnesPredictionToReachTwoDisks() {
+    blockUploads();
+    assertThat(scanner.logWrite(NODE_A, reservation).outcome()).isEqualTo(Outcome.CONFLICT);
+    receiveStock();
+    List<SimulatedNode> peers =
+        List.of(cluster.getSimulation().getNode(NODE_B), cluster.getSimulation().getNode(NODE_C));
+    peers.forEach(peer -> peer.setDiskBlocked(true));
+    List<WriteResult> replies = new ArrayList<>();
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      cluster.<List<WriteResult>>sendRequest(
+          NODE_A,
+          ScriptedScanner.TIMEOUT_MILLIS,
+          (service, responder) ->
+              service.submitWrites(
+                  scanner.getContext(), List.of(new WriteSubmission(reservation)), 0, responder),
+          answer -> replies.addAll(answer.value()));
+      cluster.getSimulation().runFor(100);
+    }
+
+    assertThat(cluster.findService(NODE_A).getStatus().tentativeCount()).isEqualTo(2);
+    assertThat(replies).isEmpty();
+    peers.forEach(peer -> peer.setDiskBlocked(false));
+    cluster.getSimulation().runUntil(() -> replies.size() == 2, ScriptedScanner.TIMEOUT_MILLIS);
+    assertThat(replies).map(reply -> ((WriteStatus) reply).outcome()).containsOnly(Outcome.APPLIED);
+  }
+
+  @Test
   void withheldConflictIsListedLikeAnyRejectionOfADeferredWrite() {
     isolateNodes(SITE_NODES);
 

@@ -10,12 +10,11 @@ import org.jspecify.annotations.Nullable;
 /** A 64-bit digest of a set of records. It ignores the order of records and of JSON fields. */
 public final class RecordDigest {
   /**
-   * A history does not determine these: hashes of write ids, a node's clock, a roaming client's
-   * site, and the additions since an import.
+   * A history does not determine these: hashes of write ids, a node's clock, and a roaming client's
+   * site.
    */
   private static final Set<String> OPAQUE_FIELDS =
       Set.of(
-          "addition_count",
           "count_id",
           "count_time_ms",
           "deferred_writes",

@@ -11,6 +11,8 @@ import java.util.Map;
 final class StockModel {
   static final String STOCK_PREFIX = "stock/";
 
+  private static final String ADDITION_COUNT_FIELD = "addition_count";
+
   private final ModelState state;
   private final HolderModel holders;
 
@@ -132,7 +134,10 @@ final class StockModel {
             holders.getSiteVerdict().getInteger("difference", counted - available),
             -available,
             counted);
-    addStock(partition, sku, difference);
+    Map<String, Object> stock = copyStock(partition, sku);
+    stock.put("available", available + difference);
+    stock.remove(ADDITION_COUNT_FIELD);
+    state.putValue(partition, STOCK_PREFIX + sku, stock);
     return ModelResult.createApplied(Map.of("counted", counted, "difference", difference));
   }
 
@@ -155,8 +160,17 @@ final class StockModel {
   }
 
   private void addStock(String partition, String sku, long delta) {
-    long available = Math.addExact(getAvailable(partition, sku), delta);
-    state.putField(partition, STOCK_PREFIX + sku, "available", available);
+    Map<String, Object> stock = copyStock(partition, sku);
+    stock.put("available", Math.addExact(getAvailable(partition, sku), delta));
+    if (delta > 0) {
+      stock.put(ADDITION_COUNT_FIELD, new Fields(stock).getInteger(ADDITION_COUNT_FIELD, 0) + 1);
+    }
+    state.putValue(partition, STOCK_PREFIX + sku, stock);
+  }
+
+  private Map<String, Object> copyStock(String partition, String sku) {
+    Map<String, Object> value = state.getValue(partition, STOCK_PREFIX + sku);
+    return value == null ? new HashMap<>() : new HashMap<>(value);
   }
 
   static String getReservationKey(Fields arguments) {

@@ -36,9 +36,11 @@ final class FreightModelTest {
                 "insufficient_stock", "'key':'stock/A','sku':'A','available':1,'requested':2"));
     executeCall(
         "reserve_order", "'reservation_id':'r','lines':[{'partition':'q','sku':'A','quantity':1}]");
-    assertThat(state.getValue("q", "stock/A")).isEqualTo(Map.of("available", 0L));
+    assertThat(state.getValue("q", "stock/A"))
+        .isEqualTo(Map.of("available", 0L, "addition_count", 1L));
     executeCall("release_stock", "'reservation_id':'r'");
-    assertThat(state.getValue("q", "stock/A")).isEqualTo(Map.of("available", 1L));
+    assertThat(state.getValue("q", "stock/A"))
+        .isEqualTo(Map.of("available", 1L, "addition_count", 2L));
     assertThat(
             executeCall(
                 "reserve_stock", "'reservation_id':'r','sku':'A','quantity':9,'min_quantity':2"))

@@ -114,7 +114,8 @@ final class AnswerCheckTest {
 
   private static ByteString encodeStock(String partition, String sku, long available) {
     return encodeRecord(
-        RecordKey.of(partition, "stock/" + sku), Values.fromJava(Map.of("available", available)));
+        RecordKey.of(partition, "stock/" + sku),
+        Values.fromJava(Map.of("available", available, "addition_count", 1L)));
   }
 
   private static ByteString encodeRecord(RecordKey key, byte[] value) {

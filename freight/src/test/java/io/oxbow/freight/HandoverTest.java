@@ -10,6 +10,7 @@ import io.oxbow.engine.Role;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.value.Values;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,10 +18,16 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sites a, b and c can each write only their own partition and the transit partition. */
 class HandoverTest {
   private static final List<String> SITES = List.of("a", "b", "c");
+  private static final String RECEIPT =
+      "'partition':'b','pallet_id':'P','transit_partition':'transit','location':'bay','shipment_id':'s1'";
+  private static final String DELETION = "'partition':'b','records':{'pallet/P':null}";
 
   private final FreightStore store =
       new FreightStore(
@@ -43,6 +50,96 @@ class HandoverTest {
     assertThat(listKeys("transit")).isEmpty();
     assertThat(listKeys("a")).containsExactly("moved_pallet/P");
     assertThat(receivePallet("b", "s1")).isEqualTo("already_exists");
+  }
+
+  /** The shipment commits after {@code shipmentIndex} of the cut site's first two writes. */
+  @ParameterizedTest
+  @CsvSource({
+    "0,APPLIED handover_changed already_exists",
+    "1,APPLIED handover_changed APPLIED",
+    "2,APPLIED APPLIED APPLIED"
+  })
+  void undoneReceiptKeepsATitleThatItsSiteHadNotSeen(int shipmentIndex, String expected)
+      throws Exception {
+    FreightStore view = store.cutSite("b");
+    List<FreightStore> writes = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      writes.add(view.connectCaller("b", Role.ADMIN));
+    }
+    writes.get(0).assertApplied("receive_pallet", RECEIPT);
+    writes.get(1).assertApplied("put_records", DELETION);
+    writes.get(2).assertApplied("receive_pallet", RECEIPT);
+
+    List<String> verdicts = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      if (index == shipmentIndex) {
+        shipPallet("a", "s1", "b");
+      }
+      verdicts.addAll(store.commitWrites(writes.get(index)));
+    }
+    assertThat(String.join(" ", verdicts)).isEqualTo(expected);
+    assertThat(claimPallet("b")).isEqualTo("APPLIED");
+    assertThat(store.getRecord("b", "pallet/P")).containsEntry("carrier", "DHL");
+  }
+
+  @Test
+  void siteWritesOffOnlyAShipmentThatItHasSeen() throws Exception {
+    String deletion = "'partition':'transit','records':{'handover/P':null}";
+    FreightStore earlier = store.cutSite("b").connectCaller("b", Role.ADMIN);
+    earlier.assertApplied("put_records", deletion);
+    shipPallet("a", "s1", "b");
+    FreightStore later = store.cutSite("b").connectCaller("b", Role.ADMIN);
+    later.assertApplied("put_records", deletion);
+
+    assertThat(store.commitWrites(earlier)).containsExactly("handover_changed");
+    assertThat(store.commitWrites(later)).containsExactly("APPLIED");
+  }
+
+  @Test
+  void deferredDeletionOfAShipmentIsListed() throws Exception {
+    FreightStore admin = store.cutSite("b").connectCaller("b", Role.ADMIN);
+    admin.deferCall("put_records", "'partition':'transit','records':{'handover/P':null}");
+    shipPallet("a", "s1", "b");
+
+    assertThat(store.commitWrites(admin)).containsExactly("APPLIED holding_unobserved@b");
+  }
+
+  @Test
+  void deferredDeletionOfAPalletIsListed() throws Exception {
+    FreightStore admin = store.cutSite("b").connectCaller("b", Role.ADMIN);
+    admin.deferCall("receive_pallet", RECEIPT);
+    admin.deferCall("put_records", DELETION);
+    shipPallet("a", "s1", "b");
+
+    assertThat(store.commitWrites(admin))
+        .containsExactly("APPLIED", "APPLIED holding_unobserved@b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'location':'rack'}}",
+        "{'location':'rack'}},'keep_other_fields':true",
+        "{'location':'rack','holder':null,'provisional_receipt':{'shipment_id':'s1','transit_partition':'transit'}}}"
+      })
+  void importedMoveOfAProvisionalPalletKeepsTheFieldsOfItsTitle(String value) throws Exception {
+    FreightStore admin = store.cutSite("b").connectCaller("b", Role.ADMIN);
+    admin.assertApplied("receive_pallet", RECEIPT);
+    admin.assertApplied("put_records", "'partition':'b','records':{'pallet/P':" + value);
+    shipPallet("a", "s1", "b");
+
+    assertThat(store.commitWrites(admin)).containsExactly("APPLIED", "APPLIED");
+    store.assertRecord("b", "pallet/P", "{'location':'rack','holder':null,'carrier':'DHL'}");
+  }
+
+  @Test
+  void receiptCanPrecedeAShipmentWithinOnePartition() throws Exception {
+    String verdict = receivePallet("a", "s1");
+    assertThat(shipPallet("a", "s1", "a")).isEqualTo("APPLIED");
+
+    assertThat(verdict).isIn("APPLIED", "already_exists");
+    ExpectedFailure.expectFailure(
+        "shipment-within-partition", () -> assertThat(verdict).isEqualTo("APPLIED"));
   }
 
   @Test

@@ -56,6 +56,7 @@ final class RecoveryCommands {
                   Map.of("history_id", historyId, "timeout_seconds", timeoutSeconds));
       OxbowClient client = connection.createClient();
       String printedLine = "";
+      long startNanos = System.nanoTime();
       while (true) {
         Thread.sleep(POLL_INTERVAL);
         String line;
@@ -65,10 +66,15 @@ final class RecoveryCommands {
             printReport(client, output);
             return ExitCode.OK;
           }
-          if (!status.path("blockers").isEmpty()) {
-            throw new CommandException(describeBlockers(status));
-          }
           line = describeProgress(status);
+          if (!status.path("blockers").isEmpty()) {
+            // A node that has just been started or replaced may end a blocker.
+            if (status.path("missing_nodes").isEmpty()
+                || Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() >= timeoutSeconds) {
+              throw new CommandException(describeBlockers(status));
+            }
+            line += "; " + describeBlockers(status);
+          }
         } catch (OxbowException e) {
           line = "The recovery continues, but its progress is unknown: " + e.getMessage();
         }

@@ -1,18 +1,22 @@
 package io.oxbow.commit.requests;
 
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.RecoveryRecords;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.ScheduledCalls;
 import io.oxbow.engine.ScheduledCalls.Deadline;
+import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
 import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.wire.RecoveryTotals;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.Metrics;
@@ -156,6 +160,8 @@ public final class CallScheduler {
       Set<String> excludedSites) {
     Map<String, List<RecordKey>> dueKeysBySite = new TreeMap<>();
     Set<String> passed = new HashSet<>();
+    Catalog catalog = components.state().getApplied().catalog();
+    Set<String> heldSets = readHeldSets(view, catalog);
     RecordKey position = afterKey;
     int dueCount = 0;
     for (int budget = MAX_STEP_RECORD_COUNT; budget > 0 && dueCount < MAX_STEP_CALL_COUNT; ) {
@@ -184,12 +190,14 @@ public final class CallScheduler {
             boundsByQueue.put(deadline.queue(), followsBound ? position : bound);
             continue;
           }
-          if (!isDue.test(deadline)) {
+          if (!isDue.test(deadline) || heldSets.contains(deadline.queue())) {
             position = deadline.createQueueEndKey();
             break;
           }
           String site = ScheduledCalls.getSite(call);
-          if (excludedSites.contains(site)) {
+          SiteRecord siteRecord = catalog.getSite(site);
+          if (excludedSites.contains(site)
+              || heldSets.contains(siteRecord == null ? site : siteRecord.replicaSet())) {
             passed.add(site);
           } else {
             dueKeysBySite.computeIfAbsent(site, _ -> new ArrayList<>()).add(position);
@@ -199,6 +207,24 @@ public final class CallScheduler {
       }
     }
     return new Step(dueKeysBySite, passed, position);
+  }
+
+  /**
+   * Returns the replica sets for which a recovery holds writes or scheduled runs. Their calls would
+   * overtake those.
+   */
+  private static Set<String> readHeldSets(StateView view, Catalog catalog) {
+    RestoreRecord restore = catalog.getRestores().findLatest();
+    if (restore == null) {
+      return Set.of();
+    }
+    RecoveryTotals totals = new RecoveryRecords(restore.generation()).readTotals(view);
+    Set<String> heldSets = new HashSet<>(totals.getHeldReplicaSetsList());
+    // A round without staged writes leaves the stalled sets of the previous one.
+    if (!heldSets.isEmpty()) {
+      heldSets.addAll(totals.getStalledReplicaSetsList());
+    }
+    return heldSets;
   }
 
   private boolean isDue(Deadline deadline, long nowMillis) {

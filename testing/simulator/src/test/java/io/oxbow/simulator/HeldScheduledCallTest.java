@@ -1,0 +1,127 @@
+package io.oxbow.simulator;
+
+import static io.oxbow.simulator.RecoveryCluster.NODE_A;
+import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
+import static io.oxbow.simulator.RecoveryCluster.SITE;
+import static io.oxbow.simulator.RecoveryCluster.createReceipt;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.value.Values;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The scheduler does not run a call ahead of the writes that a recovery holds. */
+final class HeldScheduledCallTest extends RecoveryTestBase {
+  private static final String THIRD_NODE = RestoreRunbook.THIRD_SITE + "-a";
+  private static final long OFFER_LIFETIME_MILLIS = 30_000;
+  private static final String KEY = "\"partition\": \"partition\", \"key\": \"'offer/' + id\"";
+
+  private static final List<String> DEFINITIONS =
+      List.of(
+          """
+          {"name": "expire_offer", "parameters": {"partition": "partition", "id": "name"},
+           "update": [{"delete": {%s}}]}
+          """
+              .formatted(KEY),
+          """
+          {"name": "create_offer", "parameters": {"partition": "partition", "id": "name", "due": "name"},
+           "update": [{"put": {%s, "value": {"id": "id"}}},
+             {"schedule": {"procedure": "expire_offer", "at": "due", "args": {"partition": "partition", "id": "id"}}}]}
+          """
+              .formatted(KEY),
+          """
+          {"name": "check_offer", "parameters": {"partition": "partition", "id": "name"},
+           "check": "read(partition, 'offer/' + id) != null", "update": [{"result": "id"}]}
+          """);
+
+  @TempDir private Path laterBackup;
+
+  /** The offer's site is the held one, or only shares a partition with it. */
+  @ParameterizedTest
+  @ValueSource(strings = {NODE_A, THIRD_NODE, "hq-1"})
+  void callThatHadRunFollowsTheHeldWrites(String offerNode) {
+    backUpOffer(offerNode);
+    WriteRequest check = commitCheckOfRoamingSession();
+    fleet.simulation.runFor(OFFER_LIFETIME_MILLIS);
+
+    recoverWithHeldSite();
+    network.healAll();
+    runbook.waitForCommonStock();
+
+    assertThat(getVerdict(check).isRejected()).isFalse();
+    assertThat(listWrites()).isEmpty();
+    assertThat(hasOffer()).isFalse();
+  }
+
+  @Test
+  void callOfAHeldSiteThatBecomesDueFollowsItsWrites() {
+    backUpOffer(NODE_A);
+    WriteRequest check = commitCheckOfRoamingSession();
+
+    recoverWithHeldSite();
+    network.healAll();
+    runbook.waitForCommonStock();
+    fleet.simulation.runFor(2000);
+
+    assertThat(getVerdict(check).isRejected()).isFalse();
+    assertThat(hasOffer()).isFalse();
+  }
+
+  @Test
+  void callOfASiteThatFollowsRunsAlthoughAnotherIsHeld() {
+    backUpOffer(THIRD_NODE);
+    var _ = commitCheckOfRoamingSession();
+
+    recoverWithHeldSite();
+
+    assertThat(hasOffer()).isFalse();
+  }
+
+  private void backUpOffer(String offerNode) {
+    startFleet(SETTINGS);
+    for (String definition : DEFINITIONS) {
+      commitCall(
+          "hq-1",
+          "register_procedure",
+          Map.of("definition", Values.toJava(Values.fromJson(definition))));
+    }
+    runbook.waitForCommonStock();
+    long nowMillis =
+        fleet.simulation.getNode("hq-1").getEnvironment().getClock().getWallClockMillis();
+    String due = Instant.ofEpochMilli(nowMillis + OFFER_LIFETIME_MILLIS).toString();
+    commitCall(offerNode, "create_offer", Map.of("partition", "global", "id", "o1", "due", due));
+    runbook.waitForCommonStock();
+    runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+  }
+
+  private WriteRequest commitCheckOfRoamingSession() {
+    fleet.commitWrite(OTHER_NODE, createReceipt("roaming", 1, 1));
+    runbook.waitForCommonStock();
+    WriteRequest check = createCheck("roaming", 2);
+    fleet.commitWrite(NODE_A, check);
+    return check;
+  }
+
+  private void recoverWithHeldSite() {
+    fleet.cutSite(OTHER_SITE);
+    recoverGroup(3);
+    fleet.simulation.runFor(OFFER_LIFETIME_MILLIS);
+    assertThat(getStatus().get("held_replica_sets").toString()).contains(SITE);
+  }
+
+  private boolean hasOffer() {
+    return !fleet.submitWrite("hq-1", createCheck("probe", 1), 0).isRejected();
+  }
+
+  private static WriteRequest createCheck(String session, long sequence) {
+    return WriteRequest.createCall(
+        session, sequence, "check_offer", Map.of("partition", "global", "id", "o1"));
+  }
+}

@@ -17,7 +17,8 @@ import java.util.Map;
  * of an earlier release accepts and ignores those, so a client can change nodes during an upgrade.
  *
  * <p>Such a mark's principal is U+0001, which no client has. Its session is base64url of the hash
- * code of the real session's key, followed by the hashes.
+ * code of the real session's key, followed by the hashes. Any such mark also stands for {@link
+ * SessionToken#hasSiteWrites}.
  */
 final class HashMarks {
   private static final String KEY_PREFIX = "\1\0";
@@ -28,10 +29,13 @@ final class HashMarks {
   /** Keeps a mark's session within the 128 bytes that release 0.1.0 accepts. */
   private static final int MAX_HASHES_PER_MARK = 14;
 
+  /** Has the hash code 0, and no hashes. */
+  private static final Mark EMPTY_HASH_MARK = createHashMark(0, WriteHashes.EMPTY);
+
   private HashMarks() {}
 
   /** Returns the marks that encode the hashes of {@code marks}, followed by {@code marks}. */
-  static List<Mark> addHashMarks(List<Mark> marks) {
+  static List<Mark> addHashMarks(List<Mark> marks, boolean hasSiteWrites) {
     List<Mark> encoded = new ArrayList<>();
     int hashCount = 0;
     for (Mark mark : marks.reversed()) {
@@ -41,17 +45,18 @@ final class HashMarks {
         break;
       }
       for (WriteHashes part : parts) {
-        ByteWriter payload = new ByteWriter(32);
-        payload.writeVarint(Integer.toUnsignedLong(mark.session().hashCode()));
-        part.writeTo(payload);
-        String key =
-            KEY_PREFIX
-                + Base64.getUrlEncoder().withoutPadding().encodeToString(payload.toByteArray());
-        encoded.add(new Mark(SessionKey.wrap(key.getBytes(StandardCharsets.UTF_8)), 0, 0));
+        encoded.add(createHashMark(mark.session().hashCode(), part));
       }
+    }
+    if (hasSiteWrites && encoded.isEmpty()) {
+      encoded.add(EMPTY_HASH_MARK);
     }
     encoded.addAll(marks);
     return encoded;
+  }
+
+  static boolean isHashMark(Mark mark) {
+    return mark.session().getEncoded()[0] == KEY_PREFIX.charAt(0);
   }
 
   /** Reverses {@link #addHashMarks}, whatever the order of {@code encoded}. */
@@ -59,7 +64,7 @@ final class HashMarks {
     List<Mark> marks = new ArrayList<>(encoded.size());
     Map<Integer, WriteHashes> hashesBySession = new HashMap<>();
     for (Mark mark : encoded) {
-      if (mark.session().getEncoded()[0] == KEY_PREFIX.charAt(0)) {
+      if (isHashMark(mark)) {
         ByteReader payload = new ByteReader(decodePayload(mark.session().getSession()));
         hashesBySession.merge(
             (int) payload.readVarint(), WriteHashes.readFrom(payload), WriteHashes::merge);
@@ -75,6 +80,15 @@ final class HashMarks {
                 mark.verdictSequence(),
                 hashesBySession.getOrDefault(mark.session().hashCode(), WriteHashes.EMPTY)));
     return marks;
+  }
+
+  private static Mark createHashMark(int sessionHashCode, WriteHashes hashes) {
+    ByteWriter payload = new ByteWriter(32);
+    payload.writeVarint(Integer.toUnsignedLong(sessionHashCode));
+    hashes.writeTo(payload);
+    String key =
+        KEY_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(payload.toByteArray());
+    return new Mark(SessionKey.wrap(key.getBytes(StandardCharsets.UTF_8)), 0, 0);
   }
 
   private static byte[] decodePayload(String text) {

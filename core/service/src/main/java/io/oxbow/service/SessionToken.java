@@ -25,13 +25,16 @@ import org.jspecify.annotations.Nullable;
  *     retry at another node gives a write another stamp.
  * @param suspensionVersion the subscription version that had already suspended writes of {@code
  *     readVector} in every view that was read, so that the client has not seen them; otherwise 0
+ * @param hasSiteWrites whether a site is known to have served a write of the client, ever. Its lost
+ *     writes may then return in a recovery.
  */
 public record SessionToken(
     long csn,
     VersionVector readVector,
     VersionVector commitVector,
     List<Mark> marks,
-    long suspensionVersion) {
+    long suspensionVersion,
+    boolean hasSiteWrites) {
   public static final SessionToken EMPTY = fromCsn(0);
 
   /** Beyond this many marks, a node replaces those that it covers by its CSN and vector. */
@@ -77,9 +80,14 @@ public record SessionToken(
     }
   }
 
+  /** Only a site issues hashes, so a mark that has any implies {@code hasSiteWrites}. */
+  public SessionToken {
+    hasSiteWrites = hasSiteWrites || marks.stream().anyMatch(mark -> mark.hashes().getCount() > 0);
+  }
+
   public SessionToken(
       long csn, VersionVector readVector, VersionVector commitVector, List<Mark> marks) {
-    this(csn, readVector, commitVector, marks, 0);
+    this(csn, readVector, commitVector, marks, 0, false);
   }
 
   public static SessionToken fromCsn(long csn) {
@@ -120,7 +128,8 @@ public record SessionToken(
         break;
       }
     }
-    return new SessionToken(csn, readVector, commitVector, merged, suspensionVersion);
+    return new SessionToken(
+        csn, readVector, commitVector, merged, suspensionVersion, hasSiteWrites);
   }
 
   /** Returns a token in which each mark has the hashes that {@code getHashes} returns for it. */
@@ -133,17 +142,26 @@ public record SessionToken(
                 mark.writtenSequence(),
                 mark.verdictSequence(),
                 getHashes.apply(mark)));
-    return new SessionToken(csn, readVector, commitVector, updated, suspensionVersion);
+    return new SessionToken(
+        csn, readVector, commitVector, updated, suspensionVersion, hasSiteWrites);
   }
 
   public SessionToken withMarks(List<Mark> newMarks) {
-    return new SessionToken(csn, readVector, commitVector, newMarks, suspensionVersion);
+    return new SessionToken(
+        csn, readVector, commitVector, newMarks, suspensionVersion, hasSiteWrites);
+  }
+
+  public SessionToken withSiteWrites() {
+    return hasSiteWrites
+        ? this
+        : new SessionToken(csn, readVector, commitVector, marks, suspensionVersion, true);
   }
 
   public SessionToken advanceCsn(long seenCsn) {
     return seenCsn <= csn
         ? this
-        : new SessionToken(seenCsn, readVector, commitVector, marks, suspensionVersion);
+        : new SessionToken(
+            seenCsn, readVector, commitVector, marks, suspensionVersion, hasSiteWrites);
   }
 
   /**
@@ -160,12 +178,14 @@ public record SessionToken(
         marks,
         readVector.isEmpty()
             ? seenSuspensionVersion
-            : Math.min(suspensionVersion, seenSuspensionVersion));
+            : Math.min(suspensionVersion, seenSuspensionVersion),
+        hasSiteWrites);
   }
 
   /** Returns a token that no view covers until the writes of {@code vector} have committed. */
   public SessionToken addCommitVector(VersionVector vector) {
-    return new SessionToken(csn, readVector, commitVector.merge(vector), marks, suspensionVersion);
+    return new SessionToken(
+        csn, readVector, commitVector.merge(vector), marks, suspensionVersion, hasSiteWrites);
   }
 
   /**
@@ -178,7 +198,12 @@ public record SessionToken(
       committed.add(mark.withSequences(sequence, sequence));
     }
     return new SessionToken(
-        Math.max(csn, coveringCsn), VersionVector.EMPTY, VersionVector.EMPTY, committed);
+        Math.max(csn, coveringCsn),
+        VersionVector.EMPTY,
+        VersionVector.EMPTY,
+        committed,
+        0,
+        hasSiteWrites);
   }
 
   /** Returns a token that covers both, for a client that made concurrent requests. */
@@ -196,7 +221,13 @@ public record SessionToken(
       }
     }
     SessionToken merged =
-        new SessionToken(csn, readVector, commitVector, List.of(), suspensionVersion)
+        new SessionToken(
+                csn,
+                readVector,
+                commitVector,
+                List.of(),
+                suspensionVersion,
+                hasSiteWrites || other.hasSiteWrites)
             .advanceCsn(other.csn)
             .addReadVector(other.readVector, other.suspensionVersion)
             .addCommitVector(other.commitVector);
@@ -212,7 +243,7 @@ public record SessionToken(
     for (Mark mark : marks) {
       kept.add(mark.withSequences(0, mark.verdictSequence()));
     }
-    return new SessionToken(0, VersionVector.EMPTY, VersionVector.EMPTY, kept);
+    return new SessionToken(0, VersionVector.EMPTY, VersionVector.EMPTY, kept, 0, hasSiteWrites);
   }
 
   /** Returns the opaque text of the HTTP header. */
@@ -222,7 +253,7 @@ public record SessionToken(
     output.writeVarint(csn);
     Vectors.writeVector(output, readVector);
     Vectors.writeVector(output, commitVector);
-    List<Mark> encodedMarks = HashMarks.addHashMarks(marks);
+    List<Mark> encodedMarks = HashMarks.addHashMarks(marks, hasSiteWrites);
     output.writeVarint(encodedMarks.size());
     for (Mark mark : encodedMarks) {
       output.writeBytes(mark.session().getEncoded());
@@ -262,7 +293,12 @@ public record SessionToken(
       throw new MalformedDataException("session token fails its checksum");
     }
     return new SessionToken(
-        csn, readVector, commitVector, HashMarks.resolveHashMarks(marks), suspensionVersion);
+        csn,
+        readVector,
+        commitVector,
+        HashMarks.resolveHashMarks(marks),
+        suspensionVersion,
+        marks.stream().anyMatch(HashMarks::isHashMark));
   }
 
   /** Reads a CSN or a sequence, to which 1 can be added without overflow. */

@@ -17,7 +17,7 @@ class HashMarksTest {
     }
     List<Mark> marks = List.of(new Mark(SessionKey.of("scanner", "session"), last, 0, hashes));
 
-    List<Mark> encoded = HashMarks.addHashMarks(marks);
+    List<Mark> encoded = HashMarks.addHashMarks(marks, /* hasSiteWrites= */ true);
 
     assertThat(encoded).allMatch(mark -> mark.session().getSession().length() <= 128);
     assertThat(HashMarks.resolveHashMarks(encoded)).isEqualTo(marks);

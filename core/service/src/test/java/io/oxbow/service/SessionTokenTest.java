@@ -41,6 +41,28 @@ class SessionTokenTest {
   }
 
   @Test
+  void hasSiteWritesSurvivesEveryOperationAndEncodingInVersionOne() {
+    SessionToken token = TOKEN.withSiteWrites();
+
+    assertThat(TOKEN.hasSiteWrites()).isFalse();
+    assertThat(SessionToken.decode(token.encode())).isEqualTo(token);
+    assertThat(Base64.getUrlDecoder().decode(token.encode())[0]).isEqualTo((byte) 1);
+    assertThat(
+            List.of(
+                TOKEN.merge(token),
+                token.merge(TOKEN),
+                token.dropReadGuarantees(),
+                token.resolveAt(10_000),
+                token.advanceCsn(10_000),
+                token.withMarks(List.of()),
+                token.withMark(new Mark(SCANNER, 9, 9)),
+                token.updateHashes(_ -> WriteHashes.EMPTY),
+                token.addReadVector(TOKEN.readVector(), 0),
+                token.addCommitVector(TOKEN.readVector())))
+        .allMatch(SessionToken::hasSiteWrites);
+  }
+
+  @Test
   void refusesEveryBitFlipAndTruncation() {
     byte[] bytes = Base64.getUrlDecoder().decode(TOKEN.encode());
     for (int bit = 0; bit < bytes.length * 8; bit++) {

@@ -5,6 +5,7 @@ import io.oxbow.checker.Check;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.Operation;
 import io.oxbow.engine.Caller;
+import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.Restores;
 import io.oxbow.engine.SessionKey;
@@ -26,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestoreLedger {
   static final Caller CALLER = RunContext.createCaller("writer");
+
+  private static final List<String> REPLICA_SETS =
+      Stream.concat(SimulatedCluster.SITES.stream(), Stream.of(Catalog.HEADQUARTERS)).toList();
 
   private final RunContext run;
 
@@ -203,7 +208,7 @@ final class RestoreLedger {
   private static @Nullable Verdict findVerdict(StateView view, WriteId id) {
     SessionKey session = SessionKey.of(CALLER.principal(), id.session());
     Verdict first = null;
-    for (String replicaSet : SimulatedCluster.SITES) {
+    for (String replicaSet : REPLICA_SETS) {
       Verdict verdict =
           new SetReader(view, new SetRecords(replicaSet)).findVerdict(session, id.sequence());
       first = verdict == null ? first : Verdict.selectEarlier(first, verdict);

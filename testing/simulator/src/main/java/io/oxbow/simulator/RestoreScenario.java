@@ -95,6 +95,10 @@ final class RestoreScenario implements Participant {
         operator.putSite(siteWithRemovedNode);
       }
       releaseSites(restore);
+      if (count == 1) {
+        // Another restore would lose headquarters' writes.
+        writers.resumeSessionsAtHeadquarters();
+      }
       simulation.runFor(random.nextInt(8000));
       if (siteWithRemovedNode != null && repeatsRemovalLate) {
         operator.putSite(siteWithRemovedNode);

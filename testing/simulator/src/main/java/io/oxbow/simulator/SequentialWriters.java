@@ -9,19 +9,24 @@ import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Clients without an outbox, for a {@link RestoreScenario}. Each repeats a write until a node
  * acknowledges it and never afterwards, so only the sites can bring it back. A roaming session
- * awaits each verdict, and takes the token to any site.
+ * awaits each verdict, and takes the token to any site. It may pause after a verdict, and then
+ * sends its next write to the restored group.
  */
 final class SequentialWriters {
   private static final int WRITERS_PER_SITE = 2;
   private static final int ROAMING_SESSION_COUNT = 3;
+  private static final int MEAN_ROAMING_WRITE_COUNT = 20;
   private static final int MEAN_PAUSE_MILLIS = 60;
   private static final RequestContext CONTEXT =
       new RequestContext(RestoreLedger.CALLER, SessionToken.EMPTY);
@@ -31,6 +36,9 @@ final class SequentialWriters {
 
   /** The last write of each roaming session, which has no known verdict. */
   private final Set<WriteId> roamingIds = new LinkedHashSet<>();
+
+  /** The next write of each paused session, and the token that has its predecessor's verdict. */
+  private final Map<WriteId, SessionToken> pausedSessions = new LinkedHashMap<>();
 
   private int runningCount;
   private boolean isStopped;
@@ -49,12 +57,26 @@ final class SequentialWriters {
   void startRoamingSessions() {
     for (int index = 0; index < ROAMING_SESSION_COUNT; index++) {
       runningCount++;
-      startRoamingWrite(new WriteId("roamer-" + ledger.getWriteCount(), 1), SessionToken.EMPTY);
+      startRoamingSession();
     }
   }
 
   void endRoamingSessions() {
     roamingIds.clear();
+  }
+
+  void resumeSessionsAtHeadquarters() {
+    pausedSessions.forEach(
+        (id, token) -> {
+          runningCount++;
+          run.recorder().incrementCount("sessions_resumed_at_headquarters");
+          sendUntilAcknowledged(
+              () -> run.drawElement(SimulatedCluster.COMMIT_NODES),
+              new RequestContext(CONTEXT.caller(), token.dropReadGuarantees()),
+              createRequest(id),
+              () -> runningCount--);
+        });
+    pausedSessions.clear();
   }
 
   void stop() {
@@ -87,6 +109,10 @@ final class SequentialWriters {
         });
   }
 
+  private void startRoamingSession() {
+    startRoamingWrite(new WriteId("roamer-" + ledger.getWriteCount(), 1), SessionToken.EMPTY);
+  }
+
   private void startRoamingWrite(WriteId id, SessionToken token) {
     roamingIds.add(id);
     sendUntilDecided(run.drawSite(), createRequest(id), token);
@@ -114,9 +140,20 @@ final class SequentialWriters {
               } else {
                 roamingIds.remove(id);
                 run.recorder().incrementCount("roaming_writes_before_restore");
-                startRoamingWrite(new WriteId(id.session(), id.sequence() + 1), answer.token());
+                continueRoamingSession(
+                    new WriteId(id.session(), id.sequence() + 1), answer.token());
               }
             });
+  }
+
+  /** A new session replaces one that pauses. */
+  private void continueRoamingSession(WriteId nextId, SessionToken token) {
+    if (run.getRandom().nextInt(MEAN_ROAMING_WRITE_COUNT) == 0) {
+      pausedSessions.put(nextId, token);
+      startRoamingSession();
+    } else {
+      startRoamingWrite(nextId, token);
+    }
   }
 
   private @Nullable WriteStatus recordAcknowledgement(@Nullable List<WriteResult> results) {
@@ -137,14 +174,23 @@ final class SequentialWriters {
   }
 
   private void sendUntilAcknowledged(String site, WriteRequest request, Runnable onAcknowledged) {
+    sendUntilAcknowledged(() -> run.drawSiteNode(site), CONTEXT, request, onAcknowledged);
+  }
+
+  private void sendUntilAcknowledged(
+      Supplier<String> drawNode,
+      RequestContext context,
+      WriteRequest request,
+      Runnable onAcknowledged) {
     run.cluster()
         .<List<WriteResult>>sendRequest(
-            run.drawSiteNode(site),
+            drawNode.get(),
             500,
             (service, responder) ->
-                service.submitWrites(CONTEXT, List.of(new WriteSubmission(request)), 0, responder),
+                service.submitWrites(context, List.of(new WriteSubmission(request)), 0, responder),
             answer -> {
-              Runnable next = () -> sendUntilAcknowledged(site, request, onAcknowledged);
+              Runnable next =
+                  () -> sendUntilAcknowledged(drawNode, context, request, onAcknowledged);
               if (recordAcknowledgement(answer.value()) != null
                   || ledger.checkExpiredReply(request, answer.value())) {
                 next = onAcknowledged;

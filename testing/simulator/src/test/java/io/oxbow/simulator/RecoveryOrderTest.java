@@ -295,12 +295,16 @@ final class RecoveryOrderTest extends RecoveryTestBase {
     startFleet(SETTINGS);
     WriteRequest receipt = createReceipt("s", 2, 50);
     fleet.commitWrite(NODE_A, receipt);
+    ScriptedScanner application = new ScriptedScanner(fleet.cluster);
+    WriteRequest lostReceipt = createReceipt("lost-at-hq", 1, 1);
+    application.logWrite("hq-1", lostReceipt);
     fleet.cutSite(SITE);
     recoverGroup(3);
     WriteRequest reservation = createSuccessor(receipt, 120);
 
     SessionTestBase.assertRefused(sendToHeadquarters(reservation).refusal(), ErrorCode.NOT_READY);
-    fleet.commitWrite("hq-1", createSuccessor(createReceipt("lost-at-hq", 1, 1), 1));
+    assertThat(application.logWrite("hq-1", createSuccessor(lostReceipt, 1)).isRejected())
+        .isFalse();
     network.healAll();
     runbook.waitForCommonStock();
 
@@ -315,8 +319,7 @@ final class RecoveryOrderTest extends RecoveryTestBase {
 
     Refusal refusal = sendToHeadquarters(createSuccessor(RECEIPT, 120)).refusal();
 
-    ExpectedFailure.expectFailure(
-        "headquarters-write-overtakes-late-site", () -> assertThat(refusal).isNotNull());
+    SessionTestBase.assertRefused(refusal, ErrorCode.NOT_READY);
   }
 
   /** The predecessor was headquarters'. */

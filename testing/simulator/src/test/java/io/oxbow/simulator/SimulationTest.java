@@ -113,6 +113,7 @@ class SimulationTest {
             "digest_matches",
             "restores",
             "recovered_writes",
+            "sessions_resumed_at_headquarters",
             "reads_during_recovery",
             "forked_tokens",
             "followed_reads",

@@ -301,6 +301,7 @@ public final class CommitReads implements ReadService {
       RequestContext context, SessionToken viewToken, SessionKey key, SessionRecord record) {
     long mark = record.getLastDecidedSequence();
     SessionToken token = context.token().advanceCsn(viewToken.csn());
+    token = record.hasSiteVerdicts() ? token.withSiteWrites() : token;
     return mark == 0 ? token : token.withMark(new SessionToken.Mark(key, mark, mark));
   }
 }

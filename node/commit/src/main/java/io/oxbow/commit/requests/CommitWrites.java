@@ -5,6 +5,7 @@ import io.oxbow.commit.admission.Admission;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.MemberReadiness;
+import io.oxbow.commit.state.StoredVerdicts;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.CredentialSelector;
 import io.oxbow.engine.SessionKey;
@@ -168,8 +169,9 @@ public final class CommitWrites {
         refusedSessions.add(request.session());
       }
     }
+    long appliedCsn = state.getApplied().csn();
     if (forwarded.isEmpty()) {
-      respond(context, localResults, List.of(), responder);
+      respond(context, localResults, List.of(), Long.MAX_VALUE, responder);
       return;
     }
     ForwardedBatch batch = new ForwardedBatch(context.caller().principal(), forwarded);
@@ -179,7 +181,7 @@ public final class CommitWrites {
         forwarded.size(),
         results -> {
           forwardedBatches.remove(batch);
-          respond(context, localResults, results, responder);
+          respond(context, localResults, results, appliedCsn, responder);
         });
   }
 
@@ -258,14 +260,17 @@ public final class CommitWrites {
     return request.withLink(link == null ? WriteLink.FIRST : new WriteLink(null, link.skipped()));
   }
 
-  private static void respond(
+  /** A verdict up to {@code precedingCsn} is that of an earlier copy, which a site may have had. */
+  private void respond(
       RequestContext context,
       List<@Nullable WriteResult> localResults,
       List<WriteResult> forwardedResults,
+      long precedingCsn,
       Responder<List<WriteResult>> responder) {
     List<WriteResult> results = new ArrayList<>(localResults.size());
     Iterator<WriteResult> forwarded = forwardedResults.iterator();
     SessionToken token = context.token();
+    Set<SessionKey> resentSessions = new HashSet<>();
     for (WriteResult localResult : localResults) {
       WriteResult result = localResult == null ? forwarded.next() : localResult;
       results.add(result);
@@ -275,6 +280,13 @@ public final class CommitWrites {
             token
                 .advanceCsn(status.csn())
                 .withMark(new SessionToken.Mark(session, status.sequence(), status.sequence()));
+        if (!token.hasSiteWrites()
+            && status.csn() <= precedingCsn
+            && resentSessions.add(session)
+            && state.readView(
+                view -> StoredVerdicts.readSession(view, session).hasSiteVerdicts())) {
+          token = token.withSiteWrites();
+        }
       }
     }
     responder.respond(results, token);

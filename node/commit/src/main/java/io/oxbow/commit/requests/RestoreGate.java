@@ -5,7 +5,6 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.RecoveryRecords;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.commit.state.StoredVerdicts;
-import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.Restores;
 import io.oxbow.engine.SessionKey;
@@ -50,7 +49,7 @@ final class RestoreGate {
                               submission -> mayOvertakeReport(view, context, submission.request())))
           ? new Refusal(
               ErrorCode.NOT_READY,
-              "a site node that has yet to report to the recovery may hold the write's predecessor; see `oxbow admin recovery-report`")
+              "the recovery waits for site nodes, and may yet run the write's predecessor; see `oxbow admin recovery-report`")
           : null;
     }
     List<String> procedures =
@@ -74,8 +73,8 @@ final class RestoreGate {
   }
 
   /**
-   * A session that no site is known to have served is taken for headquarters' own, whose lost
-   * writes no report brings back.
+   * A write may pass a lost predecessor only if its token shows that the client has written at
+   * headquarters alone, since no report brings back those writes.
    */
   private static boolean mayOvertakeReport(
       StateView view, RequestContext context, WriteRequest request) {
@@ -87,10 +86,14 @@ final class RestoreGate {
       return false;
     }
     String principal = context.caller().principal();
-    SessionRecord record =
-        StoredVerdicts.readSession(view, SessionKey.of(principal, predecessor.session()));
+    SessionKey session = SessionKey.of(principal, predecessor.session());
+    SessionRecord record = StoredVerdicts.readSession(view, session);
+    boolean mayHaveSiteWrites =
+        context.token().hasSiteWrites()
+            || context.token().getVerdictSequence(session) < predecessor.sequence()
+            || record.hasSiteVerdicts();
     return !record.isDecided(predecessor.sequence())
-        && !record.getReplicaSets().stream().allMatch(Catalog.HEADQUARTERS::equals)
+        && mayHaveSiteWrites
         && !StoredVerdicts.readSession(view, SessionKey.of(principal, request.session()))
             .isDecided(request.sequence());
   }

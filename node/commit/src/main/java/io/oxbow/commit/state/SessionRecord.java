@@ -1,5 +1,6 @@
 package io.oxbow.commit.state;
 
+import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
@@ -125,6 +126,10 @@ public final class SessionRecord {
   /** Returns the replica sets whose partitions hold the session's first verdicts. */
   public List<String> getReplicaSets() {
     return replicaSets;
+  }
+
+  public boolean hasSiteVerdicts() {
+    return replicaSets.stream().anyMatch(replicaSet -> !replicaSet.equals(Catalog.HEADQUARTERS));
   }
 
   /** Returns the partitions in which the session has had a mark; see {@code SessionMarks}. */

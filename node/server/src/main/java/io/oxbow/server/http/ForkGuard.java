@@ -98,7 +98,8 @@ final class ForkGuard {
             token.readVector(),
             token.commitVector(),
             token.marks(),
-            token.suspensionVersion());
+            token.suspensionVersion(),
+            token.hasSiteWrites());
   }
 
   private static Violation createViolation(

@@ -77,19 +77,22 @@ public final class SessionGuarantees {
         readVector,
         published.subtractCommitted(token.commitVector()),
         marks,
-        readVector.isEmpty() ? 0 : token.suspensionVersion());
+        readVector.isEmpty() ? 0 : token.suspensionVersion(),
+        token.hasSiteWrites());
   }
 
   /** Returns the token after the client has learnt how far the verdicts of {@code key} reach. */
   SessionToken issueVerdictToken(SessionToken token, SessionKey key) {
     long verdictSequence = published.getSession(key).getVerdictSequence();
     SessionToken refreshed = issueReadToken(token, /* tentative= */ false);
-    return verdictSequence == 0 ? refreshed : refreshed.withMark(new Mark(key, 0, verdictSequence));
+    return verdictSequence == 0
+        ? refreshed
+        : refreshed.withSiteWrites().withMark(new Mark(key, 0, verdictSequence));
   }
 
   /** Returns the token after the writes that {@code written} names, which are in the view. */
   SessionToken issueWriteToken(SessionToken token, Collection<Mark> written) {
-    SessionToken issued = token;
+    SessionToken issued = token.withSiteWrites();
     if (written.size() > SessionToken.MAX_MARKS) {
       for (Mark mark : written) {
         issued = replaceByVector(issued, mark);
@@ -161,7 +164,12 @@ public final class SessionGuarantees {
             other.session().equals(mark.session())
                 && other.writtenSequence() <= mark.writtenSequence());
     return new SessionToken(
-            token.csn(), token.readVector(), token.commitVector(), marks, token.suspensionVersion())
+            token.csn(),
+            token.readVector(),
+            token.commitVector(),
+            marks,
+            token.suspensionVersion(),
+            token.hasSiteWrites())
         .addReadVector(viewVector, published.findSuspensionVersion())
         .addCommitVector(deferred ? viewVector : VersionVector.EMPTY);
   }

@@ -391,6 +391,7 @@ public final class SessionReads {
     return context
         .token()
         .advanceCsn(remoteToken.csn())
+        .withSiteWrites()
         .withMark(new SessionToken.Mark(key, 0, verdictSequence));
   }
 }

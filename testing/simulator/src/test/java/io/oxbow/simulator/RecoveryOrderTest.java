@@ -348,6 +348,29 @@ final class RecoveryOrderTest extends RecoveryTestBase {
     fleet.commitWrite(NODE_A, createSuccessor(RECEIPT, 10));
   }
 
+  /** The node never reports, and the next leader cannot see that it follows the history. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeWithAnEmptyDiskDoesNotReopenACompleteRecovery(boolean isWipedBeforeRecovery) {
+    startFleet(SETTINGS);
+    fleet.commitWrite("hq-1", RECEIPT);
+    if (isWipedBeforeRecovery) {
+      fleet.wipeNode(NODE_C);
+    }
+    recoverGroup(3);
+    fleet.simulation.runFor(10_000);
+    fleet.wipeNode(NODE_C);
+    fleet.startNodes(List.of(NODE_C));
+    fleet.simulation.runFor(10_000);
+
+    fleet.cutSite(SITE);
+    fleet.killNodes(MEMBERS);
+    fleet.startNodes(MEMBERS);
+    fleet.simulation.runFor(5000);
+
+    fleet.commitWrite(OTHER_NODE, createSuccessor(RECEIPT, 10));
+  }
+
   @Test
   void heldUploadContinuesOnceTheLateSiteIsGivenUp() {
     PendingRestore restore = loseReceiptOfACutSite();

@@ -213,13 +213,19 @@ sealed interface DecodedSection {
       return write;
     }
     int generation = chunk.getArchivedGeneration();
-    return Histories.getGeneration(write.getOrderCsn()) >= generation
-            && !ReportCodec.hasExpiredVerdict(write)
-        ? write
-        : write
-            .setReportedOrderCsn(Math.max(1, write.getOrderCsn()))
-            .setOrderCsn(Histories.getStartCsn(generation + 1) - 1)
-            .setPostponed(true);
+    boolean hasExpired = ReportCodec.hasExpiredVerdict(write);
+    if (!hasExpired && Histories.getGeneration(write.getOrderCsn()) >= generation) {
+      return write;
+    }
+    // An expired write is older than those that the archive lacks and whose verdicts remain.
+    long orderCsn =
+        hasExpired && chunk.hasLastArchivedCsn()
+            ? Math.max(write.getOrderCsn(), chunk.getLastArchivedCsn())
+            : Histories.getStartCsn(generation + 1) - 1;
+    return write
+        .setReportedOrderCsn(Math.max(1, write.getOrderCsn()))
+        .setOrderCsn(orderCsn)
+        .setPostponed(true);
   }
 
   /** Also clears the fields that only the commit group may set. */

@@ -63,7 +63,10 @@ final class RecoveryCoordinator {
   }
 
   private record StoredProgress(
-      RecoveryTotals totals, Map<String, Effect> nodeRecords, boolean isUndo) {}
+      RecoveryTotals totals,
+      long lastArchivedCsn,
+      Map<String, Effect> nodeRecords,
+      boolean isUndo) {}
 
   private final EventLoop loop;
   private final CommitState state;
@@ -96,6 +99,7 @@ final class RecoveryCoordinator {
   /** The incomplete sets without whose reports the first round could not go on. */
   private @Nullable Set<String> blockingSets;
 
+  private long lastArchivedCsn;
   private long roundMillis;
   private int stagingCount;
 
@@ -131,6 +135,9 @@ final class RecoveryCoordinator {
       RestoreRecord restore =
           Objects.requireNonNull(state.getApplied().catalog().getRestores().findLatest());
       received.setArchivedGeneration(Histories.getGeneration(restore.forkCsn()));
+      if (Histories.getGeneration(received.getOfferedCsn()) >= received.getArchivedGeneration()) {
+        received.setLastArchivedCsn(lastArchivedCsn);
+      }
     }
     StagedChunk staged = received.build();
     stagingCount++;
@@ -270,11 +277,13 @@ final class RecoveryCoordinator {
         view ->
             new StoredProgress(
                 keys.readTotals(view),
+                keys.readLastArchivedCsn(view),
                 keys.readNodeRecords(view),
                 view.get(keys.getUndoKey()) != null),
         loaded -> {
           RecoveryTotals totals = loaded.totals();
           isUndo = loaded.isUndo();
+          lastArchivedCsn = loaded.lastArchivedCsn();
           hasHadAllReports = totals.getHasAllReports();
           loaded
               .nodeRecords()

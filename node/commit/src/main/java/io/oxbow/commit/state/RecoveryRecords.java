@@ -223,6 +223,23 @@ public record RecoveryRecords(int generation) {
     store.flush();
   }
 
+  /** Returns the sort CSN of the last staged write that an undo took from the archive, or 0. */
+  public long readLastArchivedCsn(StateView view) {
+    if (view.get(getUndoKey()) == null) {
+      return 0;
+    }
+    try (StateCursor cursor =
+        view.openCursor(KeyRange.ofPrefix(getStagedPrefix()), StateCursor.Direction.DESCENDING)) {
+      for (Effect record; (record = cursor.readNextLive()) != null; ) {
+        ReportedWrite write = decodeValue(ReportedWrite.parser(), record.value());
+        if (write.getArchived()) {
+          return getSortCsn(write);
+        }
+      }
+    }
+    return 0;
+  }
+
   public RecoveryTotals readTotals(StateView view) {
     return decodeValue(RecoveryTotals.parser(), view.readValue(getTotalsKey()));
   }

@@ -19,6 +19,10 @@ const connectForm = getElement("connect") as HTMLFormElement;
 const scanForm = getElement("scan") as HTMLFormElement;
 /** Counts reads and writes, since a later one outdates the answer to a read. */
 let actionCount = 0;
+/** The writes that a read may lack, since no node has acknowledged them. */
+let unacknowledgedCount = 0;
+/** Repeats the read behind the stock line, unless a write has cleared that line. */
+let refreshStock: (() => Promise<void>) | undefined;
 
 // The second click of a double click would repeat an action, or dismiss the next notice.
 document.addEventListener(
@@ -88,17 +92,27 @@ async function connectScanner(): Promise<void> {
   getInput("sku").focus();
 }
 
-async function showStock(client: OxbowClient, freight: Freight): Promise<void> {
+function showStock(client: OxbowClient, freight: Freight): Promise<void> {
   const sku = getValue("sku");
   // The next scan replaces the selected text.
   getInput("sku").select();
+  refreshStock = () => readStock(client, freight, sku);
+  return refreshStock();
+}
+
+async function readStock(client: OxbowClient, freight: Freight, sku: string): Promise<void> {
   const actionNumber = ++actionCount;
+  const mayLackWrites = unacknowledgedCount > 0;
   const stock = await client.getRecord<Stock>(freight.partition, `stock/${sku}`);
   if (actionNumber !== actionCount) {
     return;
   }
-  getElement("stock").textContent =
-    `${sku}: ${stock?.value.available ?? 0} available${stock?.tentative ? " (tentative)" : ""}`;
+  const note = mayLackWrites
+    ? " (may lack writes that are saved on this device)"
+    : stock?.tentative
+      ? " (tentative)"
+      : "";
+  getElement("stock").textContent = `${sku}: ${stock?.value.available ?? 0} available${note}`;
 }
 
 async function submitScan(
@@ -118,12 +132,17 @@ async function submitScan(
   skuInput.focus();
   // The write makes the shown stock out of date.
   actionCount++;
+  refreshStock = undefined;
   getElement("stock").textContent = "";
+  // A read can also begin while the write is being saved.
+  unacknowledgedCount++;
   try {
     trackWrite(list, await session.submitWrite(call));
   } catch (error) {
     skuInput.value ||= args.sku;
     throw error;
+  } finally {
+    unacknowledgedCount--;
   }
 }
 
@@ -137,6 +156,12 @@ function trackWrite(list: WriteList, write: SubmittedWrite): void {
     },
     () => {},
   );
+  unacknowledgedCount++;
+  void Promise.allSettled([write.acknowledgement]).then(() => {
+    if (--unacknowledgedCount === 0) {
+      refreshStock?.().catch(showError);
+    }
+  });
 }
 
 /** Shows the writes that wait for another user or another site. */

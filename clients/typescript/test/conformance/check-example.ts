@@ -44,6 +44,7 @@ assert.equal(await secondTab.locator("b").count(), 0);
 await checkOneWritePerScan(secondTab);
 await checkNoticesStay(secondTab);
 await checkLateReadIsDropped(secondTab);
+await checkReadIsRepeatedAfterAcknowledgement(secondTab);
 await secondTab.getByRole("button", { name: "Disconnect" }).click();
 await secondTab.getByLabel("Token").waitFor();
 assert.equal(await secondTab.getByLabel("Token").inputValue(), "");
@@ -75,6 +76,18 @@ async function checkLateReadIsDropped(target: Page): Promise<void> {
   });
   await waitForText(target, "[id^=write-].committed", "1 × late committed");
   assert.equal(await target.locator("#stock").textContent(), "", "a write outdates an open read");
+}
+
+async function checkReadIsRepeatedAfterAcknowledgement(target: Page): Promise<void> {
+  await target.route("**/v1/writes/batch*", (route) => route.abort());
+  await target.getByLabel("SKU").fill("unsent");
+  await target.getByRole("button", { name: "Receive" }).click();
+  await target.getByLabel("SKU").fill("unsent");
+  await target.getByRole("button", { name: "Show stock" }).click();
+  await waitForText(target, "#stock", "unsent: 0 available (may lack writes");
+  await target.unroute("**/v1/writes/batch*");
+  await waitForText(target, "#stock", "unsent: 1 available");
+  assert.doesNotMatch(await target.locator("#stock").innerText(), /may lack/);
 }
 
 async function checkNoticesStay(target: Page): Promise<void> {

@@ -82,7 +82,7 @@ public final class ReportScan implements AutoCloseable {
   private final Set<Integer> reusedGenerations;
 
   private final Map<SessionKey, StoredRun> runsBySession = new HashMap<>();
-  private final Map<Long, Long> lastCsnsByOrigin = new HashMap<>();
+  private final CsnEstimates estimates;
   private Iterator<Map.Entry<Stamp, Write>> entryWrites = Collections.emptyIterator();
   private long cachedBytes;
   private boolean hasTentativeWrites;
@@ -94,6 +94,7 @@ public final class ReportScan implements AutoCloseable {
     committedVector = prefix.getSetReader().readCommittedVector();
     storeReport = new StoreReport(prefix.getState(), prefix.getSetRecords(), this::isLost);
     exceptions = new FormerExceptions(prefix.getSetReader(), this::isLost);
+    estimates = new CsnEstimates(prefix.getCsn());
     laterCopies = new LaterCopies(prefix.getSetRecords().getReplicaSet());
     notes = new RecoveryNotes(prefix.getSetRecords().getReplicaSet());
     reusedGenerations = scope.restores().listReusedGenerations(prefix.getCatalog().getRestores());
@@ -176,7 +177,7 @@ public final class ReportScan implements AutoCloseable {
     Verdict verdict = stored == null ? null : stored.run().findVerdict(write.getSequence());
     if (stored != null && verdict != null) {
       if (isCommitted) {
-        lastCsnsByOrigin.merge(stamp.originId(), verdict.csn(), Math::max);
+        estimates.addCommit(stamp, verdict.csn());
       }
       Effect note =
           Histories.getGeneration(verdict.csn()) == 0
@@ -214,7 +215,7 @@ public final class ReportScan implements AutoCloseable {
           .setVerdict(ReportCodec.encodeVerdict(listed))
           .setReusesSequence(listed != null && listed.hasReason("sequence_reused"))
           .setWasRejected(listed == null && write.getPredictedOutcome() == Outcome.CONFLICT)
-          .setOrderCsn(lastCsnsByOrigin.getOrDefault(stamp.originId(), 0L))
+          .setOrderCsn(estimates.estimateCsn(stamp, write))
           .setRunVersion(Long.MAX_VALUE);
     } else {
       VersionVector uploaded = scope.uploadedVector();

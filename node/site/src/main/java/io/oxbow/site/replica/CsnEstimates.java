@@ -1,0 +1,54 @@
+package io.oxbow.site.replica;
+
+import io.oxbow.engine.Stamp;
+import io.oxbow.engine.Write;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Estimates the CSNs of expired verdicts during one scan of the tentative log. An estimate is the
+ * highest CSN that is known to precede the write, so a recovery runs it after the writes that its
+ * node had seen, committed or tentative.
+ */
+final class CsnEstimates {
+  /** The log is nearly in the order of stamps, so the lowest are dropped beyond this count. */
+  private static final int MAX_STAMP_COUNT = 1 << 16;
+
+  private final long maxCsn;
+
+  /** The highest CSN of the scanned writes through each stamp. The CSNs ascend too. */
+  private final NavigableMap<Stamp, Long> csnsByStamp = new TreeMap<>();
+
+  /** {@code maxCsn} is the node's CSN. It bounds an awaited CSN, which is from a client's token. */
+  CsnEstimates(long maxCsn) {
+    this.maxCsn = maxCsn;
+  }
+
+  /** Records that the write with {@code stamp} committed at {@code csn} or later. */
+  void addCommit(Stamp stamp, long csn) {
+    if (csn <= findHighestCsn(stamp)) {
+      return;
+    }
+    csnsByStamp.put(stamp, csn);
+    for (Map.Entry<Stamp, Long> next;
+        (next = csnsByStamp.higherEntry(stamp)) != null && next.getValue() <= csn; ) {
+      csnsByStamp.remove(next.getKey());
+    }
+    if (csnsByStamp.size() > MAX_STAMP_COUNT) {
+      csnsByStamp.pollFirstEntry();
+    }
+  }
+
+  long estimateCsn(Stamp stamp, Write write) {
+    long seenCsn = Math.min(maxCsn, Math.max(write.getAcceptedCsn(), write.getAwaitedCsn()));
+    long csn = Math.max(seenCsn, findHighestCsn(stamp));
+    addCommit(stamp, csn);
+    return csn;
+  }
+
+  private long findHighestCsn(Stamp lastStamp) {
+    Map.Entry<Stamp, Long> floor = csnsByStamp.floorEntry(lastStamp);
+    return floor == null ? 0 : floor.getValue();
+  }
+}

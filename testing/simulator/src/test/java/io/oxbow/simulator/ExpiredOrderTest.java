@@ -1,0 +1,112 @@
+package io.oxbow.simulator;
+
+import static io.oxbow.simulator.RecoveryCluster.COMMIT_SETTINGS;
+import static io.oxbow.simulator.RecoveryCluster.NODE_A;
+import static io.oxbow.simulator.RecoveryCluster.NODE_B;
+import static io.oxbow.simulator.RecoveryCluster.NODE_C;
+import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
+import static io.oxbow.simulator.RecoveryCluster.SITE;
+import static io.oxbow.simulator.RecoveryCluster.createReceipt;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.commit.CommitSettings;
+import io.oxbow.commit.settings.RetentionSettings;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.WriteResult;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A reservation is recovered after the receipt that it needs, although both verdicts have expired.
+ * The receipt follows a verdict of its origin that has not.
+ */
+final class ExpiredOrderTest extends RecoveryTestBase {
+  private static final WriteRequest RETAINED = createReceipt("unacknowledged", 1, 1);
+  private static final WriteRequest RECEIPT = createReceipt("a", 1, 500);
+
+  @BeforeEach
+  void startFleetWithShortRetention() {
+    RetentionSettings retention =
+        SettingsRecords.replaceComponents(
+            COMMIT_SETTINGS.retention(),
+            Map.of("acknowledgedVerdictMillis", 5000L, "sweepMillis", 100));
+    CommitSettings settings =
+        SettingsRecords.replaceComponents(COMMIT_SETTINGS, Map.of("retention", retention));
+    runbook = RestoreRunbook.startFleetAndBackUp(1, SETTINGS, settings, backup);
+    fleet = runbook.fleet();
+    network = fleet.simulation.getNetwork();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {NODE_B, OTHER_NODE})
+  void writeFollowsACommitThatItsNodeHadSeen(String node) {
+    fleet.commitWrite(NODE_A, RETAINED);
+    fleet.commitWrite(NODE_A, RECEIPT);
+    runbook.waitForCommonStock();
+    WriteRequest reservation = createReservation("b", 1, 601);
+    fleet.commitWrite(node, reservation);
+    expireVerdicts(NODE_C, RECEIPT);
+    expireVerdicts(node, reservation);
+
+    assertReservationIsRecovered();
+  }
+
+  @Test
+  void writeFollowsATentativeWriteThatItsNodeHadSeen() {
+    fleet.cutSite(SITE);
+    fleet.submitWrite(NODE_A, RETAINED, 0);
+    fleet.submitWrite(NODE_A, RECEIPT, 0);
+    fleet.simulation.runFor(2000);
+    WriteRequest reservation = createReservation("b", 1, 601);
+    fleet.submitWrite(NODE_B, reservation, 0);
+    network.healAll();
+    runbook.waitForCommonStock();
+    expireVerdicts(NODE_C, RECEIPT);
+    expireVerdicts(NODE_C, reservation);
+
+    assertReservationIsRecovered();
+  }
+
+  /** The reservation's site is cut, and so has seen none of the session's earlier writes. */
+  @Test
+  void sessionKeepsItsOrderAcrossManyLostWrites() {
+    ScriptedScanner scanner = new ScriptedScanner(fleet.cluster);
+    fleet.cutSite(OTHER_SITE);
+    fleet.commitWrite(NODE_A, RETAINED);
+    scanner.decideWrite(NODE_A, RECEIPT);
+    for (int sequence = 2; sequence < 100; sequence++) {
+      scanner.logWrite("hq-1", WriteRequest.createCall("a", sequence, "noop", Map.of()));
+    }
+    WriteRequest reservation = createReservation("a", 100, 601);
+    scanner.logWrite(OTHER_NODE, reservation);
+    network.healAll();
+    runbook.waitForCommonStock();
+    expireVerdicts(OTHER_NODE, reservation);
+
+    assertReservationIsRecovered();
+  }
+
+  /** Acknowledges the session's verdicts through {@code last}, and waits until they are gone. */
+  private void expireVerdicts(String node, WriteRequest last) {
+    fleet.simulation.runFor(30_000);
+    fleet.commitWrite(
+        node,
+        WriteRequest.createCall(last.session(), last.sequence() + 1, "noop", Map.of())
+            .withAcknowledgedSequence(last.sequence()));
+    fleet.simulation.runFor(120_000);
+    WriteResult result = new ScriptedScanner(fleet.cluster).lookUpWrite("hq-1", last, 0);
+    SessionTestBase.assertRefused(result, ErrorCode.EXPIRED);
+  }
+
+  private void assertReservationIsRecovered() {
+    assertThat(runbook.waitForCommonStock()).isZero();
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isZero();
+  }
+}

@@ -113,6 +113,16 @@ class ImportRuleTest {
   }
 
   @Test
+  void stockRecordWithoutAvailableIsRejectedUnlessTheStoredOneHasNone() throws Exception {
+    store.putRecord("site", "stock/A", "{'available':9}");
+    store.putRecord("site", "stock/B", "{'qty':1}");
+
+    assertImport("'stock/A':{'qty':5}", "invalid_record");
+    assertImport("'stock/new':{'qty':5}", "invalid_record");
+    assertImport("'stock/B':{'qty':5}", "APPLIED");
+  }
+
+  @Test
   void importedQuantitiesAreIntegersThatKeepStockFromBecomingNegative() throws Exception {
     String details = "{'partition':'site','key':'stock/A'}";
     headquarters.assertRejected(

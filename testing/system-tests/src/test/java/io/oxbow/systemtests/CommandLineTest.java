@@ -405,6 +405,17 @@ class CommandLineTest {
         .isEmpty();
   }
 
+  @Test
+  void emptyExportNeedsAPartitionThatExists() {
+    Path file = files.resolve("empty.jsonl");
+    assertThat(runForError("export regoin-01 --output %s --dir %s", file, directory))
+        .contains("there is no partition regoin-01");
+    assertThat(file).doesNotExist();
+
+    runForJson("export region-01 --prefix absent/ --output %s --dir %s", file, directory);
+    assertThat(file).isEmptyFile();
+  }
+
   /** Each write changes a record on the first page and one on the last. */
   @Test
   void exportIsConsistentUnderWrites() throws Exception {

@@ -21,7 +21,7 @@ final class NumberParser {
   private static final Pattern LEADING_ZERO = Pattern.compile("-?0");
   private static final Pattern SCIENTIFIC = Pattern.compile("-?\\d([.,]\\d+)?E[+-]\\d\\d");
 
-  private static final Pattern PRINTED_FLOAT = Pattern.compile("-?\\d([.,]\\d+)?[eE]\\+\\d\\d");
+  private static final Pattern PRINTED_FLOAT = Pattern.compile("-?\\d([.,]\\d+)?[eE]\\+\\d{2,3}");
 
   private final List<DecimalFormat> formats;
 

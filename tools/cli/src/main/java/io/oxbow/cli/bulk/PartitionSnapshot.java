@@ -15,6 +15,7 @@ import io.oxbow.cli.CommandException;
 import io.oxbow.cli.JsonInput;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.View;
+import io.oxbow.engine.Catalog;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -75,6 +76,10 @@ final class PartitionSnapshot implements Closeable {
             }
             progress.accept(recordCount.addAndGet(page.records().size()));
           });
+    }
+    if (recordCount.get() == 0 && client.getStatus().site().equals(Catalog.HEADQUARTERS)) {
+      // A commit node scans an unknown partition as an empty one, but its change feed refuses it.
+      client.getChanges(partition, csn, Duration.ZERO);
     }
     return csn;
   }

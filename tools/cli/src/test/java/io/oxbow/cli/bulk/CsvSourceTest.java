@@ -138,6 +138,7 @@ class CsvSourceTest {
         arguments("sku,available\n,1", "line 2: sku is empty"),
         arguments("sku,available\nA,1\nB,2\nA,3", "line 4: key p/stock/A is also on line 2"),
         arguments("sku,available\n4.00638E+12,1", "line 2: sku is 4.00638E+12"),
+        arguments("sku,available\n4.00638E+012,1", "line 2: sku is 4.00638E+012"),
         arguments("sku,available\n3.7610425002123456e+17,1", "line 2: sku is 3.76"),
         arguments(
             "Sorted by,SKU,Available\n\nsku,available,name\nA,1,x", "line 3: this row and line 1"),

@@ -1,9 +1,9 @@
-# Given-up writes return from an absent site, if the next backup predates the authorization
-
-This bug is open.
+# Given-up writes returned from an absent site, if the next backup predated the authorization
 
 - **Found by** simulator seed 29, and a review (by a model) of the checker's exemption for it.
-- **Symptom.** A site is cut or retired while `authorize-history` gives up its receipt of 999. The next restore uses the same backup or an older one. Its recovery commits the receipt again, and no list has it. A backup from after the authorization avoids this.
-- **Cause.** The authorization is a record of the history that the second restore discards. The site never followed that history, so it reports as for any lost write.
-- **Left to try.** No fix was attempted, because it changes the reports, the staged records and their replay. The nodes that followed the authorization have its record. They would report it, and the group would drop the staged writes whose CSNs it gave up. A write without a verdict has no CSN, so the group would also have to send the record to the absent site before that reports. If no reporting node followed the authorization, no fix is possible.
-- **Test.** `RetiredSiteRecoveryTest.givenUpWriteDoesNotReturnFromAnAbsentSite`, whose cases with the same backup are expected to fail.
+- **Symptom.** A site is cut or retired while `authorize-history` gives up its receipt of 999. The next restore uses the same backup or an older one. Its recovery committed the receipt again, and no list had it.
+- **Cause.** The authorization is a record of the history that the second restore discards. The site never followed that history, so it reported as for any lost write.
+- **Fix.** Each node keeps the restores that it knows outside its committed state (`replication.KnownRestores`), and sends them with its offer and its report. The leader passes them on with each request, and first waits for a node that knows a skipped generation (`recovery.ReportGate`). The absent node then omits what was given up, and stores those stamps for later recoveries (`site.replica.MissedAuthorizations`). Dropping staged writes at the group would have missed the expired ones, and the node would have reported them all again at the next recovery.
+- **Cost.** The file `known-restores`. If no node followed a restore and one is unreachable, the next recovery's reports start after half of its wait. If no node that followed the authorization connects by then, the writes still return: the group cannot tell that from a restore that nobody followed, after which they must. An expired write that was pending at the fork point returns as `unknown` if the backup is older than the authorization's.
+- **Why the checks missed it.** The checker excused it.
+- **Test.** `RetiredSiteRecoveryTest.givenUpWriteDoesNotReturnFromAnAbsentSite`, `givenUpWriteDoesNotReturnWhicheverSiteReportsFirst` and `writeThatALaterRestoreBroughtBackIsRecoveredFromAnAbsentSite`; `RecoveryRetentionTest.absentSiteReportsOnlyTheWritesThatALostAuthorizationKept`.

@@ -42,7 +42,7 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 ## Gaps that remain
 
 - After a recovery's wait is abandoned, the product says which writes are late. A session's late writes must keep their order only if no node's report arrived between them, since each report may hold an earlier one.
-- A write that `authorize-history` gives up may still run if a node has a copy in its tail. The first form of that check failed on seeds 225 and 237 for this reason. Seed 29 showed that a site which misses an authorization still reports to a recovery from the same backup, because nothing that it reaches knows of that authorization. `RestoreLedger.recordRestore` excuses [that open bug](bug-older-backup-returns-given-up-writes.md).
+- A write that `authorize-history` gives up may still run if a node has a copy in its tail. The first form of that check failed on seeds 225 and 237 for this reason. Seed 29 showed that a site which misses an authorization still reported to a recovery from the same backup. [The fix](bug-older-backup-returns-given-up-writes.md) needs a node that followed it to connect in time, which the seeds' waits of 0 to 5 s do not ensure. So `RestoreLedger.recordRestore` still excuses that case, and only directed tests check it.
 - A node that loses power before it has noticed its peers' failure keeps its last committed writes alone. The seeds do not excuse that.
 - The simulator has no HTTP layer, so `RestoreReader` applies `ForkCheck` itself.
 - A scanner may drop its read guarantees after a disk loss that took no write which it had read. Its pending writes' predictions then also escape the check of `conflict_reported`.

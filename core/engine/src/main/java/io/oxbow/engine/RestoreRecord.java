@@ -72,7 +72,7 @@ public record RestoreRecord(
             recoveryTimeoutSeconds));
   }
 
-  static RestoreRecord decode(byte[] value) {
+  public static RestoreRecord decode(byte[] value) {
     var fields = Values.toJavaMap(value);
     return new RestoreRecord(
         Math.toIntExact((Long) Objects.requireNonNull(fields.get("generation"))),

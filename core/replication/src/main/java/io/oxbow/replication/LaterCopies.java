@@ -4,9 +4,15 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.Write;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.KeyRange;
+import io.oxbow.replication.state.StateCursor;
+import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.Arrays;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +48,20 @@ public record LaterCopies(String replicaSet) {
 
   public RecordKey getPrefix() {
     return RecordKey.of(Catalog.getSetPartition(replicaSet), new byte[] {KEY_TAG});
+  }
+
+  /** Returns the hashes of the last {@code limit} copies that are marked as the first. */
+  public Set<Long> readFirstCopyHashes(StateView state, int limit) {
+    Set<Long> hashes = new TreeSet<>();
+    try (StateCursor cursor =
+        state.openCursor(KeyRange.ofPrefix(getPrefix()), StateCursor.Direction.DESCENDING)) {
+      for (Effect mark; hashes.size() < limit && (mark = cursor.readNextLive()) != null; ) {
+        if (!isLaterCopy(mark.value())) {
+          hashes.add(SetRecords.getKeyNumber(mark.key()));
+        }
+      }
+    }
+    return hashes;
   }
 
   public RecordKey createKey(Write copy, long verdictCsn) {

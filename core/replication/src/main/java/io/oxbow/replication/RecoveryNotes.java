@@ -5,6 +5,7 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.wire.RecoveryNote;
 import io.oxbow.runtime.MalformedDataException;
+import java.util.UUID;
 
 /**
  * What a recovery stores in a replica set's partition for the next one, which may start from the
@@ -17,10 +18,14 @@ import io.oxbow.runtime.MalformedDataException;
  *       history, such as a retired one. Its nodes then know only the former verdict. Each later
  *       recovery retains it.
  * </ul>
+ *
+ * <p>Every set also has a {@code NoteLocation} of each recovery, as {@code 'q' hash}. It does not
+ * expire.
  */
 public record RecoveryNotes(String replicaSet) {
   private static final byte LISTING_TAG = 'k';
   private static final byte POSITION_TAG = 'n';
+  private static final byte LOCATION_TAG = 'q';
 
   public static RecoveryNote decodeNote(byte[] value) {
     try {
@@ -40,6 +45,15 @@ public record RecoveryNotes(String replicaSet) {
 
   public RecordKey getPositionPrefix() {
     return RecordKey.of(Catalog.getSetPartition(replicaSet), new byte[] {POSITION_TAG});
+  }
+
+  public RecordKey getLocationPrefix() {
+    return RecordKey.of(Catalog.getSetPartition(replicaSet), new byte[] {LOCATION_TAG});
+  }
+
+  public RecordKey createLocationKey(byte[] location) {
+    return SetRecords.appendNumber(
+        getLocationPrefix(), UUID.nameUUIDFromBytes(location).getMostSignificantBits());
   }
 
   public RecordKey createListingKey(long csn) {

@@ -50,6 +50,9 @@ public final class ReportCodec {
       ReportedWrites writes = ReportedWrites.parser().parseFrom(raw, 0, length);
       writes.getWritesList().forEach(ReportCodec::checkWrite);
       writes.getCatalogChangesList().forEach(ReportCodec::checkIndexRecord);
+      writes
+          .getCatalogChangesList()
+          .forEach(change -> KnownRestores.fromWire(change.getKnownRestores()));
       writes.getScheduledRunsList().forEach(ReportCodec::checkScheduledRun);
       writes
           .getSessionEndsList()

@@ -3,19 +3,27 @@ package io.oxbow.replication;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
 import io.oxbow.replication.state.StateView;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a replica set's verdicts and committed vector from one view. */
 public record SetReader(StateView state, SetRecords records) {
   /** A page of verdicts ends once it holds this much. */
   private static final int MAX_PAGE_BYTES = 4 << 20;
+
+  /** An interrupted entry is proposed again first, so the marks of its writes are the last. */
+  private static final int MAX_KEPT_WRITES = 4 * Stamp.MAX_ENTRY_WRITES;
 
   public CommittedOrigins readRecentOrigins() {
     CommittedOrigins origins = CommittedOrigins.EMPTY;
@@ -49,6 +57,32 @@ public record SetReader(StateView state, SetRecords records) {
                     restore.getStartCsn(),
                     origin.getLiveValue()))
         .toList();
+  }
+
+  /**
+   * Returns the record that names the executed writes of an entry which the fork point of {@code
+   * restore} splits. The fork vector does not cover that entry.
+   */
+  public Effect createKeptWritesRecord(RestoreRecord restore) {
+    ByteWriter value = new ByteWriter(64);
+    Set<Long> hashes =
+        new LaterCopies(records.getReplicaSet()).readFirstCopyHashes(state, MAX_KEPT_WRITES);
+    value.writeVarint(hashes.size());
+    hashes.forEach(value::writeLong);
+    return new Effect(
+        records.createKeptWritesKey(restore.generation()),
+        restore.getStartCsn(),
+        value.toByteArray());
+  }
+
+  /** Returns the copy hashes in that record, or null if release 0.4.0 or earlier restored. */
+  @Nullable List<Long> readKeptWriteHashes(int generation) {
+    byte[] value = state.readValue(records.createKeptWritesKey(generation));
+    if (value == null) {
+      return null;
+    }
+    ByteReader input = new ByteReader(value);
+    return LongStream.generate(input::readLong).limit(input.readVarint()).boxed().toList();
   }
 
   private VersionVector readVector(RecordKey prefix) {

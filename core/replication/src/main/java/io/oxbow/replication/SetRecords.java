@@ -23,7 +23,9 @@ import java.util.Arrays;
  *   <li>{@code 'f' csn}: the id of the exception that had this CSN before a restore.
  *   <li>{@code 'g' generation originId}: the origin's last committed timestamp at the fork point of
  *       that generation.
- *   <li>{@code 'k' csn} and {@code 'n' csn}: the {@link RecoveryNotes}.
+ *   <li>{@code 'h' generation}: the copy hashes of the last writes that had run in an interrupted
+ *       entry at that fork point.
+ *   <li>{@code 'k' csn}, {@code 'n' csn} and {@code 'q' hash}: the {@link RecoveryNotes}.
  *   <li>{@code 'l' csn}: the session of the retry that has locked that exception.
  *   <li>{@code "marker"}: the set's {@link io.oxbow.engine.Seal}.
  *   <li>{@code 'o' originId}: the origin's last committed timestamp, as a varint.
@@ -38,6 +40,7 @@ import java.util.Arrays;
  */
 public final class SetRecords {
   private static final byte FORK_ORIGIN = 'g';
+  private static final byte KEPT_WRITES = 'h';
   private static final byte ORIGIN = 'o';
   private static final byte VERDICT_RUN = 'v';
   private static final byte[] PARTITION_PREFIX =
@@ -118,6 +121,10 @@ public final class SetRecords {
 
   public RecordKey createForkOriginPrefix(int generation) {
     return appendNumber(RecordKey.of(partition, new byte[] {FORK_ORIGIN}), generation);
+  }
+
+  public RecordKey createKeptWritesKey(int generation) {
+    return appendNumber(RecordKey.of(partition, new byte[] {KEPT_WRITES}), generation);
   }
 
   public RecordKey createVerdictRunKey(SessionKey session, long lastSequence) {

@@ -401,11 +401,19 @@ final class ArchiveTest {
         .toList();
   }
 
-  /** Also leaves out the fork vectors that the restore of {@code generation} has added. */
+  /**
+   * Also leaves out the fork vectors and kept writes that the restore of {@code generation} has
+   * added.
+   */
   private List<Effect> listReplayedRecords(int generation) {
     List<RecordKey> prefixes =
         Stream.of("hq", "site-1", "site-2")
-            .map(set -> new SetRecords(set).createForkOriginPrefix(generation))
+            .map(SetRecords::new)
+            .flatMap(
+                set ->
+                    Stream.of(
+                        set.createForkOriginPrefix(generation),
+                        set.createKeptWritesKey(generation)))
             .toList();
     return listAllRecords().stream()
         .filter(record -> prefixes.stream().noneMatch(record.key()::startsWith))

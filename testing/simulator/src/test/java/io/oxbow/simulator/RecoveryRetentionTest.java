@@ -11,19 +11,23 @@ import io.oxbow.commit.PendingRestore;
 import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.replication.KnownRestores;
 import io.oxbow.replication.Vectors;
+import io.oxbow.replication.wire.KnownRestore.Precision;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
+import io.oxbow.site.log.KnownRestoresFile;
 import io.oxbow.site.log.LogDirectories;
 import io.oxbow.site.replica.SiteStorage;
-import io.oxbow.testkit.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -270,13 +274,53 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
 
     recoverGroup(600);
 
-    long stock = runbook.waitForCommonStock();
-    if (splitsBatch) {
-      ExpectedFailure.expectFailure(
-          "authorization-abandons-split-batch", () -> assertThat(stock).isEqualTo(expectedStock));
-    } else {
-      assertThat(stock).isEqualTo(expectedStock);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(expectedStock);
+  }
+
+  /** The session continues, so only the restore's record tells the batch's receipts apart. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyTheKeptPartOfASplitBatchIsRecovered(boolean replacesDisks, @TempDir Path archive) {
+    authorizeSplitBatch(archive);
+    fleet.commitWrite(NODE_A, createReceipt("a", 2, 1));
+    fleet.simulation.runFor(120_000);
+    if (replacesDisks) {
+      replaceSiteDisks();
     }
+
+    for (int count = 0; count < 2; count++) {
+      recoverGroup(600);
+
+      assertThat(runbook.waitForCommonStock()).isEqualTo(111);
+      fleet.simulation.runFor(120_000);
+    }
+    runbook.authorizeHistory(restoreGroup());
+    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
+    recoverGroup(600);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
+  }
+
+  /** Release 0.4.0 did not record the split. The session ends with the kept receipt. */
+  @Test
+  void splitBatchOfAnEarlierReleaseIsRecoveredAndListed(@TempDir Path archive) {
+    PendingRestore restore = authorizeSplitBatch(archive);
+    RestoreRecord record = new RestoreRecord(1, restore.historyId(), restore.forkCsn(), true);
+    KnownRestores known =
+        new KnownRestores(
+            List.of(new KnownRestores.Restore(record, Precision.ENTRY, Set.of())),
+            List.of(),
+            List.of());
+    List<String> nodes = SimulatedCluster.getNodeNames(SITE);
+    fleet.killNodes(nodes);
+    nodes.forEach(node -> new KnownRestoresFile(fleet.getDisk(node)).addRestores(known));
+    fleet.startNodes(nodes);
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(110);
+    assertThat(listWrites())
+        .filteredOn(write -> write.contains(" a "))
+        .containsExactly("unknown a 1");
   }
 
   /**
@@ -289,23 +333,71 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
     runbook.waitForCommonStock();
     runbook.authorizeHistory(RestoreRunbook.takeBackup(fleet, laterBackup).restoreGroup());
     fleet.simulation.runFor(120_000);
-    List<String> nodes = SimulatedCluster.getNodeNames(SITE);
-    fleet.killNodes(nodes);
-    for (String node : nodes) {
-      ByteWriter output = new ByteWriter(64);
-      Vectors.writeVector(
-          output,
-          SiteStorage.readDiscardedVector(fleet.getDisk(node), LogDirectories.TAIL_DIRECTORY));
-      fleet.getDisk(node).replaceSmallFile("abandoned-vector", 1, output.toByteArray());
-    }
-    fleet.startNodes(nodes);
+    writeLegacyAbandonedVectors();
     assertThat(runbook.waitForCommonStock()).isEqualTo(110);
 
     recoverGroup(600);
 
-    long stock = runbook.waitForCommonStock();
-    ExpectedFailure.expectFailure(
-        "earlier-release-abandons-kept-writes", () -> assertThat(stock).isEqualTo(110));
+    assertThat(runbook.waitForCommonStock()).isEqualTo(110);
+  }
+
+  /**
+   * Both given-up receipts follow the kept one. The first was accepted before the fork point, and
+   * the session of the second continues.
+   */
+  @Test
+  void writesThatAnEarlierReleaseGaveUpDoNotReturn(@TempDir Path laterBackup) {
+    startFleetWithShortRetention();
+    fleet.commitWrite(NODE_A, createReceipt("a", 1, 10));
+    runbook.waitForCommonStock();
+    fleet.cutSite(SITE);
+    fleet.submitWrite(NODE_A, createReceipt("b", 1, 999), 0);
+    fleet.commitWrite("hq-1", WriteRequest.createCall("hq", 1, "noop", Map.of()));
+    RestoreRunbook laterRunbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    network.healAll();
+    runbook.waitForCommonStock();
+    fleet.commitWrite(NODE_A, createReceipt("a", 2, 999));
+    runbook.waitForCommonStock();
+    runbook.authorizeHistory(laterRunbook.restoreGroup());
+    assertThat(runbook.waitForCommonStock()).isEqualTo(110);
+    fleet.commitWrite(NODE_A, createReceipt("a", 2, 1));
+    fleet.simulation.runFor(120_000);
+    writeLegacyAbandonedVectors();
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(111);
+  }
+
+  /**
+   * Both later restores start from the authorization's backup or from an older one. The site's
+   * verdicts expire before it is cut, or only after it has followed.
+   */
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void absentSiteReportsOnlyTheWritesThatALostAuthorizationKept(
+      boolean hasExpired, boolean usesOlderBackup, @TempDir Path laterBackup) {
+    startFleetWithShortRetention();
+    fleet.commitWrite(NODE_A, createReceipt("a", 1, 10));
+    runbook.waitForCommonStock();
+    RestoreRunbook laterRunbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    fleet.commitWrite(NODE_A, createReceipt("a", 2, 999));
+    fleet.simulation.runFor(hasExpired ? 120_000 : 0);
+    runbook.waitForCommonStock();
+    fleet.cutSite(SITE);
+    runbook.authorizeHistory(laterRunbook.restoreGroup());
+    fleet.simulation.runFor(20_000);
+    runbook = usesOlderBackup ? runbook : laterRunbook;
+
+    for (int count = 0; count < 2; count++) {
+      PendingRestore restore = restoreGroup();
+      network.healAll();
+      recoverHistory(restore, 600);
+
+      assertThat(runbook.waitForCommonStock()).isEqualTo(110);
+      fleet.simulation.runFor(120_000);
+      replaceSiteDisks();
+    }
   }
 
   @Test
@@ -426,6 +518,40 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
     recoverGroup(600);
 
     assertThat(runbook.waitForCommonStock()).isEqualTo(10);
+  }
+
+  /** Keeps the first of a batch's receipts of 10, 20 and 999, and lets the verdicts expire. */
+  private PendingRestore authorizeSplitBatch(Path archive) {
+    startFleetWithArchive(archive, Map.of("retention", createShortRetention()));
+    List<WriteSubmission> batch =
+        List.of(
+            new WriteSubmission(createReceipt("a", 1, 10)),
+            new WriteSubmission(createReceipt("a", 2, 20)),
+            new WriteSubmission(createReceipt("a", 3, 999)));
+    List<WriteResult> results =
+        fleet.sendRequest(
+            NODE_A,
+            (service, responder) -> service.submitWrites(NodePair.CONTEXT, batch, 5000, responder));
+    fleet.simulation.runFor(3000);
+    PendingRestore restore =
+        restoreGroup(new ArchiveReplay(archive, ((WriteStatus) results.getFirst()).csn()));
+    runbook.authorizeHistory(restore);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(110);
+    fleet.simulation.runFor(120_000);
+    return restore;
+  }
+
+  private void writeLegacyAbandonedVectors() {
+    List<String> nodes = SimulatedCluster.getNodeNames(SITE);
+    fleet.killNodes(nodes);
+    for (String node : nodes) {
+      ByteWriter output = new ByteWriter(64);
+      Vectors.writeVector(
+          output,
+          SiteStorage.readDiscardedVector(fleet.getDisk(node), LogDirectories.TAIL_DIRECTORY));
+      fleet.getDisk(node).replaceSmallFile("abandoned-vector", 1, output.toByteArray());
+    }
+    fleet.startNodes(nodes);
   }
 
   private void replaceSiteDisks() {

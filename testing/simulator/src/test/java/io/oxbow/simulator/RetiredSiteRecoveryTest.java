@@ -12,7 +12,6 @@ import io.oxbow.commit.PendingRestore;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.ReadView;
-import io.oxbow.testkit.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -176,13 +175,45 @@ final class RetiredSiteRecoveryTest extends RecoveryTestBase {
     recoverHistory(restore, 10);
     network.healAll();
 
-    long stock = readFinalStock();
-    if (cutSiteCount == 3) {
-      ExpectedFailure.expectFailure(
-          "position-notes-at-late-sites", () -> assertThat(stock).isEqualTo(expectedStock));
+    assertThat(readFinalStock()).isEqualTo(expectedStock);
+  }
+
+  /**
+   * The first site misses the undo, so the other three keep its notes, and are late or given up.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retiredSiteWaitsForTheSetsThatKeepItsNotes(boolean endsWait) {
+    startFleetWithArchive(archive);
+    String lastNode = addSingleNodeSite("site-004");
+    addSingleNodeSite("site-005");
+    String retiredNode = addSingleNodeSite("site-006");
+    backup = laterBackup;
+    runbook = RestoreRunbook.takeBackup(fleet, backup);
+    long mistakeCsn = fleet.commitWrite(retiredNode, createReceipt("b", 1, 999)).csn();
+    fleet.commitWrite(retiredNode, createReceipt("b", 2, 5));
+    retireSite("site-006");
+    PendingRestore undo = restoreWithUndo(archive, mistakeCsn);
+    fleet.cutSite(SITE);
+    recoverHistory(undo, 10);
+    network.healAll();
+    assertThat(readFinalStock()).isEqualTo(105);
+
+    PendingRestore restore = restoreGroup();
+    List.of(OTHER_SITE, THIRD_SITE).forEach(fleet::cutSite);
+    network.isolate(List.of(lastNode));
+    retireSite("site-006");
+    recoverHistory(restore, 10);
+    restartMembers();
+    assertThat(readFinalStock()).isEqualTo(100);
+    assertThat(getStatus().get("missing_nodes").toString()).contains(retiredNode);
+    if (endsWait) {
+      recoverHistory(restore, 0);
     } else {
-      assertThat(stock).isEqualTo(expectedStock);
+      network.healAll();
     }
+
+    assertThat(readFinalStock()).isEqualTo(endsWait ? 1104 : 105);
   }
 
   /** The site is retired before the authorization, or cut throughout it. */
@@ -214,13 +245,70 @@ final class RetiredSiteRecoveryTest extends RecoveryTestBase {
     }
     recoverHistory(restore, 600);
 
-    long stock = readFinalStock();
-    if (usesSameBackup) {
-      ExpectedFailure.expectFailure(
-          "older-backup-returns-given-up-writes", () -> assertThat(stock).isEqualTo(100));
+    assertThat(readFinalStock()).isEqualTo(100);
+  }
+
+  /** Either the absent site or the others are late. A new leader serves the late one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void givenUpWriteDoesNotReturnWhicheverSiteReportsFirst(boolean isAbsentSiteLate) {
+    startFleet(SETTINGS);
+    fleet.commitWrite(OTHER_NODE, createReceipt("mistake", 1, 999));
+    runbook.waitForCommonStock();
+    fleet.cutSite(OTHER_SITE);
+    runbook.authorizeHistory(restoreGroup());
+    assertThat(readFinalStock()).isEqualTo(100);
+
+    PendingRestore restore = restoreGroup();
+    if (isAbsentSiteLate) {
+      recoverHistory(restore, 10);
+      fleet.simulation.runFor(20_000);
+      restartMembers();
     } else {
-      assertThat(stock).isEqualTo(100);
+      network.healAll();
+      List.of(SITE, THIRD_SITE).forEach(fleet::cutSite);
+      fleet.commitWrite("hq-1", createRecovery(restore, 120));
+      fleet.simulation.runFor(40_000);
     }
+    network.healAll();
+
+    assertThat(readFinalStock()).isEqualTo(100);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
+  }
+
+  /** The admin returns to a backup that holds the write, and the site misses that restore too. */
+  @Test
+  void writeThatALaterRestoreBroughtBackIsRecoveredFromAnAbsentSite() {
+    startFleet(SETTINGS);
+    fleet.commitWrite(OTHER_NODE, createReceipt("b", 1, 10));
+    RestoreRunbook laterRunbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    fleet.commitWrite(OTHER_NODE, createReceipt("b", 2, 999));
+    runbook.waitForCommonStock();
+    fleet.cutSite(OTHER_SITE);
+    runbook.authorizeHistory(restoreGroup());
+    assertThat(readFinalStock()).isEqualTo(100);
+    runbook.authorizeHistory(laterRunbook.restoreGroup());
+    assertThat(readFinalStock()).isEqualTo(110);
+
+    PendingRestore restore = restoreGroup();
+    network.healAll();
+    recoverHistory(restore, 600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(110);
+  }
+
+  /** No node has followed the first restore, and one never reports. */
+  @Test
+  void restoreThatNoNodeFollowedDoesNotOutlastTheWait() {
+    startFleet(SETTINGS);
+    fleet.commitWrite(OTHER_NODE, createReceipt("b", 1, 10));
+    runbook.waitForCommonStock();
+    restoreGroup();
+    fleet.cutSite(THIRD_SITE);
+
+    recoverGroup(20);
+
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(110);
   }
 
   @Test
@@ -295,6 +383,11 @@ final class RetiredSiteRecoveryTest extends RecoveryTestBase {
     fleet.commitWrite(THIRD_NODE, createReceipt("c", 1, 30));
     retireSite(THIRD_SITE);
     return site;
+  }
+
+  private void restartMembers() {
+    fleet.killNodes(RestoreRunbook.MEMBERS);
+    fleet.startNodes(RestoreRunbook.MEMBERS);
   }
 
   private void retireSite(String site) {

@@ -14,6 +14,7 @@ import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
@@ -242,6 +243,9 @@ final class RecoveryWriter {
     }
     if (step.hasFinish()) {
       totals.setFinishedCsn(csn);
+      if (step.hasNoteLocation()) {
+        writeNoteLocation(catalog, csn);
+      }
       totals.clearHeldReplicaSets().addAllHeldReplicaSets(step.getHeldReplicaSetsList());
       if (totals.getAuthorizedCsn() == 0) {
         totals.setAuthorizedCsn(csn);
@@ -371,6 +375,16 @@ final class RecoveryWriter {
     RecordKey key = new RecoveryNotes(replicaSet).createPositionKey(note.getCsn());
     if (read(key) == null) {
       write(key, csn, note.toByteArray());
+    }
+  }
+
+  private void writeNoteLocation(Catalog catalog, long csn) {
+    byte[] location = step.getNoteLocation().toByteArray();
+    for (SiteRecord site : catalog.getSites()) {
+      RecordKey key = new RecoveryNotes(site.replicaSet()).createLocationKey(location);
+      if (read(key) == null) {
+        write(key, csn, location);
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package io.oxbow.commit.recovery;
 
 import io.oxbow.engine.SiteRecord;
+import io.oxbow.replication.wire.NoteLocation;
 import io.oxbow.replication.wire.ReplayRules;
 import java.util.Comparator;
 import java.util.List;
@@ -25,12 +26,29 @@ record NotePlacement(List<SiteRecord> sites, Set<String> retiredSets, Set<String
       absentSets.addAll(unreportedSets);
     }
     rules.addAllAbsentReplicaSets(absentSets);
-    sites.stream()
+    rules.addAllNoteReplicaSets(listNoteSets());
+  }
+
+  /** Returns the record that tells the next recovery where the round's notes are. */
+  NoteLocation createLocation(
+      int generation, List<SiteRecord> retiredSites, boolean runsArchivedWrites) {
+    Set<String> absentSets = new TreeSet<>(retiredSets);
+    retiredSites.forEach(site -> absentSets.add(site.replicaSet()));
+    return NoteLocation.newBuilder()
+        .setGeneration(generation)
+        .addAllNoteReplicaSets(listNoteSets())
+        .addAllAbsentReplicaSets(absentSets)
+        .setCoversAllSets(runsArchivedWrites)
+        .build();
+  }
+
+  private List<String> listNoteSets() {
+    return sites.stream()
         .map(SiteRecord::replicaSet)
         .distinct()
         .sorted(
             Comparator.comparing(set -> retiredSets.contains(set) || unreportedSets.contains(set)))
         .limit(NOTE_SET_COUNT)
-        .forEach(rules::addNoteReplicaSets);
+        .toList();
   }
 }

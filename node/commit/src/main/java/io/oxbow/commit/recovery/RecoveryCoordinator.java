@@ -9,9 +9,11 @@ import io.oxbow.engine.Histories;
 import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.SiteRecord;
+import io.oxbow.replication.KnownRestores;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.NodeReport;
+import io.oxbow.replication.wire.NoteLocation;
 import io.oxbow.replication.wire.RecoveryStep;
 import io.oxbow.replication.wire.RecoveryTotals;
 import io.oxbow.replication.wire.ReportChunk;
@@ -66,7 +68,8 @@ final class RecoveryCoordinator {
       RecoveryTotals totals,
       long lastArchivedCsn,
       Map<String, Effect> nodeRecords,
-      boolean isUndo) {}
+      boolean isUndo,
+      KnownRestores knownRestores) {}
 
   private final EventLoop loop;
   private final CommitState state;
@@ -75,6 +78,7 @@ final class RecoveryCoordinator {
   private final long term;
   private final RecoveryRecords keys;
   private final RecoveryRoster roster = new RecoveryRoster();
+  private final ReportGate gate = new ReportGate(roster);
   private final Set<String> unreplayedNodes = new HashSet<>();
 
   /** After the round's timeout these get no further attempt, so that the round ends. */
@@ -167,6 +171,7 @@ final class RecoveryCoordinator {
       loadRetiredSites(catalog, restore);
       return;
     }
+    gate.addOffers(links);
     links.forEach(link -> roster.addFollowingNodes(link.listPeersFollowing(restore.historyId())));
     for (SiteRecord site : catalog.getSites()) {
       roster.addFollowingNodes(admission.getReports().findSummary(site.name()), restore);
@@ -216,9 +221,10 @@ final class RecoveryCoordinator {
           link.release(restore, state.getApplied().csn());
         }
       } else if (reportingCount < MAX_CONCURRENT_REPORTS
+          && !isReportDelayed(link, restore, catalog)
           && (requestedNodes.add(nodeName) || !hasTimedOut || blockingSets != null)) {
         reportingCount++;
-        link.requestReport(catalog.getRestores());
+        link.requestReport(catalog.getRestores(), gate.getKnownRestores());
       }
     }
     if (isRoundOpen
@@ -227,6 +233,15 @@ final class RecoveryCoordinator {
         && (hasTimedOut || haveExpectedNodesReported(catalog, restore.authorized()))) {
       startReplay(restore, incompleteSets);
     }
+  }
+
+  private boolean isReportDelayed(ReportLink link, RestoreRecord restore, Catalog catalog) {
+    long timeoutMillis = 1000 * restore.recoveryTimeoutSeconds();
+    // No node may have followed the missed restore, so half of the wait remains for the reports.
+    return (!restore.authorized()
+            && roundMillis < timeoutMillis / 2
+            && gate.awaitsRestore(link, restore, listExpectedSites(catalog)))
+        || (timeoutMillis > 0 && gate.awaitsNotes(link, catalog.getRestores(), catalog.getSites()));
   }
 
   private void startReplay(RestoreRecord restore, Set<String> incompleteSets) {
@@ -279,11 +294,13 @@ final class RecoveryCoordinator {
                 keys.readTotals(view),
                 keys.readLastArchivedCsn(view),
                 keys.readNodeRecords(view),
-                view.get(keys.getUndoKey()) != null),
+                view.get(keys.getUndoKey()) != null,
+                ReportGate.readKnownRestores(view, keys.generation())),
         loaded -> {
           RecoveryTotals totals = loaded.totals();
           isUndo = loaded.isUndo();
           lastArchivedCsn = loaded.lastArchivedCsn();
+          gate.addKnownRestores(loaded.knownRestores());
           hasHadAllReports = totals.getHasAllReports();
           loaded
               .nodeRecords()
@@ -343,6 +360,9 @@ final class RecoveryCoordinator {
             return;
           }
           RecoveryStep.Builder step = planned.get();
+          if (step.hasFinish()) {
+            addNoteLocation(step, planner.notes());
+          }
           submitStep(
               step,
               0,
@@ -357,6 +377,16 @@ final class RecoveryCoordinator {
                 }
               });
         });
+  }
+
+  /** The first round always records one, so that its absence shows an earlier release. */
+  private void addNoteLocation(RecoveryStep.Builder finish, NotePlacement notes) {
+    boolean isFirstRound = state.getApplied().catalog().getRestores().awaitsAuthorization();
+    NoteLocation location =
+        notes.createLocation(keys.generation(), retiredSites, isFirstRound && isUndo);
+    if (isFirstRound || location.getAbsentReplicaSetsCount() > 0) {
+      finish.setNoteLocation(location);
+    }
   }
 
   private void finishRound(List<String> newHeldSets, Set<String> incompleteSets) {

@@ -74,6 +74,16 @@ final class RecoveryRoster {
     return report != null && report.getOfferedCsn() == offeredCsn;
   }
 
+  /** Returns the generation of the node's last report, or -1 if it has none. */
+  int getReportedGeneration(String nodeName) {
+    NodeReport report = reportsByNode.get(nodeName);
+    return report == null ? -1 : Histories.getGeneration(report.getOfferedCsn());
+  }
+
+  boolean isFollowing(String nodeName) {
+    return followingNodes.contains(nodeName);
+  }
+
   /** Returns whether a replay without the reports of {@code incompleteSets} may hold the set. */
   boolean mayBeHeld(String replicaSet, Set<String> incompleteSets) {
     return incompleteSets.contains(replicaSet) || (!incompleteSets.isEmpty() && hasDependentReport);

@@ -3,6 +3,7 @@ package io.oxbow.commit.recovery;
 import com.google.protobuf.ByteString;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.Restores;
+import io.oxbow.replication.KnownRestores;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.RecoveryMessage;
@@ -32,6 +33,7 @@ final class ReportLink {
   private State state = State.OPENED;
   private long offeredCsn;
   private Map<String, Long> historyIdsByPeer = Map.of();
+  private KnownRestores knownRestores = KnownRestores.NONE;
   private long silentMillis;
 
   ReportLink(MessageLink link, String replicaSet) {
@@ -58,6 +60,14 @@ final class ReportLink {
     return offeredCsn;
   }
 
+  KnownRestores getKnownRestores() {
+    return knownRestores;
+  }
+
+  boolean hasOffer() {
+    return state != State.OPENED;
+  }
+
   boolean isWaiting() {
     return state == State.WAITING;
   }
@@ -69,12 +79,14 @@ final class ReportLink {
   void recordOffer(RecoveryMessage offer) {
     changeState(State.OPENED, State.WAITING);
     offeredCsn = offer.getOfferedCsn();
+    knownRestores = KnownRestores.fromWire(offer.getKnownRestores()).selectShared();
     historyIdsByPeer = offer.getHistoryIdsByPeerMap();
   }
 
-  void requestReport(Restores restores) {
+  void requestReport(Restores restores, KnownRestores knownRestores) {
     changeState(State.WAITING, State.RECEIVING);
-    ReportRequest.Builder request = ReportRequest.newBuilder();
+    ReportRequest.Builder request =
+        ReportRequest.newBuilder().setKnownRestores(knownRestores.toWire());
     restores
         .listRecords()
         .forEach(each -> request.addRestoreRecords(ByteString.copyFrom(each.encode())));

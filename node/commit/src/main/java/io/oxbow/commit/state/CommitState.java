@@ -88,7 +88,11 @@ public final class CommitState implements AutoCloseable {
           .map(SiteRecord::replicaSet)
           .distinct()
           .map(replicaSet -> new SetReader(view, new SetRecords(replicaSet)))
-          .forEach(reader -> effects.addAll(reader.createForkVectorRecords(restore)));
+          .forEach(
+              reader -> {
+                effects.addAll(reader.createForkVectorRecords(restore));
+                effects.add(reader.createKeptWritesRecord(restore));
+              });
     }
     store.apply(
         effects, Position.newBuilder().setHistoryId(restore.historyId()).setCsn(startCsn).build());

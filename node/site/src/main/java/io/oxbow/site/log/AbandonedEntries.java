@@ -5,6 +5,7 @@ import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.Restores;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.KnownRestores.Restore;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.Vectors;
 import io.oxbow.replication.wire.Position;
@@ -14,6 +15,7 @@ import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -93,9 +95,27 @@ public final class AbandonedEntries {
     return histories.isEmpty();
   }
 
-  public boolean containsEntry(Stamp stamp) {
-    return vector.covers(stamp)
-        || histories.stream().anyMatch(history -> history.abandonsEntry(stamp));
+  /** Returns whether release 0.3.0 or earlier abandoned the entry, perhaps although it was kept. */
+  public boolean containsLegacyEntry(Stamp stamp) {
+    return vector.covers(stamp);
+  }
+
+  /**
+   * Returns whether a write of the entry was abandoned with a history that the node has left.
+   *
+   * @param followed the restores that the node has followed, oldest first
+   * @param mayKeepWrite tests the one for which it left that history
+   */
+  public boolean containsWrite(
+      Stamp stamp, List<Restore> followed, Predicate<Restore> mayKeepWrite) {
+    return histories.stream()
+        .filter(history -> history.abandonsEntry(stamp))
+        .anyMatch(
+            history ->
+                followed.stream()
+                    .filter(restore -> history.precedesRestore(restore.record()))
+                    .limit(1)
+                    .noneMatch(mayKeepWrite));
   }
 
   public AbandonedEntries mergeEntries(AbandonedEntries other) {

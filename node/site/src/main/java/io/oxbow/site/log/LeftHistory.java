@@ -59,14 +59,13 @@ record LeftHistory(
 
   /** Returns the restore at which the history of {@code restores} departs from this one. */
   @Nullable RestoreRecord findFork(Restores restores) {
-    return restores.listRecords().stream()
-        .filter(
-            restore ->
-                restore.generation() >= Histories.getGeneration(csn)
-                    && restore.historyId() != historyId
-                    && Histories.haveCommonAncestor(restore.historyId(), historyId))
-        .findFirst()
-        .orElse(null);
+    return restores.listRecords().stream().filter(this::precedesRestore).findFirst().orElse(null);
+  }
+
+  boolean precedesRestore(RestoreRecord restore) {
+    return restore.generation() >= Histories.getGeneration(csn)
+        && restore.historyId() != historyId
+        && Histories.haveCommonAncestor(restore.historyId(), historyId);
   }
 
   /** Returns whether the history of {@code restores} holds the replay of the node's report. */

@@ -4,6 +4,7 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Restores;
 import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.KnownRestores;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
 import io.oxbow.replication.state.CommittedStore;
@@ -188,10 +189,17 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     return !isReceiving() && applier.isIdle();
   }
 
-  public ReportReader openReport(Restores restores, @Nullable VersionVector uploadedVector) {
+  public ReportReader openReport(
+      Restores restores, KnownRestores knownRestores, @Nullable VersionVector uploadedVector) {
+    storage.addKnownRestores(knownRestores.selectShared());
     ReportScan.Scope scope =
         new ReportScan.Scope(restores, uploadedVector, storage.getDiscardedVector());
     return new ReportReader(storeLoop, () -> new ReportScan(disk, storage, scope));
+  }
+
+  /** Blocks on the disk. */
+  public KnownRestores readKnownRestores() {
+    return storage.readKnownRestores();
   }
 
   public void describe(Map<String, Object> details) {

@@ -3,6 +3,7 @@ package io.oxbow.site.recovery;
 import com.google.protobuf.ByteString;
 import io.oxbow.engine.Histories;
 import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.KnownRestores;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.Vectors;
 import io.oxbow.replication.wire.Envelope;
@@ -171,6 +172,7 @@ public final class RetainedCopier implements MessageLink.Handler {
     records.forEach(TentativeLog::decodeEntry);
     VersionVector discarded =
         Vectors.readVector(new ByteReader(chunk.getDiscardedVector().toByteArray()));
+    parts.storage().addKnownRestores(KnownRestores.fromWire(chunk.getKnownRestores()));
     parts
         .storage()
         .addAbandonedEntries(AbandonedEntries.decode(chunk.getAbandonedEntries().toByteArray()));

@@ -94,6 +94,7 @@ final class RetainedSender implements MessageLink.Handler {
               RetainedChunk chunk =
                   readChunk(fromCsn, discarded)
                       .setAbandonedEntries(ByteString.copyFrom(abandoned.encode()))
+                      .setKnownRestores(parts.storage().readKnownRestores().toWire())
                       .build();
               mainLoop.execute(
                   () -> {

@@ -12,6 +12,7 @@ import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteLink;
 import io.oxbow.replication.Entry;
+import io.oxbow.replication.KnownRestores;
 import io.oxbow.replication.LaterCopies;
 import io.oxbow.replication.RecoveryNotes;
 import io.oxbow.replication.ReportCodec;
@@ -23,7 +24,6 @@ import io.oxbow.replication.wire.CatalogChange;
 import io.oxbow.replication.wire.ReportChunk;
 import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.replication.wire.ReportedWrites;
-import io.oxbow.site.log.AbandonedEntries;
 import io.oxbow.site.log.RetainedCopy;
 import io.oxbow.site.log.TentativeLog;
 import io.oxbow.storage.Disk;
@@ -65,7 +65,9 @@ public final class ReportScan implements AutoCloseable {
   private final RetainedScan records;
   private final boolean hasDroppedWrites;
   private final VersionVector discardedVector;
-  private final AbandonedEntries abandonedEntries;
+  private final SiteStorage storage;
+  private final FollowedAuthorizations followedAuthorizations;
+  private final MissedAuthorizations missedAuthorizations;
 
   /** Whether the node missed a restore that gave up all of its commits which it lacked. */
   private final boolean hasMissedAbandonment;
@@ -90,17 +92,31 @@ public final class ReportScan implements AutoCloseable {
 
   public ReportScan(Disk disk, SiteStorage storage, Scope scope) {
     this.scope = scope;
+    this.storage = storage;
     prefix = CommittedPrefix.load(storage.getStore().openView());
     committedVector = prefix.getSetReader().readCommittedVector();
-    storeReport = new StoreReport(prefix.getState(), prefix.getSetRecords(), this::isLost);
-    exceptions = new FormerExceptions(prefix.getSetReader(), this::isLost);
     estimates = new CsnEstimates(prefix.getCsn());
     laterCopies = new LaterCopies(prefix.getSetRecords().getReplicaSet());
     notes = new RecoveryNotes(prefix.getSetRecords().getReplicaSet());
     reusedGenerations = scope.restores().listReusedGenerations(prefix.getCatalog().getRestores());
+    KnownRestores known = storage.readKnownRestores();
+    followedAuthorizations =
+        new FollowedAuthorizations(
+            storage.readAbandonedEntries(), known, prefix.getSetReader(), this::isLost);
+    missedAuthorizations =
+        new MissedAuthorizations(
+            // The CSNs of a reused generation cannot be compared with a fork point.
+            reusedGenerations.isEmpty()
+                ? known
+                : new KnownRestores(List.of(), List.of(), known.givenUpRanges()),
+            reusedGenerations.isEmpty() ? scope.restores() : Restores.NONE,
+            prefix.getState().getPosition(),
+            this::isLost);
+    storeReport =
+        new StoreReport(prefix.getState(), prefix.getSetRecords(), known, this::needsReport);
+    exceptions = new FormerExceptions(prefix.getSetReader(), this::needsReport);
     records = new RetainedScan(disk, storage, this::isLost);
     hasDroppedWrites = isLost(storage.getRetainedWrites().getDroppedCsn());
-    abandonedEntries = storage.readAbandonedEntries();
     RestoreRecord missed = scope.restores().findFirstAfter(prefix.getCsn());
     hasMissedAbandonment =
         missed != null && missed.abandonsLostWrites() && reusedGenerations.isEmpty();
@@ -119,6 +135,7 @@ public final class ReportScan implements AutoCloseable {
       if (!entryWrites.hasNext()) {
         byte[] record = records.readRecord();
         if (record == null) {
+          storage.addKnownRestores(missedAuthorizations.collectRanges());
           return finishChunk(writes.build())
               .setLast(true)
               .setIncomplete(hasDroppedWrites || records.getDamagedCsn() != 0)
@@ -168,6 +185,10 @@ public final class ReportScan implements AutoCloseable {
         : !fork.abandonsLostWrites();
   }
 
+  private boolean needsReport(long csn) {
+    return isLost(csn) && !missedAuthorizations.isGivenUp(csn);
+  }
+
   /** Returns null if the restored history needs no report of {@code write}. */
   private @Nullable ReportedWrite createReport(Stamp stamp, Write write) {
     ReportedWrite.Builder report = ReportedWrite.newBuilder();
@@ -179,15 +200,18 @@ public final class ReportScan implements AutoCloseable {
       if (isCommitted) {
         estimates.addCommit(stamp, verdict.csn());
       }
+      if (isCommitted && missedAuthorizations.isGivenUp(verdict.csn())) {
+        missedAuthorizations.addWrite(stamp);
+      }
       Effect note =
           Histories.getGeneration(verdict.csn()) == 0
               ? null
               : prefix.getState().get(notes.createListingKey(verdict.csn()));
-      if (note != null && note.value() != null && isLost(note.version())) {
+      if (note != null && note.value() != null && needsReport(note.version())) {
         report.setListedVerdict(RecoveryNotes.decodeNote(note.getLiveValue()).getPreviousVerdict());
       }
       if (verdict.contentHash() != write.getContentHash()
-          || !(isLost(verdict.csn()) || report.hasListedVerdict())) {
+          || !(needsReport(verdict.csn()) || report.hasListedVerdict())) {
         return null;
       }
       boolean isLaterCopy =
@@ -202,12 +226,17 @@ public final class ReportScan implements AutoCloseable {
           .setUnlisted(!exceptions.hasEntry(verdict.csn()))
           .setPrecedesCutoffs(!isLaterCopy && !exceptions.hasCutoffCause(verdict.csn()))
           .setChangeCause(exceptions.findChangeCause(verdict.csn()));
-    } else if (abandonedEntries.containsEntry(stamp) || (isCommitted && hasMissedAbandonment)) {
+    } else if (followedAuthorizations.isGivenUp(stamp, write, !entryWrites.hasNext())
+        || (isCommitted
+            && (hasMissedAbandonment || missedAuthorizations.tryOmitWrite(stamp, write)))) {
       // An earlier restore was authorized without a recovery, which gave the write up.
       return null;
     } else if (isCommitted) {
       Verdict listed = exceptions.findExpiredVerdict(write);
-      if (listed != null && !isLost(listed.csn())) {
+      if (listed != null && missedAuthorizations.isGivenUp(listed.csn())) {
+        missedAuthorizations.addWrite(stamp);
+      }
+      if (listed != null && !needsReport(listed.csn())) {
         return null;
       }
       // Any other write was rejected exactly if that was predicted.

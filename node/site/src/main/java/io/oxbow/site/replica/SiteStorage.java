@@ -1,9 +1,12 @@
 package io.oxbow.site.replica;
 
+import io.oxbow.engine.Histories;
 import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.KnownRestores;
 import io.oxbow.replication.Vectors;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
 import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.EventLoop;
@@ -11,6 +14,7 @@ import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.AbandonedEntries;
 import io.oxbow.site.log.CommitLog;
 import io.oxbow.site.log.HistoryRelease;
+import io.oxbow.site.log.KnownRestoresFile;
 import io.oxbow.site.log.LogDirectories;
 import io.oxbow.site.log.LogTruncator;
 import io.oxbow.site.log.RetainedCopy;
@@ -47,6 +51,7 @@ public final class SiteStorage implements AutoCloseable {
   private final SegmentLog tailSegments;
   private final SegmentLog commitSegments;
   private final RetainedWrites retainedWrites;
+  private final KnownRestoresFile knownRestores;
   private final AtomicBoolean maintaining = new AtomicBoolean();
   private volatile AbandonedEntries abandonedEntries;
   private volatile long freeBytes;
@@ -82,6 +87,7 @@ public final class SiteStorage implements AutoCloseable {
     }
     retainedWrites = new RetainedWrites(disk);
     abandonedEntries = AbandonedEntries.load(disk, discardedVector);
+    knownRestores = new KnownRestoresFile(disk);
     freeBytes = disk.getFreeBytes();
   }
 
@@ -98,6 +104,26 @@ public final class SiteStorage implements AutoCloseable {
     try (CommittedPrefix prefix = CommittedPrefix.load(store.openView())) {
       return stored.excludeKeptEntries(prefix.getSetReader(), prefix.getCatalog().getRestores());
     }
+  }
+
+  /** Any thread may call it; it blocks on the disk. */
+  public KnownRestores readKnownRestores() {
+    StateView view = store.openView();
+    if (Histories.getGeneration(view.getPosition().getCsn()) == 0) {
+      view.close();
+      return knownRestores.getRestores();
+    }
+    try (CommittedPrefix prefix = CommittedPrefix.load(view)) {
+      return knownRestores
+          .getRestores()
+          .mergeRestores(
+              KnownRestores.readState(prefix.getSetReader(), prefix.getCatalog().getRestores()));
+    }
+  }
+
+  /** Any thread may call it; it blocks on the disk. */
+  public void addKnownRestores(KnownRestores added) {
+    knownRestores.addRestores(added);
   }
 
   /** Durably adds the entries that a peer knows to be given up. */
@@ -146,6 +172,7 @@ public final class SiteStorage implements AutoCloseable {
     if (store.getPosition().getHistoryId() == 0) {
       return;
     }
+    addKnownRestores(readKnownRestores());
     // The history's recovered writes are not in its committed vector.
     storeAbandonedEntries(
         readAbandonedEntries()

@@ -6,6 +6,7 @@ import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.replication.CatalogChanges;
 import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.replication.KnownRestores;
 import io.oxbow.replication.RecoveryNotes;
 import io.oxbow.replication.ScheduledRuns;
 import io.oxbow.replication.SetRecords;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class StoreReport {
   private final StateView state;
   private final SetRecords set;
+  private final KnownRestores knownRestores;
   private final LongPredicate isLost;
   private final ScheduledRuns runs;
   private final RecordKey positionPrefix;
@@ -43,7 +45,8 @@ final class StoreReport {
   private @Nullable RecordKey lastVerdictKey;
   private boolean hasListedCatalog;
 
-  StoreReport(StateView state, SetRecords set, LongPredicate isLost) {
+  StoreReport(StateView state, SetRecords set, KnownRestores knownRestores, LongPredicate isLost) {
+    this.knownRestores = knownRestores;
     this.state = state;
     this.set = set;
     this.isLost = isLost;
@@ -65,6 +68,9 @@ final class StoreReport {
       hasListedCatalog = true;
       chunk.addAllCatalogChanges(CatalogChanges.readChanges(state, isLost));
       chunk.addAllCatalogChanges(CatalogChanges.readIndexRegistrations(state, isLost));
+      if (!knownRestores.restores().isEmpty()) {
+        chunk.addCatalogChanges(knownRestores.createCatalogChange());
+      }
       return 0;
     }
     if (lastExceptionKey != null) {

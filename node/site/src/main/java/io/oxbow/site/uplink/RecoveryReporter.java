@@ -2,6 +2,7 @@ package io.oxbow.site.uplink;
 
 import com.google.protobuf.ByteString;
 import io.oxbow.engine.Restores;
+import io.oxbow.replication.KnownRestores;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.RecoveryMessage;
@@ -83,6 +84,7 @@ final class RecoveryReporter implements MessageLink.Handler {
           link,
           RecoveryMessage.newBuilder()
               .setOfferedCsn(offeredCsn)
+              .setKnownRestores(handoff.readKnownRestores().selectShared().toWire())
               .putAllHistoryIdsByPeer(offeredPeerHistoryIds));
     } else {
       link.close();
@@ -102,7 +104,11 @@ final class RecoveryReporter implements MessageLink.Handler {
       for (ByteString record : body.getRequest().getRestoreRecordsList()) {
         restores = restores.withRecord(record.toByteArray());
       }
-      report = handoff.openReport(restores, membership.isRetired() ? null : horizon.getVector());
+      report =
+          handoff.openReport(
+              restores,
+              KnownRestores.fromWire(body.getRequest().getKnownRestores()),
+              membership.isRetired() ? null : horizon.getVector());
       sendChunk(link, report);
     } else if (body.hasChunkAcknowledged() && report != null) {
       sendChunk(link, report);

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.NodeStatus;
 import io.oxbow.service.ReadView;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,6 +43,45 @@ final class RemovedNodeRecoveryTest extends RecoveryTestBase {
     var restore = restoreGroup();
     commitRemoval("after-restore");
     recoverHistory(restore, 600);
+
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(300);
+  }
+
+  /**
+   * The new nodes start after the removal, so they copy only from each other. One loses its disk.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void writesOutliveTheReplacementOfEveryNode(int newNodeCount) {
+    startFleet(SETTINGS);
+    for (int sequence = 1; sequence <= 200; sequence++) {
+      fleet.commitWrite(NODE_A, createReceipt("a", sequence, 1));
+    }
+    fleet.simulation.runFor(10_000);
+    List<String> oldNodes = SimulatedCluster.getNodeNames(SITE);
+    List<String> newNodes = List.of(SITE + "-d", SITE + "-e", SITE + "-f").subList(0, newNodeCount);
+    newNodes.forEach(node -> fleet.simulation.addNode(node, SITE));
+    Map<String, Object> site = new HashMap<>(fleet.cluster.describeSite(SITE, false, List.of()));
+    site.put("nodes", newNodes);
+    commitCall("hq-1", "put_site", site);
+    fleet.simulation.runFor(5000);
+    fleet.startNodes(newNodes);
+    fleet.waitUntil(
+        () ->
+            oldNodes.stream()
+                .allMatch(
+                    node ->
+                        Boolean.FALSE.equals(
+                            fleet.getStatus(node).details().get("has_uncopied_writes"))));
+    oldNodes.forEach(fleet.cluster::removeNode);
+    if (newNodeCount > 1) {
+      fleet.wipeNode(newNodes.getFirst());
+      fleet.startNodes(List.of(newNodes.getFirst()));
+    }
+
+    var restore = restoreGroup();
+    commitCall("hq-1", "put_site", site);
+    recoverHistory(restore, 20);
 
     assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(300);
   }

@@ -52,13 +52,24 @@ public record RetainedCopy(
 
   public RetainedCopy withProgress(String peerName, long nextCsn, VersionVector discarded) {
     Map<String, Long> nextCsns = new TreeMap<>(nextCsnsByPeer);
-    nextCsns.put(peerName, nextCsn);
+    // An entry would make a copy that an earlier release ended look incomplete.
+    if (nextCsn != getNextCsn(peerName)) {
+      nextCsns.put(peerName, nextCsn);
+    }
     return new RetainedCopy(isPending, nextCsns, discardedVector.merge(discarded));
   }
 
-  /** Returns the state before the first copy, or after the last. */
+  /** Returns false if release 0.4.0 or earlier ended the copy, which kept no names. */
+  public boolean lacksCopyFrom(String nodeName) {
+    return (isPending || !nextCsnsByPeer.isEmpty()) && getNextCsn(nodeName) != Long.MAX_VALUE;
+  }
+
+  /** Returns the state before the first copy, or after the last. That keeps at least one name. */
   public RetainedCopy withPending(boolean isNowPending) {
-    return new RetainedCopy(isNowPending, Map.of(), discardedVector);
+    return isNowPending
+        ? new RetainedCopy(true, Map.of(), discardedVector)
+        : new RetainedCopy(false, nextCsnsByPeer, discardedVector)
+            .withProgress("", Long.MAX_VALUE, VersionVector.EMPTY);
   }
 
   /** Blocks on the disk. */

@@ -129,11 +129,10 @@ public final class RetainedCopier implements MessageLink.Handler {
           "unexpected " + message.getRecovery().getBodyCase() + " in a copy of retained writes");
     }
     RetainedChunk chunk = message.getRecovery().getRetained();
-    long previousCsn = progress.getNextCsn(source.getPeerName());
     storeChunk(
         source,
         chunk,
-        chunk.getLast() ? Long.MAX_VALUE : Math.max(previousCsn, chunk.getCsn()),
+        computeNextCsn(source, chunk),
         () -> {
           if (chunk.getLast() || !hasSpace()) {
             source.close();
@@ -143,16 +142,31 @@ public final class RetainedCopier implements MessageLink.Handler {
         });
   }
 
+  /**
+   * Answers a removed node. If it was removed before this node had copied its writes, it sends them
+   * all. It then has the only link, since an interrupted copy repeats a batch.
+   */
+  void handleRemovedNode(MessageLink source, long drainedCsn) {
+    if (link != null || isStoring || !hasSpace() || lacksCommits(drainedCsn)) {
+      source.close();
+    } else if (progress.lacksCopyFrom(source.getPeerName())) {
+      link = source;
+      requestChunk(source);
+    } else {
+      acknowledgeChunk(source);
+    }
+  }
+
   /** Takes a chunk of a peer's {@link SingleDiskCopier}, which tries again if the link closes. */
   void storeSingleDiskChunk(MessageLink source, RetainedChunk chunk) {
-    // A removed node sends no status, so its chunks show where in which history it is.
-    long ownCsn = parts.replica().getCsn();
-    boolean lacksCommits =
-        !parts.isSitePeer(source.getPeerName())
-            && (chunk.getCsn() == 0
-                || chunk.getCsn() > ownCsn
-                || Histories.getGeneration(chunk.getCsn()) != Histories.getGeneration(ownCsn));
-    if (link != null || isStoring || !hasSpace() || lacksCommits) {
+    if (source.equals(link) && !isStoring && hasSpace()) {
+      storeChunk(source, chunk, computeNextCsn(source, chunk), () -> acknowledgeChunk(source));
+      return;
+    }
+    if (link != null
+        || isStoring
+        || !hasSpace()
+        || (!parts.isSitePeer(source.getPeerName()) && lacksCommits(chunk.getCsn()))) {
       source.close();
       return;
     }
@@ -160,10 +174,26 @@ public final class RetainedCopier implements MessageLink.Handler {
         source,
         chunk.toBuilder().clearDroppedCsn().build(),
         progress.getNextCsn(source.getPeerName()),
-        () ->
-            source.send(
-                Envelope.newBuilder()
-                    .setRecovery(RecoveryMessage.newBuilder().setChunkAcknowledged(true))));
+        () -> acknowledgeChunk(source));
+  }
+
+  /** A removed node sends no status, so its messages show where in which history it is. */
+  private boolean lacksCommits(long csn) {
+    long ownCsn = parts.replica().getCsn();
+    return csn == 0
+        || csn > ownCsn
+        || Histories.getGeneration(csn) != Histories.getGeneration(ownCsn);
+  }
+
+  private long computeNextCsn(MessageLink source, RetainedChunk chunk) {
+    return chunk.getLast()
+        ? Long.MAX_VALUE
+        : Math.max(progress.getNextCsn(source.getPeerName()), chunk.getCsn());
+  }
+
+  private static void acknowledgeChunk(MessageLink source) {
+    source.send(
+        Envelope.newBuilder().setRecovery(RecoveryMessage.newBuilder().setChunkAcknowledged(true)));
   }
 
   private void storeChunk(
@@ -204,7 +234,9 @@ public final class RetainedCopier implements MessageLink.Handler {
 
   @Override
   public void onClose(MessageLink closed) {
-    link = null;
+    if (closed.equals(link)) {
+      link = null;
+    }
   }
 
   private boolean hasSpace() {

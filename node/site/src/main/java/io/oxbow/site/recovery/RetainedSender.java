@@ -71,6 +71,8 @@ final class RetainedSender implements MessageLink.Handler {
       link.close();
     } else if (request.hasCopyFromCsn()) {
       sendChunk(link, request.getCopyFromCsn());
+    } else if (request.hasDrainedCsn() && receiver != null) {
+      receiver.handleRemovedNode(link, request.getDrainedCsn());
     } else if (request.hasRetained() && receiver != null) {
       receiver.storeSingleDiskChunk(link, request.getRetained());
     } else {
@@ -109,6 +111,9 @@ final class RetainedSender implements MessageLink.Handler {
   @Override
   public void onClose(MessageLink link) {
     cancelTimeout();
+    if (receiver != null) {
+      receiver.onClose(link);
+    }
     parts
         .storeLoop()
         .execute(

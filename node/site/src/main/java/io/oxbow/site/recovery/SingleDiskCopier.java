@@ -4,6 +4,7 @@ import io.oxbow.engine.Histories;
 import io.oxbow.replication.Entry;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.RecoveryMessage;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.MalformedDataException;
@@ -37,6 +38,12 @@ public final class SingleDiskCopier implements MessageLink.Handler {
   private @Nullable MessageLink link;
   private RetainedSender sender;
   private int attemptCount;
+
+  /** Whether {@link #link} carries every retained write of this removed node. */
+  private boolean isFullCopy;
+
+  /** The only node that has taken a full copy. A second follows, so that two disks have it. */
+  private @Nullable String firstReceiver;
 
   /** The CSN at which this node was removed from its site and had an empty tail, or 0. */
   private long drainedCsn;
@@ -96,7 +103,11 @@ public final class SingleDiskCopier implements MessageLink.Handler {
       }
       drainedCsn = replica.getTail().getWriteCount() == 0 ? replica.getCsn() : 0;
     } else {
-      startCopy(parts.sitePeers());
+      List<PeerState> peers = parts.sitePeers();
+      startCopy(
+          peers.stream()
+              .filter(peer -> peers.size() == 1 || !peer.getIdentity().name().equals(firstReceiver))
+              .toList());
     }
   }
 
@@ -117,6 +128,7 @@ public final class SingleDiskCopier implements MessageLink.Handler {
   private void startCopy(List<PeerState> peers) {
     if (link == null && !peers.isEmpty() && !range.firstTimestamps().isEmpty()) {
       sender = createSender();
+      isFullCopy = false;
       link =
           MessageLink.connect(
               environment,
@@ -149,17 +161,35 @@ public final class SingleDiskCopier implements MessageLink.Handler {
 
   @Override
   public void onOpen(MessageLink opened) {
-    sender.sendChunk(opened, range.fromCsn());
+    if (drainedCsn == 0) {
+      sender.sendChunk(opened, range.fromCsn());
+    } else {
+      opened.send(
+          Envelope.newBuilder()
+              .setRecovery(RecoveryMessage.newBuilder().setDrainedCsn(drainedCsn)));
+    }
   }
 
   @Override
   public void onMessage(MessageLink target, Envelope message) {
+    if (message.getRecovery().hasCopyFromCsn() && drainedCsn != 0 && !isFullCopy) {
+      isFullCopy = true;
+      sender =
+          new RetainedSender(environment.getMainLoop(), parts, _ -> true, /* minCsn= */ 0, null);
+      sender.sendChunk(target, message.getRecovery().getCopyFromCsn());
+      return;
+    }
     if (!message.getRecovery().hasChunkAcknowledged()) {
       throw new MalformedDataException(
           "unexpected " + message.getRecovery().getBodyCase() + " in a copy of single-disk writes");
     }
     if (sender.hasSentLastChunk()) {
-      storeRange(SingleDiskRange.EMPTY);
+      if (isFullCopy && firstReceiver == null && parts.sitePeers().size() > 1) {
+        firstReceiver = target.getPeerName();
+      } else {
+        firstReceiver = null;
+        storeRange(SingleDiskRange.EMPTY);
+      }
       target.close();
     } else {
       sender.sendChunk(target, range.fromCsn());

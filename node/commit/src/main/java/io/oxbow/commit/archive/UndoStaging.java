@@ -92,6 +92,11 @@ final class UndoStaging {
     Long range = undoneCsns.findRange(logged.verdict().csn());
     boolean isUndone = range != null && logged.verdict().outcome() != Outcome.CONFLICT;
     if (isUndone) {
+      if (logged.write().getProcedure().equals("remove_site")) {
+        throw new UnusableDirectoryException(
+            "the write at CSN %d retired a site, which is permanent; leave that CSN out of --undo"
+                .formatted(logged.verdict().csn()));
+      }
       unmatchedRanges.remove(range);
     }
     ByteString write = ByteString.copyFrom(logged.write().getEncoded());

@@ -1,10 +1,11 @@
-# A lagging node's heap grows with its resent writes
+# A lagging node's heap grew with its resent writes
 
-This bug is open. It came with the fix in [bug-earlier-copy-hides-followed-write.md](bug-earlier-copy-hides-followed-write.md), which stays because that bug was a wrong answer.
+It was a regression of release 0.4.0, from the fix in [bug-earlier-copy-hides-followed-write.md](bug-earlier-copy-hides-followed-write.md).
 
 - **Found by** a review (by a model) of that fix.
-- **Symptom.** A site node's heap must not grow with its tail. It holds one map entry for each write that two nodes accepted, if the first copy requires a CSN that the node lacks and a later copy a lower one. The entries go when the node reaches that CSN.
-- **Cause.** `RequiredCsns` keeps its reductions in a `HashMap`.
-- **Why it is open.** No fix has been tried, for lack of time. A limit on the entries would bring the wrong answer back beyond it.
-- **To try.** Keep the reduced CSN in the write's row of `PendingWrites`, which is off the heap and part of a view checkpoint.
-- **Test.** `RequiredCsnsTest.heapEntriesDoNotGrowWithTheResentWrites`, which is expected to fail.
+- **Symptom.** A site node held one map entry for each write that two nodes accepted, if the first copy required a CSN that the node lacked and a later copy a lower one. It took no view checkpoint meanwhile.
+- **Cause.** `RequiredCsns` kept its reductions in a `HashMap`. `DisplacedCopies` had the same mistake, with an entry for each session.
+- **Fix.** Both are gone. The [fallbacks](bug-awaiting-copy-hides-followed-write.md) that replace them are in the view's pages, and so in its checkpoints.
+- **Cost.** That of the fallbacks.
+- **Why the checks missed it.** The test of the heap has one node, and so no resent writes.
+- **Test.** `FollowedReadsTest.heapDoesNotGrowWithTheResentWrites` and `checkpointKeepsTheLaterCopies`. They replace `RequiredCsnsTest`.

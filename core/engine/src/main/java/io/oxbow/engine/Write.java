@@ -77,6 +77,7 @@ public final class Write {
   private final long acceptedCsn;
   private final int firstSiteStart;
   private final int predictionStart;
+  private final boolean isFallback;
 
   final int siteStart;
   final int siteEnd;
@@ -95,7 +96,8 @@ public final class Write {
    */
   final int observedStart;
 
-  private Write(byte[] buffer, int offset, int length) {
+  private Write(byte[] buffer, int offset, int length, boolean isFallback) {
+    this.isFallback = isFallback;
     this.buffer = buffer;
     start = offset;
     end = offset + length;
@@ -168,6 +170,7 @@ public final class Write {
    * from any observed values of {@code newObservedBytes} bytes that it adds.
    */
   private Write(Write source, byte[] encoded, int newObservedBytes) {
+    isFallback = source.isFallback;
     buffer = encoded;
     start = 0;
     end = encoded.length;
@@ -201,12 +204,22 @@ public final class Write {
 
   /** Returns a view of {@code encoded}, or throws {@link MalformedDataException}. */
   public static Write wrap(byte[] encoded) {
-    return new Write(encoded, 0, encoded.length);
+    return wrap(encoded, 0, encoded.length);
   }
 
   /** Returns a view of a slice, which must not change while the view is in use. */
   public static Write wrap(byte[] buffer, int offset, int length) {
-    return new Write(buffer, offset, length);
+    return new Write(buffer, offset, length, /* isFallback= */ false);
+  }
+
+  /** Returns this copy as a {@linkplain #isFallback fallback}. The mark is not encoded. */
+  public Write asFallback() {
+    return new Write(buffer, start, end - start, /* isFallback= */ true);
+  }
+
+  /** Returns whether a tentative view runs this copy only if it can run no earlier one. */
+  public boolean isFallback() {
+    return isFallback;
   }
 
   /**

@@ -60,8 +60,15 @@ public record Rebase(
    *
    * @param replaysLaterWrites whether it can affect later writes in a way that their reads do not
    *     show, so that all of them must run again
+   * @param displacedStamp a later write of the tail that becomes a {@linkplain Write#isFallback
+   *     fallback}, or null. It requires {@code replaysLaterWrites}.
    */
-  public record Insertion(Stamp stamp, Write write, boolean replaysLaterWrites) {
+  public record Insertion(
+      Stamp stamp, Write write, boolean replaysLaterWrites, @Nullable Stamp displacedStamp) {
+    public Insertion(Stamp stamp, Write write, boolean replaysLaterWrites) {
+      this(stamp, write, replaysLaterWrites, null);
+    }
+
     public Insertion(Stamp stamp, Write write) {
       this(stamp, write, false);
     }

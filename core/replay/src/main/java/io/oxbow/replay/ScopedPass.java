@@ -207,6 +207,11 @@ final class ScopedPass {
       if (insertion.replaysLaterWrites() && replayedSuffixStart == null) {
         replayedSuffixStart = insertion.stamp();
       }
+      Stamp displaced = insertion.displacedStamp();
+      int displacedNode = displaced == null ? NULL : writes.findNode(displaced);
+      if (displacedNode != NULL) {
+        writes.setFlag(displacedNode, WriteTable.FALLBACK);
+      }
       return true;
     }
     Stamp removal = edits.pollRemoval();

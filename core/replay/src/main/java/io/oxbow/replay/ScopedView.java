@@ -190,6 +190,12 @@ public final class ScopedView extends AbstractView {
     return writeNode != NULL && writes.hasFlag(writeNode, WriteTable.UNEXECUTED);
   }
 
+  @Override
+  public boolean isFallback(Stamp stamp) {
+    int writeNode = writes.findNode(stamp);
+    return writeNode != NULL && writes.hasFlag(writeNode, WriteTable.FALLBACK);
+  }
+
   private int appendAccess(int writeNode, KeyAccess access) {
     if (access.keyNode == NULL) {
       access.keyNode = keys.addNode(Objects.requireNonNull(access.key));

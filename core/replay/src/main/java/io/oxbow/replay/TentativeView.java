@@ -41,6 +41,9 @@ public interface TentativeView extends AutoCloseable {
   /** Returns whether the write came by {@link #appendUnexecuted} during the running rebase. */
   boolean isUnexecuted(Stamp stamp);
 
+  /** Returns whether the write is a {@linkplain Write#isFallback fallback}, or is becoming one. */
+  boolean isFallback(Stamp stamp);
+
   /** Returns null if no tentative write wrote {@code key}, so that the base has its value. */
   @Nullable TentativeValue get(RecordKey key);
 

@@ -82,6 +82,7 @@ public final class TextbookView extends AbstractView {
     final State next;
     private final Rebase rebase;
     private final Set<Stamp> removals = new HashSet<>();
+    private final Set<Stamp> displacedStamps = new HashSet<>();
     private final NavigableMap<Stamp, Write> insertions = new TreeMap<>();
     private final TailEdits edits;
     private Stamp lastStamp = new Stamp(0, 0, 0);
@@ -104,7 +105,11 @@ public final class TextbookView extends AbstractView {
         return true;
       }
       if (old != null) {
-        redoWrite(old.getKey(), old.getValue().write(), old.getValue().prediction());
+        Write write = old.getValue().write();
+        redoWrite(
+            old.getKey(),
+            displacedStamps.contains(old.getKey()) ? write.asFallback() : write,
+            old.getValue().prediction());
       }
       return old != null;
     }
@@ -114,6 +119,9 @@ public final class TextbookView extends AbstractView {
       Rebase.Insertion insertion = edits.pollInsertion();
       if (insertion != null) {
         insertions.put(insertion.stamp(), insertion.write());
+        if (insertion.displacedStamp() != null) {
+          displacedStamps.add(insertion.displacedStamp());
+        }
       }
       Stamp removal = edits.pollRemoval();
       if (removal != null) {
@@ -182,6 +190,12 @@ public final class TextbookView extends AbstractView {
   @Override
   public boolean isUnexecuted(Stamp stamp) {
     return unexecutedStamps.contains(stamp);
+  }
+
+  @Override
+  public boolean isFallback(Stamp stamp) {
+    ExecutedWrite executed = published.tail.get(stamp);
+    return executed != null && executed.write().isFallback();
   }
 
   @Override

@@ -37,6 +37,9 @@ final class WriteTable {
   /** The rebase during which the write was appended runs it first. The flag outlasts that. */
   static final int UNEXECUTED = 8;
 
+  /** See {@link Write#isFallback}. */
+  static final int FALLBACK = 32;
+
   private static final int QUEUED = 16;
   private static final int FLAG_BITS = 8;
 
@@ -86,7 +89,10 @@ final class WriteTable {
     int node = allocator.allocateZeroed(NODE_BYTES);
     heap.putLong(node, TIMESTAMP, stamp.timestamp());
     heap.putLong(node, ORIGIN_ID, stamp.originId());
-    heap.putInt(node, INDEX_AND_FLAGS, (stamp.index() << FLAG_BITS) | flags);
+    heap.putInt(
+        node,
+        INDEX_AND_FLAGS,
+        (stamp.index() << FLAG_BITS) | flags | (write.isFallback() ? FALLBACK : 0));
     heap.putInt(node, WRITE, bodies.store(write.getBuffer(), write.getOffset(), write.getLength()));
     originOrder.insertAfter(owner, previous, node);
     return node;
@@ -155,7 +161,8 @@ final class WriteTable {
   }
 
   Write loadWrite(int node) {
-    return Write.wrap(bodies.load(heap.getInt(node, WRITE)));
+    Write write = Write.wrap(bodies.load(heap.getInt(node, WRITE)));
+    return hasFlag(node, FALLBACK) ? write.asFallback() : write;
   }
 
   int getFirstAccess(int node) {

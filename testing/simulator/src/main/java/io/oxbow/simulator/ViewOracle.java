@@ -12,20 +12,24 @@ import io.oxbow.replay.TentativeView;
 import io.oxbow.replay.TextbookView;
 import io.oxbow.replication.Entry;
 import io.oxbow.site.replica.ViewInputs;
+import io.oxbow.site.replica.VirtualRecords;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes a node's published view again, by running its whole tail on its committed prefix as
  * Bayou does, and compares every value and prediction. Once the verdicts are known, it also checks
- * that the view ran each write once, and after its predecessor.
+ * that the view ran each write once, and after its predecessor. A write that its accepting node ran
+ * must run in every view that has reached that node's CSN.
  */
 final class ViewOracle {
   private static final RecordKey FIRST_KEY = RecordKey.of("", "");
@@ -60,6 +64,9 @@ final class ViewOracle {
     // For each write in the view, its nearest predecessor that is not in the view.
     Map<WriteId, Optional<WriteId>> absentPredecessors = new HashMap<>();
     Set<WriteId> viewIds = new HashSet<>();
+    Set<WriteId> executedIds = new HashSet<>();
+    Set<WriteId> suspendedIds = new HashSet<>();
+    Set<WriteId> expectedIds = new LinkedHashSet<>();
     long unexecutedCount = 0;
     for (Entry entry : published.entries()) {
       List<Write> writes = entry.decodeWrites();
@@ -67,6 +74,9 @@ final class ViewOracle {
         Write write = writes.get(index);
         WriteId id = new WriteId(write.getSessionKey().getSession(), write.getSequence());
         Prediction prediction = published.view().getPrediction(entry.getStamp(index));
+        if (mustRun(write, sighting) && !published.isOnlyInRebase().test(write)) {
+          expectedIds.add(id);
+        }
         if (prediction == null) {
           if (!absentPredecessors.containsKey(id) && !published.isOnlyInRebase().test(write)) {
             recordAbsence(id, sighting);
@@ -78,7 +88,18 @@ final class ViewOracle {
           unexecutedCount++;
           continue;
         }
-        viewIds.add(id);
+        boolean isLaterCopy = viewIds.contains(id);
+        // The running rebase marks a copy that it displaces before it is published.
+        if (published.view().isFallback(entry.getStamp(index))
+            && (isLaterCopy || !published.isOnlyInRebase().test(write))) {
+          write = write.asFallback();
+          recorder.incrementCount("oracle_fallbacks");
+          if (!isLaterCopy) {
+            recordAbsence(id, sighting);
+          }
+        } else {
+          viewIds.add(id);
+        }
         Execution execution = expected.predict(write);
         expected.appendPredicted(entry.getStamp(index), write);
         if (!prediction.equals(Prediction.of(execution))) {
@@ -92,7 +113,20 @@ final class ViewOracle {
               "predicts %s for %s; a sequential run gives %s"
                   .formatted(prediction.outcome(), id, execution));
         }
-        recordPresence(id, write, execution, sighting, absentPredecessors);
+        if (execution.getOutcome() != Outcome.DEFERRED && !executedIds.add(id)) {
+          reportViolation(sighting, "runs two copies of " + id);
+        }
+        if (isSuspended(write, execution)) {
+          suspendedIds.add(id);
+        }
+        if (!write.isFallback() || execution.getOutcome() != Outcome.DEFERRED) {
+          recordPresence(id, write, execution, sighting, absentPredecessors);
+        }
+      }
+    }
+    for (WriteId id : expectedIds) {
+      if (viewIds.contains(id) && !executedIds.contains(id) && !suspendedIds.contains(id)) {
+        reportViolation(sighting, "defers %s, which its accepting node ran".formatted(id));
       }
     }
     compareValues(sighting, published.view(), expected);
@@ -107,6 +141,20 @@ final class ViewOracle {
     recorder.getCounts().merge("oracle_predictions", expected.getWriteCount(), Long::sum);
     countViewAfterShift(node, published.view().getCounters().shiftCount(), expected);
     return expected;
+  }
+
+  private static boolean mustRun(Write copy, Sighting sighting) {
+    Outcome outcome = copy.getPredictedOutcome();
+    return (outcome == Outcome.APPLIED || outcome == Outcome.MERGED)
+        && Math.max(copy.getAcceptedCsn(), copy.getRequiredCsn()) <= sighting.csn();
+  }
+
+  /** Returns whether the view lacks what {@code copy} needs, or must not show its conflict. */
+  private static boolean isSuspended(Write copy, Execution execution) {
+    return (copy.isRejectOnPredictedConflict() && copy.getPredictedOutcome() == Outcome.DEFERRED)
+        || IntStream.range(0, execution.getEffectCount())
+            .mapToObj(execution::getEffectKey)
+            .anyMatch(VirtualRecords.ANY_SUSPENDED_KEY::equals);
   }
 
   private void countViewAfterShift(String node, long shiftCount, TentativeView expected) {
@@ -177,7 +225,7 @@ final class ViewOracle {
         previous == null || ledger.hasDroppedGuarantees(id)
             ? Optional.empty()
             : absentPredecessors.getOrDefault(previous, Optional.of(previous));
-    if (absentPredecessors.containsKey(id)) {
+    if (absentPredecessors.containsKey(id) && !write.isFallback()) {
       reportViolation(sighting, "holds two copies of " + id);
     }
     absentPredecessors.put(id, absent);

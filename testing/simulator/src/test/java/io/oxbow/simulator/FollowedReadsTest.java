@@ -4,24 +4,29 @@ import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static io.oxbow.simulator.SimulatedCluster.COMMIT_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.replay.ReplaySettings;
 import io.oxbow.runtime.Channel;
 import io.oxbow.service.ReadView;
-import io.oxbow.service.RecordResult;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
-import io.oxbow.site.SiteSettings;
-import io.oxbow.testkit.ExpectedFailure;
 import io.oxbow.testkit.SimulatedNetwork;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import javax.management.JMException;
+import javax.management.ObjectName;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,6 +37,7 @@ final class FollowedReadsTest {
   private static final String FIRST_NODE = FIRST_SITE + "-a";
   private static final String SECOND_NODE = SECOND_SITE + "-a";
   private static final List<String> SECOND_NODES = SimulatedCluster.getNodeNames(SECOND_SITE);
+  private static final int RESENT_WRITE_COUNT = 500;
   private static final WriteRequest PREDECESSOR =
       WriteRequest.createCall(
           "effect", 1, "receive_stock", Map.of("partition", "global", "sku", "nut", "quantity", 1));
@@ -39,7 +45,8 @@ final class FollowedReadsTest {
   private final RecoveryCluster fleet =
       new RecoveryCluster(
           1,
-          SiteSettings.DEFAULTS,
+          LongTailTest.createSettings(
+              1L << 30, new ReplaySettings(1 << 20, 1 << 20, RESENT_WRITE_COUNT)),
           RecoveryCluster.COMMIT_SETTINGS,
           /* hasPeerSites= */ true,
           FIRST_SITE,
@@ -87,14 +94,9 @@ final class FollowedReadsTest {
 
     exchangeEntriesWithoutFrames();
 
-    assertThat(fleet.readStock(SECOND_NODE, ReadView.TENTATIVE)).isZero();
-    RecordKey key = RecordKey.of("global", "stock/bolt");
-    SimulatedCluster.Answer<RecordResult> answer =
-        reader.sendRequest(
-            SECOND_NODE,
-            (service, responder) ->
-                service.getRecord(reader.getContext(), key, ReadView.TENTATIVE, responder));
-    SessionTestBase.assertRefused(answer.refusal(), ErrorCode.SESSION_AHEAD);
+    for (String node : SECOND_NODES) {
+      assertThat(reader.readRecord(node, "global", "stock/bolt")).containsEntry("available", 11L);
+    }
   }
 
   @Test
@@ -126,13 +128,7 @@ final class FollowedReadsTest {
     for (String node : SECOND_NODES) {
       assertThat(fleet.readStock(node, ReadView.TENTATIVE)).isEqualTo(11);
     }
-    fleet
-        .simulation
-        .getNetwork()
-        .interceptMessages(Channel.PEER, (message, send) -> send.accept(message));
-    fleet.simulation.getNetwork().healAll();
-    fleet.waitUntil(() -> fleet.readStock(SECOND_NODE, ReadView.COMMITTED) == 111);
-    assertThat(fleet.readStock(SECOND_NODE, ReadView.TENTATIVE)).isEqualTo(111);
+    assertStockAfterHealing(111);
   }
 
   /**
@@ -157,9 +153,115 @@ final class FollowedReadsTest {
 
     exchangeEntriesWithoutFrames();
 
-    long stock = fleet.readStock(SECOND_NODE, ReadView.TENTATIVE);
-    ExpectedFailure.expectFailure(
-        "awaiting-copy-hides-followed-write", () -> assertThat(stock).isIn(0L, 10L, 11L));
+    for (String node : SECOND_NODES) {
+      assertThat(fleet.readStock(node, ReadView.TENTATIVE)).isEqualTo(11);
+    }
+    assertStockAfterHealing(111);
+  }
+
+  @Test
+  void writerOfTheLaterCopyKeepsItsPredictions() {
+    resendAfterTentativePredecessor();
+    exchangeEntriesWithoutFrames();
+
+    WriteStatus status =
+        (WriteStatus) scanner.lookUpWrite(SECOND_NODE, createReceipt("effect", 2, 10), 0);
+    assertThat(status.outcome()).isEqualTo(Outcome.APPLIED);
+    assertThat(scanner.logWrite(SECOND_NODE, createReceipt("effect", 3, 1)).outcome())
+        .isEqualTo(Outcome.APPLIED);
+    assertThat(scanner.readRecord(SECOND_NODE, "global", "stock/bolt"))
+        .containsEntry("available", 11L);
+    assertStockAfterHealing(111);
+  }
+
+  /** The first site's copies run once its frames arrive, while all copies are still tentative. */
+  @Test
+  void onlyOneCopyRunsOnceTheFirstHasItsCommits() {
+    resendAfterTentativePredecessor();
+    submitFollower();
+    exchangeEntriesWithoutFrames();
+
+    deliverFrames();
+    fleet.waitUntil(() -> fleet.readStock(SECOND_NODE, ReadView.COMMITTED) == 100);
+
+    assertThat(fleet.readStock(SECOND_NODE, ReadView.TENTATIVE)).isEqualTo(111);
+  }
+
+  /** In this JVM, the objects of other tests would count too. */
+  @Test
+  void heapDoesNotGrowWithTheResentWrites(@TempDir Path directory) throws Exception {
+    try (OtherJvm jvm = new OtherJvm(FollowedReadsTest.class, directory)) {
+      assertThat(Long.parseLong(jvm.awaitResult())).isLessThan(RESENT_WRITE_COUNT / 10);
+    }
+  }
+
+  /** Writes the growth of {@link #countReplicaObjects} to the file that {@code arguments} names. */
+  public static void main(String[] arguments) throws IOException, JMException {
+    long addedCount = new FollowedReadsTest().measureAddedObjects();
+    Files.writeString(Path.of(arguments[0]), Long.toString(addedCount));
+  }
+
+  private long measureAddedObjects() throws JMException {
+    startSites();
+    resendSessionAtLaggingSite(RESENT_WRITE_COUNT);
+    long initialCount = countReplicaObjects();
+
+    exchangeEntriesWithoutFrames();
+
+    assertThat(fleet.getStatus(SECOND_NODE).tentativeCount()).isGreaterThan(2 * RESENT_WRITE_COUNT);
+    assertThat(fleet.readStock(SECOND_NODE, ReadView.TENTATIVE)).isEqualTo(RESENT_WRITE_COUNT);
+    assertThat(initialCount).isPositive();
+    return countReplicaObjects() - initialCount;
+  }
+
+  @Test
+  void checkpointKeepsTheLaterCopies() {
+    resendSessionAtLaggingSite(RESENT_WRITE_COUNT);
+    exchangeEntriesWithoutFrames();
+    fleet.simulation.runFor(5000);
+
+    fleet.killNodes(List.of(SECOND_NODE));
+    fleet.startNodes(List.of(SECOND_NODE));
+
+    assertThat(fleet.simulation.getNode(SECOND_NODE).getMetrics().getCount("site_restored_writes"))
+        .isGreaterThan(2 * RESENT_WRITE_COUNT);
+    assertThat(fleet.readStock(SECOND_NODE, ReadView.TENTATIVE)).isEqualTo(RESENT_WRITE_COUNT);
+    assertStockAfterHealing(100 + RESENT_WRITE_COUNT);
+  }
+
+  /** Returns the number of this JVM's live instances of the classes in {@code site.replica}. */
+  private static long countReplicaObjects() throws JMException {
+    String histogram =
+        (String)
+            ManagementFactory.getPlatformMBeanServer()
+                .invoke(
+                    new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                    "gcClassHistogram",
+                    new Object[] {new String[0]},
+                    new String[] {String[].class.getName()});
+    return Pattern.compile("(\\d+) +\\d+ +io\\.oxbow\\.site\\.replica\\.")
+        .matcher(histogram)
+        .results()
+        .mapToLong(match -> Long.parseLong(match.group(1)))
+        .sum();
+  }
+
+  private void deliverFrames() {
+    SimulatedNetwork network = fleet.simulation.getNetwork();
+    network.interceptMessages(Channel.PEER, (message, send) -> send.accept(message));
+    // A link does not repeat the frames that were dropped.
+    fleet.killNodes(SimulatedCluster.getNodeNames(FIRST_SITE));
+    fleet.startNodes(SimulatedCluster.getNodeNames(FIRST_SITE));
+  }
+
+  private void assertStockAfterHealing(long expected) {
+    fleet
+        .simulation
+        .getNetwork()
+        .interceptMessages(Channel.PEER, (message, send) -> send.accept(message));
+    fleet.simulation.getNetwork().healAll();
+    fleet.waitUntil(() -> fleet.readStock(SECOND_NODE, ReadView.COMMITTED) == expected);
+    assertThat(fleet.readStock(SECOND_NODE, ReadView.TENTATIVE)).isEqualTo(expected);
   }
 
   /** Another session reads the resent receipt at the second site, and follows it with 1. */
@@ -181,19 +283,30 @@ final class FollowedReadsTest {
 
   /** Both cut sites accept a receipt of 10. Only the first has the commit of another 100. */
   private void resendAtLaggingSite(long sequence) {
+    resendAtLaggingSite(List.of(createReceipt("effect", sequence, 10)));
+  }
+
+  private void resendAtLaggingSite(List<WriteRequest> requests) {
     fleet.cutSite(SECOND_SITE);
     fleet.commitWrite("hq-1", createReceipt("cause", 1, 100));
     fleet.simulation.runFor(1000);
     fleet.cutSite(FIRST_SITE);
     fleet.simulation.runFor(5000);
-    submitFollowingReads(FIRST_NODE, createReceipt("effect", sequence, 10));
+    requests.forEach(request -> submitFollowingReads(FIRST_NODE, request));
     // The second site's copy must sort later.
     for (int otherSequence = 1; otherSequence <= 5; otherSequence++) {
       fleet.submitWrite(
           SECOND_NODE, WriteRequest.createCall("other", otherSequence, "noop", Map.of()), 0);
     }
     scanner.token = SessionToken.EMPTY;
-    submitFollowingReads(SECOND_NODE, createReceipt("effect", sequence, 10));
+    requests.forEach(request -> submitFollowingReads(SECOND_NODE, request));
+  }
+
+  private void resendSessionAtLaggingSite(int writeCount) {
+    resendAtLaggingSite(
+        IntStream.rangeClosed(1, writeCount)
+            .mapToObj(sequence -> createReceipt("effect", sequence, 1))
+            .toList());
   }
 
   private void exchangeEntriesWithoutFrames() {

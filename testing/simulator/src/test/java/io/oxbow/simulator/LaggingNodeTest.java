@@ -68,7 +68,7 @@ final class LaggingNodeTest extends SessionTestBase {
   }
 
   @Test
-  void deferredCopyOfAWriteAlsoDefersTheSuccessorsOfItsOtherCopy() {
+  void deferredCopyOfAWriteHidesNeitherItsOtherCopyNorItsSuccessors() {
     isolateNodes(List.of(NODE_C));
     cluster.getSimulation().getNetwork().isolate(SITE_NODES);
     scanner.logWrite(NODE_A, createReceipt("other", 1, 1000));
@@ -85,8 +85,8 @@ final class LaggingNodeTest extends SessionTestBase {
     cluster.getSimulation().runFor(5000);
 
     scanner = new ScriptedScanner(cluster);
-    assertThat(readStock(NODE_B)).isEqualTo(1001L);
-    assertThat(readStock(NODE_C)).isEqualTo(1001L);
+    assertThat(readStock(NODE_B)).isEqualTo(1111L);
+    assertThat(readStock(NODE_C)).isEqualTo(1111L);
     healNetwork();
     assertThat(SITE_NODES).map(this::readStock).containsOnly(1111L);
   }

@@ -56,7 +56,7 @@ final class ReadTokenTest extends SessionTestBase {
    * Node c lacks write 1, whose verdict the scanner has, and node b has it as a tentative write.
    */
   @Test
-  void viewWithADeferredCopyDoesNotCoverAReaderOfTheOtherCopy() {
+  void viewWithADeferredCopyStillShowsTheOtherCopy() {
     startCluster(CommitSettings.DEFAULTS);
     isolateNodes(List.of(NODE_C));
     cluster.getSimulation().getNetwork().isolate(SITE_NODES);
@@ -73,11 +73,11 @@ final class ReadTokenTest extends SessionTestBase {
     cluster.getSimulation().getNetwork().heal(NODE_B, NODE_C);
     cluster.getSimulation().runFor(5000);
 
-    assertRefused(sendRead(NODE_B).refusal(), ErrorCode.SESSION_AHEAD);
-    assertRefused(sendRead(NODE_C).refusal(), ErrorCode.SESSION_AHEAD);
     ScriptedScanner laterReader = new ScriptedScanner(cluster);
     for (String node : List.of(NODE_B, NODE_C)) {
-      assertThat(laterReader.readRecord(node, PARTITION, "stock/A")).containsEntry("available", 1L);
+      assertThat(readStock(node)).isEqualTo(11L);
+      assertThat(laterReader.readRecord(node, PARTITION, "stock/A"))
+          .containsEntry("available", 11L);
     }
     healNetwork();
     assertThat(readStock(NODE_C)).isEqualTo(11L);

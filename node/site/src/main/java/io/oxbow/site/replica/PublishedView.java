@@ -77,11 +77,6 @@ public final class PublishedView {
     return VirtualRecords.hasSuspendedWriteBefore(replica.getView(), version) ? version : 0;
   }
 
-  /** Returns whether the view defers a write of which a view of {@code vector} ran another copy. */
-  public boolean defersCopyRunBy(VersionVector vector) {
-    return replica.defersCopyRunBy(vector);
-  }
-
   public boolean hasDeferredWrite(SessionKey session) {
     return VirtualRecords.hasDeferredWrite(replica.getView(), session);
   }
@@ -102,6 +97,11 @@ public final class PublishedView {
 
   public @Nullable Prediction findPrediction(Stamp stamp) {
     return replica.getView().getPrediction(stamp);
+  }
+
+  /** Returns the prediction of a write that ran as, or after, a fallback, and otherwise null. */
+  public @Nullable Prediction findFallbackPrediction(SessionKey session, long sequence) {
+    return replica.findFallbackPrediction(session, sequence);
   }
 
   public Write readWrite(Stamp stamp) {

@@ -9,6 +9,7 @@ import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
 import io.oxbow.replay.Prediction;
 import io.oxbow.replay.Rebase;
+import io.oxbow.replay.TentativeValue;
 import io.oxbow.replay.TentativeView;
 import io.oxbow.replay.WriteRunner;
 import io.oxbow.replay.memory.Archive;
@@ -42,12 +43,10 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   private final FrameApplier applier;
   private final SessionTable sessions;
   private final TentativeRunner runner;
-  private final RequiredCsns requiredCsns;
   private final TentativeView view;
   private final int maxInsertionCount;
   private final PublicationListener listener;
   private final ViewChanges viewChanges = new ViewChanges();
-  private final DisplacedCopies displacedCopies = new DisplacedCopies();
 
   /** What the tail held at start-up, less what has committed, which a restore may lose again. */
   private VersionVector recoveredVector;
@@ -58,7 +57,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   /** The uncommitted entries in the published view. */
   private VersionVector publishedVector = VersionVector.EMPTY;
 
-  /** The last stamp given to the view, or a later one through which entries need a rebase. */
+  /** The last stamp given to the view. */
   private Stamp lastStamp = new Stamp(0, 0, 0);
 
   private long lastCommittedTimestamp;
@@ -100,7 +99,6 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     this.applier = parts.applier();
     this.sessions = parts.sessions();
     this.runner = parts.runner();
-    this.requiredCsns = runner.getRequiredCsns();
     this.view = parts.view();
     this.maxInsertionCount = maxInsertionCount;
     this.listener = listener;
@@ -178,7 +176,14 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     long csn = readAwaitedCsn(session);
     Stamp stamp = csn == 0 ? null : getSession(session).findStamp(sequence);
     Prediction prediction = stamp == null ? null : view.getPrediction(stamp);
-    return prediction != null && prediction.outcome() == Outcome.DEFERRED ? csn : 0;
+    boolean isDeferred = prediction != null && prediction.outcome() == Outcome.DEFERRED;
+    return isDeferred && findFallbackPrediction(session, sequence) == null ? csn : 0;
+  }
+
+  /** Returns the prediction of a write that ran as, or after, a fallback, and otherwise null. */
+  @Nullable Prediction findFallbackPrediction(SessionKey session, long sequence) {
+    TentativeValue state = view.get(VirtualRecords.createWriteStateKey(session, sequence));
+    return VirtualRecords.decodeWriteState(state == null ? null : state.value());
   }
 
   /** Returns whether only this replica set can change the prediction of a write in the view. */
@@ -231,7 +236,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
         prefix.getState(),
         prefix,
         entries,
-        new TentativeRunner(prefix.getCatalog(), requiredCsns.copyPublished()),
+        new TentativeRunner(prefix.getCatalog()),
         view,
         this::isOnlyInRebase);
   }
@@ -246,11 +251,6 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   /** Returns whether the published view includes every write that {@code vector} covers. */
   public boolean isPublished(VersionVector vector) {
     return publishedVector.dominates(subtractCommitted(vector));
-  }
-
-  /** Returns whether the view defers a write of which a view of {@code vector} ran another copy. */
-  boolean defersCopyRunBy(VersionVector vector) {
-    return displacedCopies.isAnyRunBy(vector, view);
   }
 
   /** Returns whether this replica holds the causal past of entries that build on {@code base}. */
@@ -379,22 +379,19 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
         isAppendBlocked = true;
         break;
       }
-      if (lowersRequiredCsn(entry, writes, getCsn())) {
-        // Only a rebase runs the first copy again. One rebase takes all received entries.
-        lastStamp = new Stamp(tail.getLastTimestamp(), Long.MAX_VALUE, 0);
-        break;
-      }
       for (int index = 0; index < writes.size(); index++) {
         Write write = writes.get(index);
         SessionState session = sessions.getSession(write.getSessionKey());
         lastStamp = entry.getStamp(index);
         if (write.getSequence() > session.getVerdictSequence()
             && session.findStamp(write.getSequence()) == null) {
-          viewChanges.addExecution(view.predict(write));
-          view.appendPredicted(lastStamp, write);
+          appendWrite(write);
           session.putStamp(write.getSequence(), lastStamp);
         } else {
-          noteOtherCopy(session, lastStamp, write, getCsn());
+          Stamp first = noteOtherCopy(session, write);
+          if (first != null && mayDefer(tail.readWrite(first))) {
+            appendWrite(write.asFallback());
+          }
         }
       }
       publishedVector = publishedVector.advance(entry.originId(), entry.timestamp());
@@ -406,12 +403,14 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     return writeCount > 0;
   }
 
-  /** Returns false during a rebase or its scans, and while only the log shows a displaced copy. */
+  private void appendWrite(Write write) {
+    viewChanges.addExecution(view.predict(write));
+    view.appendPredicted(lastStamp, write);
+  }
+
+  /** Returns false during a rebase or its scans. */
   boolean canTransferState() {
-    return pass == null
-        && displacedCopies.isEmpty()
-        && requiredCsns.getReductionCount() == 0
-        && sessions.stepScans(1);
+    return pass == null && sessions.stepScans(1);
   }
 
   /** Saves or loads the state that goes with a view of the entries in {@code vector}. */
@@ -442,44 +441,20 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     }
   }
 
-  /** Notes a received {@code write}, if the session already has a copy of it. */
-  private void noteOtherCopy(SessionState session, Stamp stamp, Write write, long targetCsn) {
-    Stamp knownStamp = findUncommittedStamp(session, write);
-    if (knownStamp == null) {
-      return;
+  /** Notes a received {@code write}, and returns the session's uncommitted copy of it, if any. */
+  private @Nullable Stamp noteOtherCopy(SessionState session, Write write) {
+    Stamp stamp = session.findStamp(write.getSequence());
+    if (stamp == null || stamp.timestamp() <= prefix.readTimestamp(stamp.originId())) {
+      return null;
     }
     session.markOtherCopy(write.getSequence());
-    Write known = tail.readWrite(knownStamp);
-    if (knownStamp.compareTo(stamp) < 0) {
-      displacedCopies.addCopy(knownStamp, known, stamp, write, getCsn());
-      requiredCsns.addCopy(knownStamp, known, write, targetCsn);
-    } else {
-      displacedCopies.addCopy(stamp, write, knownStamp, known, getCsn());
-      requiredCsns.addCopy(stamp, write, known, targetCsn);
-    }
+    return stamp;
   }
 
-  private @Nullable Stamp findUncommittedStamp(SessionState session, Write write) {
-    Stamp stamp = session.findStamp(write.getSequence());
-    return stamp == null || stamp.timestamp() <= prefix.readTimestamp(stamp.originId())
-        ? null
-        : stamp;
-  }
-
-  /** Returns whether {@code entry} has a later copy that lowers the CSN for which a write waits. */
-  private boolean lowersRequiredCsn(Entry entry, List<Write> writes, long csn) {
-    if (csn >= runner.getHighestAwaitedCsn()) {
-      return false;
-    }
-    for (Write write : writes) {
-      Stamp first = findUncommittedStamp(sessions.getSession(write.getSessionKey()), write);
-      if (first != null
-          && first.compareTo(entry.getStamp(0)) < 0
-          && requiredCsns.isLoweredBy(tail.readWrite(first), write, csn)) {
-        return true;
-      }
-    }
-    return false;
+  /** Returns whether the view needs later copies as fallbacks for {@code firstCopy}. */
+  private boolean mayDefer(Write firstCopy) {
+    return getCsn() < runner.getHighestAwaitedCsn()
+        || firstCopy.getPredictedOutcome() == Outcome.DEFERRED;
   }
 
   private boolean isSettled(Write write) {
@@ -509,8 +484,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     VersionVector insertedVector =
         defersInsertions
             ? VersionVector.EMPTY
-            : collectInsertions(
-                committed, target.getCsn(), /* isContinuation= */ false, insertions, removals);
+            : collectInsertions(committed, target.getCsn(), insertions, removals);
     if (batch != null || !insertedVector.isEmpty()) {
       insertionsDeferred = defersInsertions;
       pass = new Pass(batch, insertedVector);
@@ -520,8 +494,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
           new Rebase(
               target,
               batch == null ? List.of() : batch.changes(),
-              // No read set shows the CSN that another copy of a write requires.
-              isFullReplay || requiredCsns.hasPendingReductions(),
+              isFullReplay,
               committed,
               removals,
               insertions,
@@ -554,11 +527,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       Collection<Rebase.Insertion> insertions, Collection<Stamp> removals) {
     VersionVector inserted = Objects.requireNonNull(pass).insertedVector();
     pass =
-        new Pass(
-            null,
-            inserted.merge(
-                collectInsertions(
-                    inserted, getCsn(), /* isContinuation= */ true, insertions, removals)));
+        new Pass(null, inserted.merge(collectInsertions(inserted, getCsn(), insertions, removals)));
     return insertions.size() >= maxInsertionCount;
   }
 
@@ -566,7 +535,6 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   private VersionVector collectInsertions(
       VersionVector excludedVector,
       long targetCsn,
-      boolean isContinuation,
       Collection<Rebase.Insertion> insertions,
       Collection<Stamp> removals) {
     VersionVector cursor = tail.mergeHeldOrigins(publishedVector, excludedVector);
@@ -577,34 +545,44 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
         break;
       }
       List<Write> writes = entry.decodeWrites();
-      // The running rebase may have passed the first copy.
-      if (isContinuation && lowersRequiredCsn(entry, writes, targetCsn)) {
-        break;
-      }
       for (int index = 0; index < writes.size(); index++) {
-        Write write = writes.get(index);
-        Stamp stamp = entry.getStamp(index);
-        SessionState session = sessions.getSession(write.getSessionKey());
-        Stamp otherCopy = session.findStamp(write.getSequence());
-        noteOtherCopy(session, stamp, write, targetCsn);
-        if (write.getSequence() <= session.getNextVerdictSequence()
-            || (otherCopy != null && otherCopy.compareTo(stamp) < 0)) {
-          continue;
-        }
-        if (otherCopy != null) {
-          removals.add(otherCopy);
-        }
-        session.markInserting();
-        session.putStamp(write.getSequence(), stamp);
-        insertions.add(
-            new Rebase.Insertion(
-                stamp, write, /* replaysLaterWrites= */ write.getRequiredCsn() > targetCsn));
+        collectInsertion(entry.getStamp(index), writes.get(index), targetCsn, insertions, removals);
       }
       cursor = cursor.advance(entry.originId(), entry.timestamp());
       insertedVector = insertedVector.advance(entry.originId(), entry.timestamp());
       writeCount += writes.size();
     }
     return insertedVector;
+  }
+
+  private void collectInsertion(
+      Stamp stamp,
+      Write write,
+      long targetCsn,
+      Collection<Rebase.Insertion> insertions,
+      Collection<Stamp> removals) {
+    SessionState session = sessions.getSession(write.getSessionKey());
+    Stamp otherCopy = session.findStamp(write.getSequence());
+    boolean hasUncommittedCopy = noteOtherCopy(session, write) != null;
+    if (write.getSequence() <= session.getNextVerdictSequence()) {
+      return;
+    }
+    boolean isWaiting = write.getRequiredCsn() > targetCsn;
+    if (otherCopy != null && otherCopy.compareTo(stamp) < 0) {
+      if (hasUncommittedCopy && mayDefer(tail.readWrite(otherCopy))) {
+        insertions.add(new Rebase.Insertion(stamp, write.asFallback(), isWaiting));
+      }
+      return;
+    }
+    boolean keepsOtherCopy = hasUncommittedCopy && mayDefer(write);
+    if (otherCopy != null && !keepsOtherCopy) {
+      removals.add(otherCopy);
+    }
+    session.markInserting();
+    session.putStamp(write.getSequence(), stamp);
+    insertions.add(
+        new Rebase.Insertion(
+            stamp, write, isWaiting || keepsOtherCopy, keepsOtherCopy ? otherCopy : null));
   }
 
   /** Returns what {@code batch} changes in the published prefix, or null if that is not known. */
@@ -621,15 +599,12 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     pass = null;
     isAppendBlocked = false;
     cleaning = true;
-    requiredCsns.finishRebase();
     FrameApplier.Batch batch = finished.batch();
     viewChanges.publishRebase(getCommittedChanges(batch));
     if (batch != null) {
       prefix.close();
       prefix = batch.prefix();
       tail.removeCommitted(prefix.readVector(tail.getReceivedVector()));
-      displacedCopies.retainHeld(tail.getReceivedVector(), prefix.getVector());
-      requiredCsns.retainWaiting(getCsn(), tail.getReceivedVector(), prefix.getVector());
       recoveredVector = recoveredVector.subtract(prefix.getVector());
       lastCommittedTimestamp =
           Math.max(lastCommittedTimestamp, prefix.getVector().getMaxTimestamp());

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One client session at a site node: how far its verdicts reach, and where its tentative writes are
  * in the tail. A retry at another node puts a write into the tail twice; the session names the copy
- * that comes first, which is the only one in the view. Owned by the main loop.
+ * that comes first. The view has later ones only as fallbacks. Owned by the main loop.
  */
 public final class SessionState {
   /** The size of the state that an evicted session keeps in its {@link PendingWrites} node. */
@@ -162,7 +162,7 @@ public final class SessionState {
     return row != NULL && pending.hasOtherCopy(row);
   }
 
-  /** Notes a copy that the view leaves out. */
+  /** Notes a copy besides the first. */
   void markOtherCopy(long sequence) {
     int row = findRow(sequence);
     if (row != NULL) {

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Executes tentative writes, with the rules that relate a write to its session: {@code requires},
  * and deferral. It expresses them through {@link VirtualRecords}. Owned by the main loop.
+ *
+ * <p>Of a write's copies, the first that can run takes effect. So a write that one view has run is
+ * not hidden when an earlier copy arrives that must wait.
  */
 public final class TentativeRunner implements WriteRunner {
   /**
@@ -36,8 +39,6 @@ public final class TentativeRunner implements WriteRunner {
   /** The CSNs that deferred writes wait for. The writes of one session share theirs. */
   private final NavigableSet<Long> awaitedCsns = new TreeSet<>();
 
-  private final RequiredCsns requiredCsns;
-
   private long highestAwaitedCsn;
   private Catalog publishedCatalog;
 
@@ -49,11 +50,6 @@ public final class TentativeRunner implements WriteRunner {
   private @Nullable ChangeList targetChanges;
 
   public TentativeRunner(Catalog catalog) {
-    this(catalog, new RequiredCsns());
-  }
-
-  TentativeRunner(Catalog catalog, RequiredCsns requiredCsns) {
-    this.requiredCsns = requiredCsns;
     publishedCatalog = catalog;
     targetCatalog = catalog;
   }
@@ -77,10 +73,6 @@ public final class TentativeRunner implements WriteRunner {
     highestAwaitedCsn = archive.transferLong(highestAwaitedCsn);
   }
 
-  RequiredCsns getRequiredCsns() {
-    return requiredCsns;
-  }
-
   /** Returns a CSN from which on no view has a write that waits. */
   long getHighestAwaitedCsn() {
     return highestAwaitedCsn;
@@ -102,31 +94,39 @@ public final class TentativeRunner implements WriteRunner {
 
   @Override
   public Execution run(Write write, RecordReader reader) {
-    return runWithScope(
-        targetCatalog, write, requiredCsns.getCsn(write, /* isInRebase= */ true), reader);
+    return runWithScope(targetCatalog, write, reader);
   }
 
   @Override
   public Execution predict(Write write, RecordReader reader) {
-    return runWithScope(
-        publishedCatalog, write, requiredCsns.getCsn(write, /* isInRebase= */ false), reader);
+    return runWithScope(publishedCatalog, write, reader);
   }
 
-  private Execution runWithScope(
-      Catalog catalog, Write write, long awaitedCsn, RecordReader reader) {
+  private Execution runWithScope(Catalog catalog, Write write, RecordReader reader) {
+    if (write.isFallback() && !areEarlierCopiesWaiting(write, reader)) {
+      return Execution.DEFERRED;
+    }
     PartitionSet owned = ConflictScopes.getOwnedPartitions(catalog, write);
     if (owned.isEmpty()) {
-      return runInSession(catalog, write, awaitedCsn, reader);
+      return runInSession(catalog, write, reader);
     }
     // The write may not reach the executor, which then has an earlier write's keys.
     var _ = executor.takeUsedKeys();
-    Execution execution = runInSession(catalog, write, awaitedCsn, reader);
+    Execution execution = runInSession(catalog, write, reader);
     return new ConflictScopes(catalog, write, reader, owned)
         .addEffects(execution, executor.takeUsedKeys());
   }
 
-  private Execution runInSession(
-      Catalog catalog, Write write, long awaitedCsn, RecordReader reader) {
+  /** Returns false too once the first copy has left the view, since the write is then decided. */
+  private static boolean areEarlierCopiesWaiting(Write write, RecordReader reader) {
+    return Arrays.equals(reader.read(createStateKey(write)), VirtualRecords.WAITING);
+  }
+
+  private Execution runInSession(Catalog catalog, Write write, RecordReader reader) {
+    long awaitedCsn = write.getRequiredCsn();
+    boolean followsWait = followsAwaitingWrite(write, reader);
+    boolean followsFallback = followsWait && hasPredecessorRun(write, reader);
+    boolean isWaiting = true;
     Execution execution;
     if (awaitedCsn != 0 && reader.read(VirtualRecords.createCsnKey(awaitedCsn)) == null) {
       watchCsn(awaitedCsn);
@@ -139,10 +139,23 @@ public final class TentativeRunner implements WriteRunner {
               .withEffectIfAbsent(
                   VirtualRecords.createAwaitingKey(write.getSessionKey()),
                   VirtualRecords.encodeWait(awaitedCsn, firstSequence));
-    } else if (followsAwaitingWrite(write, reader)) {
+    } else if (followsWait && !followsFallback && !isExemptFromWait(write)) {
       execution = DeferredObservations.observeView(executor, catalog, write, reader);
     } else {
       execution = extendWait(write, recordOutcome(write, execute(catalog, write, reader)), reader);
+      // Any other deferred copy has run: its successors follow it, so no later copy may.
+      isWaiting =
+          execution.getOutcome() == Outcome.DEFERRED
+              && write.getAwaitedCsn() == 0
+              && (write.getPredictedOutcome() == null || !isRunnable(write));
+      if ((write.isFallback() || followsFallback) && !isOvertaken(catalog, write, reader)) {
+        execution =
+            execution.withEffectIfAbsent(
+                createStateKey(write), VirtualRecords.encodeWriteState(execution));
+      }
+    }
+    if (isWaiting && !write.isFallback()) {
+      execution = execution.withEffectIfAbsent(createStateKey(write), VirtualRecords.WAITING);
     }
     WriteLink link = write.getLink();
     WriteId previous = link == null ? null : link.previous();
@@ -157,7 +170,7 @@ public final class TentativeRunner implements WriteRunner {
    * ones.
    */
   private boolean followsAwaitingWrite(Write write, RecordReader reader) {
-    if (awaitedCsns.isEmpty() || isExemptFromWait(write)) {
+    if (awaitedCsns.isEmpty()) {
       return false;
     }
     SessionKey session = write.getSessionKey();
@@ -168,8 +181,38 @@ public final class TentativeRunner implements WriteRunner {
             reader, previous == null ? session : session.withSession(previous.session()));
   }
 
+  /** Returns whether the predecessor is, or follows, a fallback that has run. */
+  private static boolean hasPredecessorRun(Write write, RecordReader reader) {
+    SessionKey session = write.getSessionKey();
+    WriteLink link = write.getLink();
+    WriteId previous =
+        link == null ? new WriteId(session.getSession(), write.getSequence() - 1) : link.previous();
+    if (previous == null) {
+      return false;
+    }
+    RecordKey key =
+        VirtualRecords.createWriteStateKey(
+            session.withSession(previous.session()), previous.sequence());
+    return VirtualRecords.decodeWriteState(reader.read(key)) != null;
+  }
+
+  /** Returns whether no view runs {@code copy}, although this one has what it needs. */
+  private boolean isOvertaken(Catalog catalog, Write copy, RecordReader reader) {
+    return !isRunnable(copy)
+        && executor.execute(catalog, copy, reader).getOutcome() != Outcome.DEFERRED;
+  }
+
+  /** Returns whether any view may run {@code copy}. */
+  public static boolean isRunnable(Write copy) {
+    return copy.getPredictedOutcome() != Outcome.DEFERRED || copy.getAwaitedCsn() != 0;
+  }
+
+  private static RecordKey createStateKey(Write write) {
+    return VirtualRecords.createWriteStateKey(write.getSessionKey(), write.getSequence());
+  }
+
   /** The accepting node exempts a write by naming a CSN that it has already reached. */
-  static boolean isExemptFromWait(Write write) {
+  private static boolean isExemptFromWait(Write write) {
     return write.getAwaitedCsn() > INITIAL_CSN && write.getAwaitedCsn() <= write.getAcceptedCsn();
   }
 
@@ -190,7 +233,7 @@ public final class TentativeRunner implements WriteRunner {
 
   private Execution execute(Catalog catalog, Write write, RecordReader reader) {
     // Its client was told that it has no local effect, and every node of the site agrees.
-    if (!DisplacedCopies.isRunnable(write)) {
+    if (!isRunnable(write)) {
       return Execution.DEFERRED;
     }
     for (long required : write.getRequires()) {

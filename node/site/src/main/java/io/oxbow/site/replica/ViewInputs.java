@@ -15,7 +15,7 @@ import java.util.function.Predicate;
  *
  * @param state the committed prefix, which writes read through {@code base}
  * @param entries the published part of the tail, in tentative order. {@code view} has no prediction
- *     for those of its writes that are duplicates.
+ *     for those of its writes that are duplicates, unless they are fallbacks.
  * @param isOnlyInRebase whether a running rebase brings a write's commit or its first copy, so that
  *     {@code view} omits the published copy too
  */

@@ -1,8 +1,12 @@
 package io.oxbow.site.replica;
 
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Write;
+import io.oxbow.replay.Prediction;
 import io.oxbow.replay.Rebase;
 import io.oxbow.replay.TentativeValue;
 import io.oxbow.replay.TentativeView;
@@ -10,6 +14,7 @@ import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code 'v'}: some write is suspended, which spares most reads a scan.
  *   <li>{@code 'a' session}: writes of the session wait. The value is their CSN and their first
  *       sequence.
+ *   <li>{@code 'w' session sequence}: {@link #WAITING} while no copy of the write has run. It is
+ *       the prediction if the write ran as a {@linkplain Write#isFallback fallback}, or after one.
  *   <li>{@code 'c' csn}: the committed prefix has reached the CSN.
  *   <li>{@code 's' session sequence}: the write has {@linkplain ConflictScopes site scope}.
  *   <li>{@code 'k' hash}: the records whose key has this hash are tainted in the owned partitions.
@@ -35,16 +42,20 @@ import org.jspecify.annotations.Nullable;
 public final class VirtualRecords {
   static final byte[] PRESENT = {1};
 
+  /** The state of a write that a fallback may run. It is no outcome's code. */
+  static final byte[] WAITING = {-1};
+
   private static final RecordKey PREFIX = RecordKey.of("_virtual", "");
   private static final int REJECTED = 'r';
   private static final int DEFERRED = 'd';
   private static final int SUSPENDED = 'u';
   private static final int AWAITING = 'a';
+  private static final int WRITE_STATE = 'w';
   private static final int CSN = 'c';
   private static final int SITE_SCOPE = 's';
   private static final int TAINTED_KEY = 'k';
 
-  static final RecordKey ANY_SUSPENDED_KEY = createKey('v', null, 0);
+  public static final RecordKey ANY_SUSPENDED_KEY = createKey('v', null, 0);
   static final RecordKey TAINTED_PREFIXES_KEY = createKey('p', null, 0);
 
   private VirtualRecords() {}
@@ -110,6 +121,29 @@ public final class VirtualRecords {
     return input.readVarint();
   }
 
+  static byte[] encodeWriteState(Execution execution) {
+    byte[] detail = execution.getDetail();
+    ByteWriter output = new ByteWriter(16);
+    output.writeByte(execution.getOutcome().getCode());
+    if (detail != null) {
+      output.writeBytes(detail);
+    }
+    return output.toByteArray();
+  }
+
+  /** Returns the prediction in a write's {@code state}, or null if it is absent or waiting. */
+  static @Nullable Prediction decodeWriteState(byte @Nullable [] state) {
+    if (state == null || Arrays.equals(state, WAITING)) {
+      return null;
+    }
+    ByteReader input = new ByteReader(state);
+    Outcome outcome = Outcome.fromCode(input.readByte());
+    byte[] detail = input.hasRemaining() ? input.readBytes() : null;
+    return outcome == Outcome.CONFLICT
+        ? new Prediction(outcome, null, detail)
+        : new Prediction(outcome, detail, null);
+  }
+
   static Rebase.Change createRejectionChange(SessionKey session, long sequence) {
     return new Rebase.Change(createRejectionKey(session, sequence), PRESENT);
   }
@@ -138,6 +172,10 @@ public final class VirtualRecords {
 
   static RecordKey createAwaitingKey(SessionKey session) {
     return createKey(AWAITING, session, 0);
+  }
+
+  static RecordKey createWriteStateKey(SessionKey session, long sequence) {
+    return createKey(WRITE_STATE, session, sequence);
   }
 
   static RecordKey createSiteScopeKey(SessionKey session, long sequence) {

@@ -45,6 +45,10 @@ public final class PredictionWatchers implements PredictionListener {
     if (durability == null || !listeners.containsKey(session)) {
       return;
     }
+    // An earlier copy has run or has its verdict.
+    if (write.isFallback() && changed.outcome() == Outcome.DEFERRED) {
+      return;
+    }
     // Only a conflict at acceptance binds, but the client would take this one for binding too.
     Prediction prediction =
         changed.outcome() == Outcome.CONFLICT && write.isRejectOnPredictedConflict()

@@ -121,8 +121,7 @@ public final class SessionGuarantees {
   /** Returns whether {@code token} may have read a write that the view no longer runs. */
   private boolean mayHaveReadSuspendedWrite(SessionToken token) {
     return !published.subtractCommitted(token.readVector()).isEmpty()
-        && (token.suspensionVersion() < published.findSuspensionVersion()
-            || published.defersCopyRunBy(token.readVector()));
+        && token.suspensionVersion() < published.findSuspensionVersion();
   }
 
   /**

@@ -117,8 +117,13 @@ final class SessionOrder {
 
   /** Returns whether the view lacks the effects of a predecessor that is in the tail. */
   boolean hasDeferredPredecessor(SessionState session, WriteRequest request) {
-    return getPredecessorsAwaitedCsn(session, request) != 0
-        || published.hasDeferredWrite(getPredecessorSession(session, request));
+    SessionKey key = getPredecessorSession(session, request);
+    WriteId predecessor = request.getPredecessor();
+    boolean isWaiting =
+        published.readAwaitedCsn(key) != 0
+            && (predecessor == null
+                || published.findFallbackPrediction(key, predecessor.sequence()) == null);
+    return isWaiting || published.hasDeferredWrite(key);
   }
 
   private boolean isPredecessorDecidedInRebase(SessionState session, WriteRequest request) {

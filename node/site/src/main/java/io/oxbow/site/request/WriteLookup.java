@@ -17,6 +17,7 @@ import io.oxbow.site.peer.Durability;
 import io.oxbow.site.replica.CommittedPrefix;
 import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.replica.SessionState;
+import io.oxbow.site.replica.TentativeRunner;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -99,9 +100,15 @@ public final class WriteLookup {
   }
 
   private WriteStatus createStatus(
-      Caller caller, SessionState session, Stamp stamp, Prediction current) {
+      Caller caller, SessionState session, Stamp stamp, Prediction first) {
     Write write = published.readWrite(stamp);
     long sequence = write.getSequence();
+    // A retry logs this copy again with its prediction, which must not make it runnable.
+    Prediction current =
+        first.outcome() == Outcome.DEFERRED && TentativeRunner.isRunnable(write)
+            ? Objects.requireNonNullElse(
+                published.findFallbackPrediction(session.getKey(), sequence), first)
+            : first;
     // Earlier releases reported each binding conflict at once, so its client has acted on it.
     boolean wasReported = write.getFormatVersion() < 3;
     // The client of such a write takes any conflict for final.

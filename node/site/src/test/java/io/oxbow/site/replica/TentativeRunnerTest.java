@@ -36,6 +36,33 @@ final class TentativeRunnerTest {
     assertThat(outcome).isEqualTo(Outcome.DEFERRED);
   }
 
+  @Test
+  void onlyTheFirstRunnableFallbackRunsWhileTheFirstCopyWaits() {
+    Write later = createWrite(createNoop("s", 1).withCsns(5, 0)).asFallback();
+    assertThat(runWrite(later)).as("without its first copy").isEqualTo(Outcome.DEFERRED);
+    runWrite(createWrite(createNoop("s", 1).withCsns(9, 0)).withFollowedReads());
+    assertThat(runWrite(createWrite(createNoop("s", 2)))).isEqualTo(Outcome.DEFERRED);
+
+    assertThat(runWrite(later)).isEqualTo(Outcome.APPLIED);
+    assertThat(runWrite(later)).isEqualTo(Outcome.DEFERRED);
+    assertThat(runWrite(createWrite(createNoop("s", 3)))).isEqualTo(Outcome.DEFERRED);
+    assertThat(runWrite(createWrite(createNoop("s", 2)).asFallback())).isEqualTo(Outcome.APPLIED);
+    assertThat(runWrite(createWrite(createNoop("s", 3)).asFallback())).isEqualTo(Outcome.APPLIED);
+    assertThat(runWrite(createWrite(createNoop("s", 4)))).isEqualTo(Outcome.APPLIED);
+  }
+
+  /** The successors of the first copy have run, so the fallback would run after them. */
+  @Test
+  void fallbackDoesNotRunAfterAFirstCopyWhoseConflictIsWithheld() {
+    records.put(VirtualRecords.createCsnKey(9), VirtualRecords.PRESENT);
+    WriteRequest request =
+        WriteRequest.createCall("s", 1, "unknown", Map.of()).withRejectOnPredictedConflict(true);
+    Write first = createWrite(request.withCsns(5, 9)).withPrediction(Execution.DEFERRED);
+    assertThat(runWrite(first)).isEqualTo(Outcome.DEFERRED);
+
+    assertThat(runWrite(createWrite(createNoop("s", 1)).asFallback())).isEqualTo(Outcome.DEFERRED);
+  }
+
   private Outcome runWrite(Write write) {
     Execution execution = runner.run(write, records::get);
     for (int index = 0; index < execution.getEffectCount(); index++) {

@@ -54,6 +54,9 @@ public final class MessageLink {
   private boolean closed;
   private long millisWithoutData;
   private long receivedMessageBytes;
+  private long sentBytes;
+  private long sentBytesAtEchoRequest;
+  private long deliveredBytes;
   private boolean awaitsEcho;
 
   private MessageLink(EventLoop loop, Timeouts timeouts, Link link, Handler handler) {
@@ -117,6 +120,7 @@ public final class MessageLink {
   public void sendEncoded(byte[] envelope) {
     if (isOpen()) {
       activity.sendMessage(envelope);
+      sentBytes += envelope.length;
     }
   }
 
@@ -140,9 +144,15 @@ public final class MessageLink {
     return receivedMessageBytes + link.getPartialMessageBytes();
   }
 
+  /** Returns the bytes that were sent before the last echo request that has been answered. */
+  public long getDeliveredBytes() {
+    return deliveredBytes;
+  }
+
   /** Requests an echo, which waits behind the queued messages of both directions. */
   public void requestEcho() {
     awaitsEcho = true;
+    sentBytesAtEchoRequest = sentBytes;
     send(Envelope.newBuilder().setHeartbeat(Heartbeat.newBuilder().setRequestsEcho(true)));
   }
 
@@ -208,7 +218,10 @@ public final class MessageLink {
   }
 
   private void handleHeartbeat(Heartbeat heartbeat) {
-    awaitsEcho &= !heartbeat.getIsEcho();
+    if (heartbeat.getIsEcho()) {
+      awaitsEcho = false;
+      deliveredBytes = sentBytesAtEchoRequest;
+    }
     // Echoes that the peer does not read must not accumulate here.
     if (heartbeat.getRequestsEcho() && getQueuedBytes() < Link.MAX_MESSAGE_BYTES) {
       send(Envelope.newBuilder().setHeartbeat(Heartbeat.newBuilder().setIsEcho(true)));

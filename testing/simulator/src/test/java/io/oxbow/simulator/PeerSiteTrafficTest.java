@@ -102,6 +102,60 @@ final class PeerSiteTrafficTest {
   }
 
   @Test
+  void timeoutDoesNotGrowIfEachMoveReachesAFastLink() {
+    fleet.cutSite(SECOND_SITE);
+    healLinks(FIRST_NODES, SECOND_NODES);
+    fleet.simulation.runFor(5000);
+
+    for (int round = 0; round < 4; round++) {
+      throttleLinks(FIRST_NODES, SECOND_NODES, LINK_BYTES_PER_SECOND);
+      throttleLinks(FIRST_NODES, List.of(SECOND_NODES.get(round % 3)), 8_000);
+      assertThat(measureCommitMillis("round-" + round)).as("round %d", round).isLessThan(20_000);
+    }
+
+    assertThat(fleet.simulation.getCounterTotal("site_slow_link_moves")).isGreaterThanOrEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takeoverDoesNotUseTheTimeoutOfOldMoves(boolean isRestarted) {
+    acceptBacklogs();
+    throttleLinks(FIRST_NODES, SECOND_NODES, 8_000);
+    healLinks(FIRST_NODES, SECOND_NODES);
+    fleet.simulation.runFor(45_000);
+    throttleLinks(FIRST_NODES, SECOND_NODES, LINK_BYTES_PER_SECOND);
+    FIRST_NODES.forEach(node -> SECOND_NODES.forEach(other -> network.resetLinks(node, other)));
+    healLinks(FIRST_NODES, COMMIT_NODES);
+    fleet.simulation.runFor(400_000);
+    if (isRestarted) {
+      for (String node : ALL_NODES) {
+        fleet.killNodes(List.of(node));
+        fleet.startNodes(List.of(node));
+      }
+    }
+
+    // After two moves, the third nodes carry the data, and the first ones are next.
+    fleet.killNodes(List.of(FIRST_NODES.getLast(), SECOND_NODES.getLast()));
+    throttleLinks(FIRST_NODES, SECOND_NODES.subList(0, 1), 8_000);
+
+    assertThat(measureCommitMillis("takeover")).isLessThan(60_000);
+  }
+
+  /** Returns how long a megabyte of writes at the second site takes to commit. */
+  private long measureCommitMillis(String session) {
+    long startMillis = fleet.simulation.getNowMillis();
+    String node = SECOND_NODES.get(1);
+    for (int sequence = 1; sequence <= 15; sequence++) {
+      fleet.submitWrite(node, createPut(SimulatedCluster.SHARED_PARTITION, session, sequence), 0);
+    }
+    while (fleet.getStatus(node).tentativeCount() > 0
+        && fleet.simulation.getNowMillis() - startMillis < 200_000) {
+      fleet.simulation.runFor(100);
+    }
+    return fleet.simulation.getNowMillis() - startMillis;
+  }
+
+  @Test
   void snapshotAvoidsASlowNode() {
     commitRecords(SimulatedCluster.OPTIONAL_PARTITION);
     fleet.cutSite(SECOND_SITE);

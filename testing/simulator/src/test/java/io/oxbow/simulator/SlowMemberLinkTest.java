@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.testkit.SimulatedNetwork;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.Comparator;
@@ -72,6 +73,53 @@ final class SlowMemberLinkTest {
 
     assertThat(fleet.getStatus(NODE_A).tentativeCount()).isZero();
     assertThat(fleet.simulation.getCounterTotal("site_slow_link_moves")).isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void timeoutOfEarlierMovesDoesNotOutlastAnOutage() {
+    fleet.killNodes(NODES.subList(1, 3));
+    fleet.simulation.runFor(10_000);
+    COMMIT_NODES.forEach(this::throttleMember);
+    fleet.submitWrite(NODE_A, createPut(100), 0);
+    fleet.simulation.runFor(40_000);
+    assertThat(fleet.simulation.getCounterTotal("site_slow_link_moves")).isEqualTo(2);
+    fleet.cutSite(SITE);
+    fleet.simulation.runFor(400_000);
+
+    network.healAll();
+    fleet.simulation.runFor(20_000);
+
+    assertThat(fleet.simulation.getCounterTotal("site_slow_link_moves")).isGreaterThan(2);
+  }
+
+  @Test
+  void reportedBacklogDoesNotRiseWhenTheUploadReconnects() {
+    fleet.cutSite(SITE);
+    for (int index = 0; index < 400; index++) {
+      fleet.submitWrite(NODE_A, createPut(1), 0);
+    }
+    COMMIT_NODES.forEach(this::throttleMember);
+    network.healAll();
+    fleet.waitUntil(() -> readReportedBacklog() > 100);
+
+    List<Long> counts = new ArrayList<>();
+    while (readReportedBacklog() > 0 && counts.size() < 10_000) {
+      counts.add(readReportedBacklog());
+      if (counts.size() == 600) {
+        assertThat(fleet.getStatus(NODE_A).tentativeCount()).isGreaterThan(counts.getLast());
+        COMMIT_NODES.forEach(member -> network.resetLinks(NODE_A, member));
+      }
+      fleet.simulation.runFor(100);
+    }
+
+    assertThat(counts).hasSizeGreaterThan(600);
+    assertThat(counts).isSortedAccordingTo(Comparator.reverseOrder());
+    assertThat(readReportedBacklog()).isZero();
+  }
+
+  private long readReportedBacklog() {
+    List<?> sites = (List<?>) fleet.getStatus("hq-1").details().get("sites");
+    return (Long) ((Map<?, ?>) sites.getFirst()).get("tentative_count");
   }
 
   private String findBusiestMember(boolean isFeed) {

@@ -41,10 +41,16 @@ final class SiteRoute {
    */
   void handleTick(long elapsedMillis, boolean isLinked, @Nullable MessageLink selectedLink) {
     stableMillis = isLinked ? stableMillis + elapsedMillis : 0;
-    if (selectedLink != null && detector.checkLinkSlow(selectedLink, elapsedMillis)) {
+    if (selectedLink == null) {
+      detector.handleIdleTick(elapsedMillis);
+    } else if (detector.checkLinkSlow(selectedLink, elapsedMillis)) {
       setMoveCount(moves.getCount() + 1);
       // This discards the link's queue, and frees a snapshot's receiver for another source.
       selectedLink.close();
+    }
+    // A node that restarts adopts the reported timeout.
+    if (moves.getTimeoutMillis() != detector.getTimeoutMillis()) {
+      moves = moves.toBuilder().setTimeoutMillis(detector.getTimeoutMillis()).build();
     }
   }
 

@@ -73,7 +73,8 @@ final class TailUploadSource implements UploadSource {
     long oldestMillis = replica.getTail().getOldestAcceptTimeMillis();
     return SiteReport.newBuilder()
         .setCsn(replica.getCsn())
-        .setTentativeCount(replica.getTail().getWriteCount())
+        // The verdicts of what an earlier link delivered may not have arrived yet.
+        .setTentativeCount(replica.getTail().countWritesAfter(leaderVector))
         .setOldestAcceptTimeMillis(oldestMillis)
         .setVerdictWaitMillis(
             oldestMillis == 0 ? 0 : Math.max(0, clock.getWallClockMillis() - oldestMillis))

@@ -52,6 +52,7 @@ public final class AntiEntropySession {
 
   private long heldBytes;
   private long heldMillis;
+  private long behindMillis;
   private long consumedBlockBytes;
   private boolean isRelayDue;
 
@@ -120,9 +121,13 @@ public final class AntiEntropySession {
     return own.getCsn() < initialPeerCsn && !HistoryRule.areUnrelated(own, peer.getPosition());
   }
 
-  /** Returns whether this node has been unable to take the peer's entries for too long. */
+  /**
+   * Returns whether this node has been unable to take the peer's entries for too long, or has
+   * lacked commits that the peer may have shown while it was alone.
+   */
   boolean isStalled() {
-    return heldMillis >= settings.siteFailureTimeoutMillis();
+    return Math.max(heldMillis, isBehind() ? behindMillis : 0)
+        >= settings.siteFailureTimeoutMillis();
   }
 
   boolean hasHeldBlocks() {
@@ -153,6 +158,8 @@ public final class AntiEntropySession {
 
   void handleTick(long elapsedMillis) {
     heldMillis = heldBlocks.isEmpty() ? 0 : heldMillis + elapsedMillis;
+    // The lease may expire while one frame arrives.
+    behindMillis = peer.isHealthy() && isBehind() ? behindMillis + elapsedMillis : 0;
     if (sender != null) {
       sender.handleTick();
     }

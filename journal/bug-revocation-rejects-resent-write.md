@@ -6,6 +6,10 @@ This bug is open.
 - **Symptom.** A cut site acknowledged a write before the time. The scanner resent it at another site after the time, and that site connected first. The write is rejected with `forbidden`, and listed at the second site, whose supervisor can retry it.
 - **Cause.** The verdict is that of the first copy to arrive, and `CutoffRule` sees only that copy's accept time.
 - **Why no fix exists for a plain resend.** In a second run, the thief makes up the same write at the second site. The commit group receives the same messages in both until the first site returns, so it would have to withhold the verdict, and all later ones of that site, until every cut site is back.
-- **Not tried.** A resend could carry its first accept time with its `observations`. The thief writes that field too, so it would have to be signed by the first node and checked at a cut site, with keys that outlive a certificate's rotation. That is a new protocol, and does not help a client that omits the field.
+- **Designs for a resend that has its `observations`.** Neither has been built. Each needs a new command version, and neither helps a scanner whose first acknowledgement was lost.
+  - *A signed accept time.* It is safe if the first node signs the write's id, content hash and time, since a thief can then resend only writes from before the theft. Unsigned, the thief chooses the time.
+    It costs a signature for each acknowledgement, a field in the write, and keys in the catalog that outlive a certificate's rotation.
+  - *No verdict for the later copy.* If that copy names another first site, the commit group leaves its sequence open, as for a skipped write, and the first copy runs when it arrives. Only that site's clock counts, so nothing is backdated.
+    But a write that names a site falsely, or whose first copy is lost, never gets a verdict, which breaks `ExactlyOneVerdict`. Holding the upload instead lets a thief stop a site by naming a cut one.
 - **Why the checks missed it.** No seed revokes with `since`.
 - **Test.** `RevocationTimeTest.writeFromBeforeTheTimeCommitsAlthoughItWasResentAtAnotherSite`, which is expected to fail.

@@ -37,7 +37,9 @@ public final class MessageLink {
     void onClose(MessageLink link);
   }
 
-  /** How often an idle link sends, how long it may be silent, and how long it may take to open. */
+  /**
+   * How often an idle link sends, how long it may be silent, and how long a set-up step may take.
+   */
   public record Timeouts(
       @Setting("link.heartbeat_millis") long heartbeatMillis,
       @Setting("link.silence_millis") long silenceMillis,
@@ -53,6 +55,7 @@ public final class MessageLink {
   private boolean open;
   private boolean closed;
   private long millisWithoutData;
+  private long handshakeStepCount;
   private long receivedMessageBytes;
   private long sentBytes;
   private long sentBytesAtEchoRequest;
@@ -180,6 +183,15 @@ public final class MessageLink {
     }
     long silentMillis = activity.recordTick() * timeouts.heartbeatMillis();
     millisWithoutData = activity.isReceiving() ? 0 : millisWithoutData + timeouts.heartbeatMillis();
+    if (!open) {
+      long stepCount = link.getHandshakeStepCount();
+      // A paused node's kernel accepts at once, which must not delay the move to another node.
+      if (stepCount > handshakeStepCount && silentMillis > timeouts.heartbeatMillis()) {
+        activity.resetSilence();
+        silentMillis = 0;
+      }
+      handshakeStepCount = stepCount;
+    }
     if (silentMillis >= (open ? timeouts.silenceMillis() : timeouts.connectMillis())) {
       close();
       return;

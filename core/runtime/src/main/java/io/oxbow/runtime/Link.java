@@ -31,6 +31,11 @@ public interface Link {
     return 0;
   }
 
+  /** Returns a count that grows whenever the other end answers a step of the link's set-up. */
+  default long getHandshakeStepCount() {
+    return 0;
+  }
+
   /** Closes the link. The listener gets no further message, and later one {@code onClose}. */
   void close();
 }

@@ -6,6 +6,8 @@ import static io.oxbow.server.TestFleet.SITE_NODE;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.wire.Envelope;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.EventLoop;
@@ -134,6 +136,46 @@ final class LinkTest extends FleetTestBase {
         TestFleet.waitUntil(() -> link.getPartialMessageBytes() == 5);
       }
       connected.expectClose();
+    }
+  }
+
+  @Test
+  void connectTimeoutAppliesToEachStepOfTheSetUp() throws Exception {
+    MessageLink.Timeouts timeouts = new MessageLink.Timeouts(500, 3000, 4000);
+    long stepMillis = 2500;
+    CompletableFuture<Boolean> hasOpened = new CompletableFuture<>();
+    MessageLink.Handler handler =
+        new MessageLink.Handler() {
+          @Override
+          public void onOpen(MessageLink link) {
+            hasOpened.complete(true);
+          }
+
+          @Override
+          public void onMessage(MessageLink link, Envelope message) {}
+
+          @Override
+          public void onClose(MessageLink link) {
+            hasOpened.complete(false);
+          }
+        };
+    try (ServerSocket proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      fleet.linkProxy = "127.0.0.1:" + proxy.getLocalPort();
+      FakeService site = startSiteNode();
+      EventLoop loop = site.environment.getMainLoop();
+      loop.execute(
+          () ->
+              MessageLink.connect(
+                  site.environment, loop, timeouts, COMMIT_NODE, Channel.FEED, handler));
+      try (Socket tunnel = proxy.accept()) {
+        Thread.sleep(stepMillis);
+        tunnel.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(US_ASCII));
+        Thread.sleep(stepMillis);
+        assertThat(hasOpened).as("closed during the set-up").isNotDone();
+        tunnel.getOutputStream().write(new byte[] {0, 0, 0, 2, 5, 0});
+
+        assertThat(hasOpened.get()).isTrue();
+      }
     }
   }
 

@@ -3,6 +3,9 @@ package io.oxbow.server.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Invariants;
 import io.oxbow.runtime.Link;
@@ -39,6 +42,7 @@ final class SocketLink implements Link {
   private final AtomicBoolean isCloseReported = new AtomicBoolean();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicLong undeliveredBytes = new AtomicLong();
+  private final AtomicLong handshakeStepCount = new AtomicLong();
   private volatile @Nullable Channel socket;
   private volatile boolean isOpen;
   private volatile boolean isClosed;
@@ -100,6 +104,30 @@ final class SocketLink implements Link {
   @Override
   public long getPartialMessageBytes() {
     return decoder.getPartialMessageBytes();
+  }
+
+  @Override
+  public long getHandshakeStepCount() {
+    return handshakeStepCount.get();
+  }
+
+  /** Returns a handler that counts those steps. It must precede the proxy and TLS handlers. */
+  ChannelHandler createHandshakeCounter() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelActive(ChannelHandlerContext context) {
+        handshakeStepCount.incrementAndGet();
+        context.fireChannelActive();
+      }
+
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object bytes) {
+        if (!isOpen) {
+          handshakeStepCount.incrementAndGet();
+        }
+        context.fireChannelRead(bytes);
+      }
+    };
   }
 
   @Override

@@ -227,6 +227,7 @@ public final class SocketNetwork implements Network {
       return;
     }
     socket.config().setOption(ChannelOption.TCP_NODELAY, true);
+    socket.pipeline().addLast(link.createHandshakeCounter());
     if (proxy != null) {
       socket.pipeline().addLast(new HttpProxyHandler(proxy));
     }

@@ -91,11 +91,11 @@ final class HashMarks {
     return new Mark(SessionKey.wrap(key.getBytes(StandardCharsets.UTF_8)), 0, 0);
   }
 
-  private static byte[] decodePayload(String text) {
+  static byte[] decodePayload(String text) {
     try {
       return Base64.getUrlDecoder().decode(text);
     } catch (IllegalArgumentException e) {
-      throw new MalformedDataException("the hashes of a session token are not base64url", e);
+      throw new MalformedDataException("a mark of a session token is not base64url", e);
     }
   }
 }

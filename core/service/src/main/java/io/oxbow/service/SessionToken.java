@@ -55,28 +55,56 @@ public record SessionToken(
    *
    * @param writtenSequence the last write that was acknowledged
    * @param verdictSequence every write through this one has its verdict within the token's CSN
+   * @param stamp that of {@code writtenSequence}; null once that write has its verdict
    */
   public record Mark(
-      SessionKey session, long writtenSequence, long verdictSequence, WriteHashes hashes) {
+      SessionKey session,
+      long writtenSequence,
+      long verdictSequence,
+      WriteHashes hashes,
+      @Nullable MarkStamp stamp) {
+    public Mark {
+      stamp = writtenSequence <= verdictSequence ? null : stamp;
+    }
+
+    public Mark(
+        SessionKey session, long writtenSequence, long verdictSequence, WriteHashes hashes) {
+      this(session, writtenSequence, verdictSequence, hashes, null);
+    }
+
     public Mark(SessionKey session, long writtenSequence, long verdictSequence) {
       this(session, writtenSequence, verdictSequence, WriteHashes.EMPTY);
     }
 
     public Mark withSequences(long newWrittenSequence, long newVerdictSequence) {
-      return new Mark(session, newWrittenSequence, newVerdictSequence, hashes);
+      return new Mark(
+          session,
+          newWrittenSequence,
+          newVerdictSequence,
+          hashes,
+          newWrittenSequence == writtenSequence ? stamp : null);
+    }
+
+    public Mark withStamp(@Nullable MarkStamp newStamp) {
+      return new Mark(session, writtenSequence, verdictSequence, hashes, newStamp);
     }
 
     public boolean isCommitted() {
       return writtenSequence <= verdictSequence;
     }
 
-    /** Returns the union, with this mark's hashes in preference. */
+    /** Returns the union, with this mark's hashes and stamp in preference. */
     Mark merge(Mark other) {
+      boolean hasLatestStamp =
+          writtenSequence == other.writtenSequence
+              ? stamp != null
+              : writtenSequence > other.writtenSequence;
       return new Mark(
           session,
           Math.max(writtenSequence, other.writtenSequence),
           Math.max(verdictSequence, other.verdictSequence),
-          other.hashes.merge(hashes));
+          other.hashes.merge(hashes),
+          hasLatestStamp ? stamp : other.stamp);
     }
   }
 
@@ -141,7 +169,8 @@ public record SessionToken(
                 mark.session(),
                 mark.writtenSequence(),
                 mark.verdictSequence(),
-                getHashes.apply(mark)));
+                getHashes.apply(mark),
+                mark.stamp()));
     return new SessionToken(
         csn, readVector, commitVector, updated, suspensionVersion, hasSiteWrites);
   }
@@ -253,7 +282,7 @@ public record SessionToken(
     output.writeVarint(csn);
     Vectors.writeVector(output, readVector);
     Vectors.writeVector(output, commitVector);
-    List<Mark> encodedMarks = HashMarks.addHashMarks(marks, hasSiteWrites);
+    List<Mark> encodedMarks = MarkStamp.addStampMarks(HashMarks.addHashMarks(marks, hasSiteWrites));
     output.writeVarint(encodedMarks.size());
     for (Mark mark : encodedMarks) {
       output.writeBytes(mark.session().getEncoded());
@@ -296,7 +325,7 @@ public record SessionToken(
         csn,
         readVector,
         commitVector,
-        HashMarks.resolveHashMarks(marks),
+        MarkStamp.resolveStampMarks(HashMarks.resolveHashMarks(marks)),
         suspensionVersion,
         marks.stream().anyMatch(HashMarks::isHashMark));
   }

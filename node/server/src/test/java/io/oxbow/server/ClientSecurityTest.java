@@ -15,9 +15,11 @@ import io.oxbow.api.SessionReply;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.VersionVector;
 import io.oxbow.server.security.Credential;
 import io.oxbow.server.security.FleetAuthority;
 import io.oxbow.server.security.TokenIssuer;
+import io.oxbow.service.MarkStamp;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.SessionToken.Mark;
 import io.oxbow.service.WriteStatus;
@@ -170,6 +172,27 @@ final class ClientSecurityTest extends FleetTestBase {
     TestClient.Reply read = scanner.get("/v1/records/p/k", SESSION_TOKEN_HEADER, token);
     assertThat(read.getStatus()).isEqualTo(200);
     assertThat(service.lastContext.token().marks()).containsExactly(own);
+  }
+
+  @Test
+  void readsAtTheStampOfAnotherPrincipalsTentativeWrite() throws Exception {
+    FakeService service = startSiteNode();
+    Mark executed = new Mark(SessionKey.of("bo", "s"), 3, 0);
+    Mark deferred = new Mark(SessionKey.of("bo", "t"), 1, 0);
+    String token =
+        SessionToken.EMPTY
+            .withMark(executed.withStamp(new MarkStamp(-5, 40, /* isDeferred= */ false)))
+            .withMark(deferred.withStamp(new MarkStamp(6, 41, /* isDeferred= */ true)))
+            .encode();
+
+    TestClient.Reply read = scanner.get("/v1/records/p/k", SESSION_TOKEN_HEADER, token);
+
+    SessionToken served = service.lastContext.token();
+    assertThat(served.marks()).isEmpty();
+    assertThat(served.readVector()).isEqualTo(VersionVector.EMPTY.advance(-5, 40));
+    assertThat(served.commitVector()).isEqualTo(VersionVector.EMPTY.advance(6, 41));
+    assertThat(read.getToken().marks()).containsExactly(executed, deferred);
+    assertThat(read.getToken().readVector()).isEqualTo(served.readVector());
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replay.Prediction;
+import io.oxbow.service.MarkStamp;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.SessionToken.Mark;
 import io.oxbow.site.replica.PublishedView;
@@ -12,6 +13,7 @@ import io.oxbow.site.replica.SessionState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Compares session tokens with the published view, and issues new ones. Owned by the main loop. */
 public final class SessionGuarantees {
@@ -100,7 +102,7 @@ public final class SessionGuarantees {
       return issueReadToken(issued, /* tentative= */ false);
     }
     for (Mark mark : written) {
-      issued = issued.withMark(mark);
+      issued = issued.withMark(mark.withStamp(findStamp(token, mark)));
     }
     issued = issueReadToken(issued, /* tentative= */ false);
     for (int index = 0; index < issued.marks().size() - written.size(); index++) {
@@ -142,6 +144,16 @@ public final class SessionGuarantees {
     }
     Prediction prediction = published.findPrediction(stamp);
     return prediction == null || prediction.outcome() == Outcome.DEFERRED;
+  }
+
+  private @Nullable MarkStamp findStamp(SessionToken token, Mark mark) {
+    Stamp stamp = published.getSession(mark.session()).findStamp(mark.writtenSequence());
+    return stamp == null
+        ? null
+        : new MarkStamp(
+            stamp.originId(),
+            stamp.timestamp(),
+            isUnexecuted(token, mark) || hasDeferredWrite(mark));
   }
 
   private boolean isHeld(Mark mark) {

@@ -10,7 +10,6 @@
 - **What has no retry, and why.** A pick, release, cancellation or other change of a holding that did not record which one it meant. Take a pick of SO-1 that got `unknown_reservation`, and an SO-1 that exists now.
   In one history that reservation is the intended one, and was committed late. In another the id was used again for other goods. The write, its verdict and the record are the same bytes in both, so any rule that runs the first also runs the second.
   Only the supervisor can tell, and says so with a new write. The list's order could identify some reservations that a retry has made; that partial rule was not built.
-  A deferred write that names a partition which its site does not hold has none either: its retry is deferred too, and a deferred write accepts any holding of its own principal.
-- **Cost.** No format changes. Register the pack again. The retry of a stock change without observations is listed as `concurrent_count` after any count, also an earlier one.
+- **Cost.** Register the pack again. The retry of a stock change without observations is listed as `concurrent_count` after any count, also an earlier one.
 - **Why the checks missed it.** The upgrade ran from 0.1.0 only after the release, and a test asserted the refusal.
 - **Tests.** `UpgradeTest.oldStockChangeIsRetriedAndListedOnlyAfterACount`, `oldMoveWithoutAHolderIsRetried` and `oldChangeOfAHoldingHasNoRetry`, and `RetryTest`.

@@ -119,6 +119,16 @@ final class FreightStore {
    * Returns null if that write has no retry.
    */
   Execution retryLastWrite(FreightStore cut) throws WriteRefusedException {
+    Write retry = createRetry(cut);
+    return retry == null ? null : applyWrite(retry);
+  }
+
+  /** Like {@link #retryLastWrite}, at a node that defers the retry. */
+  Execution commitDeferredRetry(FreightStore cut) throws WriteRefusedException {
+    return applyWrite(createRetry(cut).withPrediction(Execution.DEFERRED));
+  }
+
+  private Write createRetry(FreightStore cut) throws WriteRefusedException {
     Write original = cut.acceptedWrites.getLast();
     FirstAcceptance acceptance =
         RetryObservations.createAcceptance(
@@ -136,8 +146,8 @@ final class FreightStore {
     WriteRequest request =
         WriteRequest.createCall("retry", csn, original.getProcedure(), original.getArgs())
             .withRetry(new ExceptionRetry(csn, "id" + csn, "", original.computeIdHash()));
-    return applyWrite(
-        acceptance.applyTo(validator.validate(catalog, request, caller, site, 0), catalog, caller));
+    return acceptance.applyTo(
+        validator.validate(catalog, request, caller, site, 0), catalog, caller);
   }
 
   /** Accepts a call as a node that lags: deferred, with the observations of its view. */

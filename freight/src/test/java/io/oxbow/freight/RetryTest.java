@@ -44,6 +44,46 @@ class RetryTest {
     assertThat(FreightStore.formatVerdict(store.retryLastWrite(cut))).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          pick_stock     ; 'reservation_id':'r'
+          release_stock  ; 'reservation_id':'r'
+          release_pallet ; 'pallet_id':'P','holder':'x'
+          """)
+  void deferredRetrySparesALaterHoldingOfItsSupervisor(String procedure, String fields)
+      throws Exception {
+    FreightStore store = new FreightStore().connectCaller("site", Role.SUPERVISOR);
+    String reservation = "'sku':'A','quantity':1,'reservation_id':'r'";
+    String claim = "'pallet_id':'P','holder':'x'";
+    store.assertApplied("receive_stock", "'sku':'A','quantity':5");
+    store.assertApplied("create_pallet", "'pallet_id':'P','location':'A'");
+    store.assertApplied("reserve_stock", reservation);
+    store.assertApplied("claim_pallet", claim);
+    FreightStore cut = store.cutSite("site");
+    cut.assertApplied(procedure, fields);
+    store.assertApplied("release_stock", "'reservation_id':'r'");
+    store.assertApplied("release_pallet", claim);
+    store.assertApplied("reserve_stock", reservation);
+    store.assertApplied("claim_pallet", claim);
+
+    assertThat(FreightStore.formatVerdict(store.commitDeferredRetry(cut)))
+        .isEqualTo("holding_changed");
+  }
+
+  @Test
+  void deferredChangeOfAStockRecordsAttributesIsRetried() throws Exception {
+    FreightStore store = new FreightStore().connectCaller("site", Role.SUPERVISOR);
+    FreightStore cut = store.cutSite("site");
+    cut.deferCall("set_attributes", "'key':'stock/A','attributes':{'aisle':3}");
+    store.assertApplied("receive_stock", "'sku':'A','quantity':5");
+
+    assertThat(FreightStore.formatVerdict(store.commitDeferredRetry(cut))).isEqualTo("APPLIED");
+  }
+
   @Test
   void deferredPickThatSawNoReservationHasNoRetry() throws Exception {
     FreightStore store = new FreightStore().connectCaller("site", Role.SUPERVISOR);

@@ -3,7 +3,6 @@ package io.oxbow.engine;
 import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.value.Values;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -65,16 +64,11 @@ public final class RetryObservations {
       return null;
     }
     boolean isCompleted = values.size() > storedCount;
-    if (isCompleted || wasDeferred) {
-      // A retry that its node defers cannot rely on the values either.
-      boolean isUnobserved =
-          storedCount < calledNames.size()
-              || Collections.frequency(values, null) > 0
-              || namesUnheldPartition(catalog, original);
-      if (procedure.refusesRetry("deferred")
-          || (isUnobserved && procedure.refusesRetry("unobserved"))) {
-        return null;
-      }
+    boolean isUnobserved = values.size() < names.size() || values.contains(null);
+    if ((isCompleted || wasDeferred)
+        && (procedure.refusesRetry("deferred")
+            || (isUnobserved && procedure.refusesRetry("unobserved")))) {
+      return null;
     }
     return new FirstAcceptance(
         original.getFirstSite(),
@@ -98,17 +92,6 @@ public final class RetryObservations {
         WriteExecutor.createForSite()
             .executeWithRights(catalog, call, catalog.getSite(original.getSite()), EMPTY_VIEW)
             .getObserved());
-  }
-
-  private static boolean namesUnheldPartition(Catalog catalog, Write write) {
-    List<String> held = catalog.getHeldPartitions(write.getSite());
-    return !write.getSite().equals(Catalog.HEADQUARTERS)
-        && Values.toJavaMap(write.getArgs()).values().stream()
-            .anyMatch(
-                argument ->
-                    argument instanceof String name
-                        && catalog.hasPartition(name)
-                        && !held.contains(name));
   }
 
   private static List<@Nullable Object> decodeValues(byte @Nullable [] observed) {

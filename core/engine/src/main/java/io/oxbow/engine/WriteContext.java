@@ -242,6 +242,11 @@ final class WriteContext implements WriteAccess {
   }
 
   @Override
+  public boolean isRetry() {
+    return getWrite().getRetry() != null;
+  }
+
+  @Override
   public void addException(Frame frame, int site, int reason) {
     // No expression can test for a string, so another type counts as an unknown site.
     String replicaSet =

@@ -53,6 +53,7 @@ final class CelEnvironment {
           declareFunction("role", STRING),
           declareFunction("write_id", INT),
           declareFunction("is_observed", BOOL),
+          declareFunction("is_retry", BOOL),
           declareFunction("min", INT, INT, INT),
           declareFunction("max", INT, INT, INT),
           declareFunction("accept_time", STRING),

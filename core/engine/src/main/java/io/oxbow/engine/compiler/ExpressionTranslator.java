@@ -114,6 +114,7 @@ final class ExpressionTranslator {
           "role",
           "write_id",
           "is_observed",
+          "is_retry",
           "accept_time",
           "epoch_nanos",
           "utc_days" ->

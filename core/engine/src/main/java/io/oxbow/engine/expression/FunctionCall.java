@@ -22,6 +22,7 @@ final class FunctionCall extends Expression {
     ROLE(0),
     WRITE_ID(0),
     IS_OBSERVED(0),
+    IS_RETRY(0),
     NOT(1),
     SIZE(1),
     STRING(1),
@@ -68,6 +69,7 @@ final class FunctionCall extends Expression {
       case ROLE -> frame.getWrite().appendRole(frame);
       case WRITE_ID -> frame.appendInt(frame.getWrite().computeId());
       case IS_OBSERVED -> toReference(frame.getWrite().isObserved());
+      case IS_RETRY -> toReference(frame.getWrite().isRetry());
       case REMOVE_FIELDS -> removeFields(frame, first, second);
       case OVERLAPPING ->
           TimeFunctions.listOverlapping(frame, first, second, operands[2].evaluate(frame));

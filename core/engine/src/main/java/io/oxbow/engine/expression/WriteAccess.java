@@ -23,6 +23,9 @@ public interface WriteAccess {
   /** Returns whether every observation so far is of the state on which the write was accepted. */
   boolean isObserved();
 
+  /** Returns whether the write is a supervisor's retry of an exception. */
+  boolean isRetry();
+
   void addException(Frame frame, int site, int reason);
 
   /** {@code condition} is a site if {@code awaitsSeal}, and otherwise a timestamp. */

@@ -88,6 +88,16 @@ class EditedExportTest {
   }
 
   @Test
+  void secondEditOfAGeneratedFieldIsNotSkipped() throws Exception {
+    Map<String, Object> pallet = store.getRecord("site", "pallet/held");
+    importRow("pallet/held", pallet, editRecord(pallet, "{'holder_principal':'anna'}"));
+
+    Execution second =
+        importRow("pallet/held", pallet, editRecord(pallet, "{'holder_principal':'ben'}"));
+    assertThat(FreightStore.formatVerdict(second)).isEqualTo("record_changed");
+  }
+
+  @Test
   void rowWithSomeFieldsIsSkippedOnlyIfItsEditIsStored() throws Exception {
     keepsOtherFields = true;
     Map<String, Object> stock = store.getRecord("site", "stock/A");

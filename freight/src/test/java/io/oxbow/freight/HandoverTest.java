@@ -104,6 +104,50 @@ class HandoverTest {
     assertThat(store.commitWrites(admin)).containsExactly("APPLIED holding_unobserved@b");
   }
 
+  /** The receipt and the import are each observed, deferred or, for the import, inline. */
+  @ParameterizedTest
+  @CsvSource({
+    "true,observed,true,handover_changed",
+    "true,observed,false,APPLIED",
+    "false,deferred,false,APPLIED holding_unobserved@b",
+    "false,inline,true,APPLIED holding_unobserved@b",
+    "false,inline,false,APPLIED holding_unobserved@b"
+  })
+  void importKeepsAnUnseenTitleOrIsListed(
+      boolean isReceiptDeferred, String importKind, boolean isDeletion, String expected)
+      throws Exception {
+    FreightStore admin = store.cutSite("b").connectCaller("b", Role.ADMIN);
+    if (isReceiptDeferred) {
+      admin.deferCall("receive_pallet", RECEIPT);
+    } else {
+      admin.assertApplied("receive_pallet", RECEIPT);
+    }
+    if (importKind.equals("deferred")) {
+      admin.deferCall("put_records", "'partition':'b','records':{'pallet/P':{'location':'rack'}}");
+    } else {
+      Map<String, Object> values = new TreeMap<>();
+      values.put("pallet/P", isDeletion ? null : Map.of("location", "rack"));
+      admin.importRecords("b", values, importKind.equals("inline"));
+    }
+    shipPallet("a", "s1", "b");
+
+    assertThat(store.commitWrites(admin)).containsExactly("APPLIED", expected);
+    if (importKind.equals("observed")) {
+      assertThat(store.getRecord("b", "pallet/P")).containsEntry("carrier", "DHL");
+    }
+  }
+
+  @Test
+  void inlineDeletionOfAShipmentIsListed() throws Exception {
+    FreightStore admin = store.cutSite("b").connectCaller("b", Role.ADMIN);
+    Map<String, Object> deletion = new TreeMap<>();
+    deletion.put("handover/P", null);
+    admin.importRecords("transit", deletion, /* isInline= */ true);
+    shipPallet("a", "s1", "b");
+
+    assertThat(store.commitWrites(admin)).containsExactly("APPLIED holding_unobserved@b");
+  }
+
   @Test
   void deferredDeletionOfAPalletIsListed() throws Exception {
     FreightStore admin = store.cutSite("b").connectCaller("b", Role.ADMIN);
@@ -120,6 +164,8 @@ class HandoverTest {
       strings = {
         "{'location':'rack'}}",
         "{'location':'rack'}},'keep_other_fields':true",
+        "{'location':'rack','carrier':null}}",
+        "{'location':'rack','provisional_receipt':{'shipment_id':'s1','transit_partition':'transit'}}},'keep_other_fields':true",
         "{'location':'rack','holder':null,'provisional_receipt':{'shipment_id':'s1','transit_partition':'transit'}}}"
       })
   void importedMoveOfAProvisionalPalletKeepsTheFieldsOfItsTitle(String value) throws Exception {

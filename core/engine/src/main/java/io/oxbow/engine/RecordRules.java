@@ -141,6 +141,7 @@ final class RecordRules implements RecordReader {
             case "procedure" ->
                 Values.fromJava(write.isInline() ? IMPORT_PROCEDURE : write.getProcedure());
             case "observes" -> Values.fromJava(hasObservations());
+            case "is_inline" -> Values.fromJava(write.isInline());
             case "predicted" -> encodePrediction();
             default -> readPrevious(key);
           };

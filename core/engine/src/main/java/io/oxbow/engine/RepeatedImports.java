@@ -48,13 +48,19 @@ final class RepeatedImports {
     Map<String, byte[]> givenFields = MapValues.splitMap(value);
     Map<String, byte[]> resultFields = MapValues.splitMap(result);
     Map<String, byte[]> currentFields = MapValues.splitMap(current);
-    for (RuleScope scope : scopes) {
-      for (String name : scope.generatedFields()) {
-        // A merged value hides other writers' changes, so a field that stays as given is an edit.
-        if (!keepsOtherFields || !Arrays.equals(givenFields.get(name), resultFields.get(name))) {
-          resultFields.remove(name);
-          currentFields.remove(name);
-        }
+    List<String> names =
+        scopes.stream().flatMap(scope -> scope.generatedFields().stream()).toList();
+    // A generated field that the rules leave as given is an edit, unless another write has replaced
+    // all of them. A merged value cannot show that.
+    boolean areAllReplaced =
+        !keepsOtherFields
+            && names.stream()
+                .filter(currentFields::containsKey)
+                .noneMatch(name -> Arrays.equals(givenFields.get(name), currentFields.get(name)));
+    for (String name : names) {
+      if (areAllReplaced || !Arrays.equals(givenFields.get(name), resultFields.get(name))) {
+        resultFields.remove(name);
+        currentFields.remove(name);
       }
     }
     return Arrays.equals(MapValues.joinMap(resultFields), MapValues.joinMap(currentFields));

@@ -22,7 +22,7 @@ public record RuleScope(
     rule.checkFieldNames("prefix", "procedures", "generated_fields");
     ValueNode parameters = definition.getField("parameters");
     parameters.checkFieldNames(
-        "partition", "key", "id", "previous", "procedure", "observes", "predicted");
+        "partition", "key", "id", "previous", "procedure", "observes", "predicted", "is_inline");
     return new RuleScope(
         rule.getField("prefix").getString(),
         listStrings(rule.getField("procedures")),

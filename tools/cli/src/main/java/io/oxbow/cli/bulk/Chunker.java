@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.io.ByteArrayOutputStream;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ final class Chunker {
 
   /** The freight rules refuse a booking whose {@code dock/} entry is not stored yet. */
   private static final String DEPENDENT_KEY_PREFIX = "booking/";
+
+  private static final String DAY_KEY_PREFIX = "dock/";
 
   /** Small enough that a chunk does not delay the live writes behind it. */
   private static final int MAX_CHUNK_RECORDS = 1000;
@@ -37,6 +40,7 @@ final class Chunker {
     private final ByteArrayOutputStream digests = new ByteArrayOutputStream();
     private final long lineNumber;
     private int recordCount;
+    private boolean hasDay;
 
     Buffer(long lineNumber) {
       this.lineNumber = lineNumber;
@@ -51,6 +55,7 @@ final class Chunker {
   private final Map<Group, Buffer> buffers = new LinkedHashMap<>();
   private final boolean allowsUnknownPartition;
   private long bufferedBytes;
+  private boolean hasEmittedChunk;
 
   Chunker(Consumer<Chunk> consumer, boolean allowsUnknownPartition) {
     this.allowsUnknownPartition = allowsUnknownPartition;
@@ -67,6 +72,7 @@ final class Chunker {
     Buffer buffer = buffers.computeIfAbsent(group, _ -> new Buffer(record.lineNumber()));
     bufferedBytes -= buffer.getByteCount();
     appendEntry(buffer.records, record.key(), record.value());
+    buffer.hasDay |= record.key().startsWith(DAY_KEY_PREFIX);
     if (expectedVersion != null) {
       String digest = '"' + expectedVersion.recordDigest() + '"';
       appendEntry(buffer.digests, record.key(), digest.getBytes(UTF_8));
@@ -82,8 +88,42 @@ final class Chunker {
   }
 
   void flushChunks() {
+    if (!hasEmittedChunk) {
+      List.copyOf(buffers.keySet()).forEach(this::joinEditedBookings);
+    }
     buffers.forEach(this::emitChunk);
     buffers.clear();
+  }
+
+  /**
+   * A booking can move only in one write with its days. Other imports keep their chunks, and so
+   * their ids, which lets those of an earlier release resume.
+   */
+  private void joinEditedBookings(Group group) {
+    Buffer bookings = buffers.get(group);
+    Buffer days = buffers.get(new Group(group.partition(), false, false));
+    if (!group.isDependent()
+        || group.keepsOtherFields()
+        || bookings == null
+        || bookings.digests.size() == 0
+        || days == null
+        || !days.hasDay
+        || days.recordCount + bookings.recordCount > MAX_CHUNK_RECORDS) {
+      return;
+    }
+    bufferedBytes -= days.getByteCount() + bookings.getByteCount();
+    appendEntries(days.records, bookings.records);
+    appendEntries(days.digests, bookings.digests);
+    days.recordCount += bookings.recordCount;
+    bufferedBytes += days.getByteCount();
+    buffers.remove(group);
+  }
+
+  private static void appendEntries(ByteArrayOutputStream entries, ByteArrayOutputStream others) {
+    if (entries.size() > 0) {
+      entries.write(',');
+    }
+    entries.writeBytes(others.toByteArray());
   }
 
   static void appendEntry(ByteArrayOutputStream entries, String key, byte[] value) {
@@ -98,6 +138,7 @@ final class Chunker {
   }
 
   private void emitChunk(Group group, Buffer buffer) {
+    hasEmittedChunk = true;
     bufferedBytes -= buffer.getByteCount();
     String arguments =
         "{\"partition\":\"%s\",\"records\":{%s},\"expected_digests\":{%s},\"keep_other_fields\":%b,\"allow_unknown_partition\":%b}"

@@ -4,6 +4,6 @@
 - **Symptom.** A backup at a commit node that had been replaced, and still ran, printed nothing and did not fail.
 - **Cause.** The command checked only that the node answers. The client then repeated the backup's `not_ready` for the copy's timeout of 24 hours.
 - **Fix.** The command first makes a `latest` read at that node within `--timeout`, as the backup does.
-- **Cost.** One read. A member that loses its quorum between the two requests is still awaited.
+- **Cost.** One read. A member that loses its quorum between the two requests is still awaited, for at most those 24 hours.
 - **Why the checks missed it.** Every test took its backup at a ready member.
 - **Test.** `BackupCommandsTest`.

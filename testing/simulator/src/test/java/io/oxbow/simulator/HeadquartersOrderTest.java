@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** While reports are missing, only a client of headquarters alone may pass its lost writes. */
 final class HeadquartersOrderTest extends RecoveryTestBase {
@@ -100,6 +101,30 @@ final class HeadquartersOrderTest extends RecoveryTestBase {
     dropReadGuarantees();
 
     assertThat(scanner.logWrite("hq-1", createReservation("a", 2, 100)).isRejected()).isFalse();
+  }
+
+  /** The site's reply is lost, and the resend commits first, so no token shows the site's copy. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unacknowledgedCopyAtALateSiteRunsOnceAndIsListed(boolean uploadsBeforeRestore) {
+    fleet.cutSite(SITE);
+    fleet.submitWrite(NODE_A, RECEIPT, 0);
+    scanner.logWrite("hq-1", RECEIPT);
+    if (uploadsBeforeRestore) {
+      network.healAll();
+      runbook.waitForCommonStock();
+      fleet.cutSite(SITE);
+    }
+    recoverGroup(3);
+    dropReadGuarantees();
+    scanner.logWrite("hq-1", createReceipt("a", 2, 1));
+
+    network.healAll();
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(151);
+    assertThat(listExceptions(NODE_A))
+        .flatMap(RecoveredState::listCauseCodes)
+        .containsExactly("late_write");
   }
 
   private void assertWaitsForReports(WriteRequest reservation, long expectedStock) {

@@ -84,6 +84,27 @@ final class HeldScheduledCallTest extends RecoveryTestBase {
     assertThat(hasOffer()).isFalse();
   }
 
+  /** No write is held: the group knows nothing of the site's writes until it reports. */
+  @Test
+  void callOfALateSiteRunsOnce() {
+    backUpOffer(NODE_A);
+    fleet.simulation.runFor(2 * OFFER_LIFETIME_MILLIS);
+    fleet.cutSite(SITE);
+    recoverGroup(3);
+    fleet.simulation.runFor(2000);
+    assertThat(hasOffer()).isFalse();
+    // A second run of the call would delete this offer.
+    Map<String, String> offer =
+        Map.of("partition", "global", "id", "o1", "due", "2200-01-01T00:00:00Z");
+    commitCall("hq-1", "create_offer", offer);
+
+    network.healAll();
+    runbook.waitForCommonStock();
+    fleet.simulation.runFor(2000);
+
+    assertThat(fleet.submitWrite("hq-1", createCheck("probe", 2), 0).isRejected()).isFalse();
+  }
+
   private void backUpOffer(String offerNode) {
     startFleet(SETTINGS);
     for (String definition : DEFINITIONS) {

@@ -303,7 +303,7 @@ final class RecoveryOrderTest extends RecoveryTestBase {
     WriteRequest reservation = createSuccessor(receipt, 120);
 
     SessionTestBase.assertRefused(sendToHeadquarters(reservation).refusal(), ErrorCode.NOT_READY);
-    assertThat(application.logWrite("hq-1", createSuccessor(lostReceipt, 1)).isRejected())
+    assertThat(application.decideWrite("hq-1", createSuccessor(lostReceipt, 1)).isRejected())
         .isFalse();
     network.healAll();
     runbook.waitForCommonStock();

@@ -14,6 +14,7 @@ import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteSubmission;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +104,34 @@ final class HeadquartersOrderTest extends RecoveryTestBase {
     assertThat(scanner.logWrite("hq-1", createReservation("a", 2, 100)).isRejected()).isFalse();
   }
 
+  @Test
+  void clientOfHeadquartersContinuesMoreSessionsThanItsTokenHasMarks() {
+    List<String> sessions =
+        IntStream.range(0, 2 * SessionToken.MAX_MARKS).mapToObj(index -> "s" + index).toList();
+    sessions.forEach(session -> scanner.logWrite("hq-1", createReceipt(session, 1, 1)));
+    fleet.cutSite(SITE);
+    recoverGroup(3);
+    dropReadGuarantees();
+
+    for (String session : sessions) {
+      assertThat(
+              scanner.logWrite("hq-1", linkToFirstWrite(createReceipt(session, 2, 1))).isRejected())
+          .isFalse();
+    }
+  }
+
+  @Test
+  void writeWaitsForAPredecessorWhoseMarkWasEvicted() {
+    scanner.decideWrite(NODE_A, RECEIPT);
+    for (int index = 0; index < SessionToken.MAX_MARKS; index++) {
+      scanner.logWrite("hq-1", createReceipt("s" + index, 1, 1));
+    }
+    fleet.cutSite(SITE);
+    recoverGroup(3);
+
+    assertWaitsForReports(linkToFirstWrite(RESERVATION), 30);
+  }
+
   /** The site's reply is lost, and the resend commits first, so no token shows the site's copy. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -125,6 +154,10 @@ final class HeadquartersOrderTest extends RecoveryTestBase {
     assertThat(listExceptions(NODE_A))
         .flatMap(RecoveredState::listCauseCodes)
         .containsExactly("late_write");
+  }
+
+  private static WriteRequest linkToFirstWrite(WriteRequest write) {
+    return write.withLink(WriteLink.createAfter(write.session(), 1)).withAcknowledgedSequence(1);
   }
 
   private void assertWaitsForReports(WriteRequest reservation, long expectedStock) {

@@ -13,6 +13,7 @@ import io.oxbow.engine.WriteRequest;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
+import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteSubmission;
 import java.util.List;
 import java.util.Objects;
@@ -88,10 +89,13 @@ final class RestoreGate {
     String principal = context.caller().principal();
     SessionKey session = SessionKey.of(principal, predecessor.session());
     SessionRecord record = StoredVerdicts.readSession(view, session);
+    SessionToken token = context.token();
+    // A full token may have evicted the session's mark, but never loses hasSiteWrites.
+    boolean coversPredecessor =
+        token.getVerdictSequence(session) >= predecessor.sequence()
+            || token.marks().size() >= SessionToken.MAX_MARKS;
     boolean mayHaveSiteWrites =
-        context.token().hasSiteWrites()
-            || context.token().getVerdictSequence(session) < predecessor.sequence()
-            || record.hasSiteVerdicts();
+        token.hasSiteWrites() || !coversPredecessor || record.hasSiteVerdicts();
     return !record.isDecided(predecessor.sequence())
         && mayHaveSiteWrites
         && !StoredVerdicts.readSession(view, SessionKey.of(principal, request.session()))

@@ -17,12 +17,14 @@ import io.oxbow.replication.KnownRestores;
 import io.oxbow.replication.Vectors;
 import io.oxbow.replication.wire.KnownRestore.Precision;
 import io.oxbow.runtime.ByteWriter;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.log.KnownRestoresFile;
 import io.oxbow.site.log.LogDirectories;
 import io.oxbow.site.replica.SiteStorage;
+import io.oxbow.testkit.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -433,6 +435,47 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
     recoverGroup(600);
 
     assertThat(runbook.waitForCommonStock()).isEqualTo(100);
+  }
+
+  /**
+   * Node b holds the receipt of 999 as tentative, and follows only after the next entry of its
+   * origin has committed. The recovery starts from a backup after the authorization.
+   */
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void givenUpWriteDoesNotReturnFromALaggingNode(
+      boolean continuesSession, boolean hasExpired, @TempDir Path laterBackup) {
+    if (hasExpired) {
+      startFleetWithShortRetention();
+    } else {
+      startFleet(SETTINGS);
+    }
+    fleet.cutSite(SITE);
+    fleet.submitWrite(NODE_A, createReceipt("s", 2, 999), 0);
+    fleet.simulation.runFor(1000);
+    network.healAll();
+    network.isolate(List.of(NODE_B));
+    fleet.waitUntil(() -> fleet.readStock(NODE_A, ReadView.COMMITTED) == 1099);
+    fleet.simulation.runFor(1000);
+    PendingRestore restore = restoreGroup();
+    fleet.submitWrite(
+        NODE_A, continuesSession ? createReceipt("s", 3, 1) : createReceipt("a", 1, 1), 0);
+    runbook.authorizeHistory(restore);
+    fleet.waitUntil(() -> fleet.readStock("hq-1", ReadView.LATEST) == 101);
+    network.healAll();
+    fleet.simulation.runFor(hasExpired ? 120_000 : 0);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(101);
+    runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+
+    recoverGroup(600);
+
+    long stock = runbook.waitForCommonStock();
+    if (continuesSession && hasExpired) {
+      ExpectedFailure.expectFailure(
+          "lagging-node-returns-given-up-write", () -> assertThat(stock).isEqualTo(101));
+    } else {
+      assertThat(stock).isEqualTo(101);
+    }
   }
 
   /** The site's estimates of its writes' CSNs precede every archived one. */

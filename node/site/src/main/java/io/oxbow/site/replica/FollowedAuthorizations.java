@@ -53,6 +53,19 @@ final class FollowedAuthorizations {
         || (entries.containsLegacyEntry(stamp) && !mayPrecedeFork(write, legacyForkCsn));
   }
 
+  /**
+   * Returns whether the committed vector covers {@code write}, which has no verdict, only because a
+   * peer gave it up. This node lagged then, and so did not abandon it.
+   */
+  boolean isGivenUpByPeer(Write write) {
+    return followed.stream()
+        .map(Restore::record)
+        .filter(
+            restore ->
+                restore.abandonsLostWrites() && write.getAcceptedCsn() < restore.getStartCsn())
+        .anyMatch(restore -> !mayHaveExpired(write, restore.forkCsn()));
+  }
+
   private boolean mayKeepWrite(Restore restore, Stamp stamp, Write write, boolean isLastOfEntry) {
     if (restore.keptWriteHashes().contains(RecoveredExecutor.computeCopyHash(write))) {
       return true;
@@ -72,10 +85,15 @@ final class FollowedAuthorizations {
 
   /** Returns false also if the restored history holds every write that precedes the fork point. */
   private boolean mayPrecedeFork(Write write, long forkCsn) {
+    return write.getAcceptedCsn() < forkCsn
+        && isLost.test(forkCsn)
+        && mayHaveExpired(write, forkCsn);
+  }
+
+  /** Returns false if the session's runs show that the write has had no verdict in this history. */
+  private boolean mayHaveExpired(Write write, long forkCsn) {
     // A session's last run stays as a stub.
-    if (write.getAcceptedCsn() >= forkCsn
-        || !isLost.test(forkCsn)
-        || reader.readLastSequence(write.getSessionKey()) < write.getSequence()) {
+    if (reader.readLastSequence(write.getSessionKey()) < write.getSequence()) {
       return false;
     }
     // A session's runs expire in order, so a kept write has its verdict while an earlier one does.
@@ -91,7 +109,7 @@ final class FollowedAuthorizations {
     }
     VerdictRun run =
         VerdictRun.decode(SetRecords.getKeyNumber(earlier.key()), earlier.getLiveValue());
-    return run.isExpired() || run.verdicts().getLast().csn() > forkCsn;
+    return run.isExpired() || earlier.version() > forkCsn;
   }
 
   private static long findLegacyForkCsn(List<Restore> followed) {

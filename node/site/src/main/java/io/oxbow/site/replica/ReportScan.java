@@ -227,6 +227,7 @@ public final class ReportScan implements AutoCloseable {
           .setPrecedesCutoffs(!isLaterCopy && !exceptions.hasCutoffCause(verdict.csn()))
           .setChangeCause(exceptions.findChangeCause(verdict.csn()));
     } else if (followedAuthorizations.isGivenUp(stamp, write, !entryWrites.hasNext())
+        || (committedVector.covers(stamp) && followedAuthorizations.isGivenUpByPeer(write))
         || (isCommitted
             && (hasMissedAbandonment || missedAuthorizations.tryOmitWrite(stamp, write)))) {
       // An earlier restore was authorized without a recovery, which gave the write up.

@@ -146,6 +146,10 @@ abstract class CredentialScenarios extends SecureScenarios {
                 .withUpperCase()
                 .formatHex(HexFormat.of().parseHex(replacedId)));
     assertThat(listStates("node:site-002-c")).containsOnlyOnce("revoked");
+    String repetition = "admin revoke --credential-id %s --all-pending-writes --dir %s";
+    assertThat(Commands.runCommand(repetition, replacedId, cluster.getDirectory()).output())
+        .contains("rejects no write of its clients")
+        .doesNotContain("All pending writes");
   }
 
   @Test

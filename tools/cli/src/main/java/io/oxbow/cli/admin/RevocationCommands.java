@@ -106,8 +106,8 @@ final class RevocationCommands {
 
     @Override
     public Integer call() throws IOException {
-      List<String> names =
-          subject.listEntries().stream().map(subject::selectName).distinct().toList();
+      List<CredentialInventory.Entry> entries = subject.listEntries();
+      List<String> names = entries.stream().map(subject::selectName).distinct().toList();
       Catalog catalog = subject.readCatalog();
       if (names.isEmpty()) {
         checkUnrecordedName(catalog);
@@ -127,13 +127,25 @@ final class RevocationCommands {
       if (names.stream().anyMatch(name -> subject.isRevoked(catalog, name))) {
         consequence += " The earlier revocation's options still apply.";
       }
+      if (isNode(entries)) {
+        consequence =
+            " Revoking a node rejects no write of its clients; for that, revoke their principals.";
+      } else if (rejectsAllPendingWrites) {
+        consequence = " All pending writes are rejected.";
+      }
       subject.commitChange(
           "revoke",
           names,
           options,
           isRepeated ? "Repeated the revocation of" : "Revoked",
-          rejectsAllPendingWrites ? " All pending writes are rejected." : consequence);
+          consequence);
       return ExitCode.OK;
+    }
+
+    private boolean isNode(List<CredentialInventory.Entry> entries) {
+      String principal =
+          entries.isEmpty() ? subject.credential.getName() : entries.getFirst().principal();
+      return principal.startsWith(Catalog.NODE_PRINCIPAL_PREFIX);
     }
 
     private void checkUnrecordedName(Catalog catalog) throws IOException {

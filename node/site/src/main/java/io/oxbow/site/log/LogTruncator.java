@@ -27,22 +27,33 @@ public record LogTruncator(
 
   private static final int FORMAT_VERSION = 1;
 
+  private record Truncation(long historyId, long csn) {}
+
   /** Throws {@link DamagedDataException} if {@code recovered} precedes a recorded truncation. */
   public static void checkRecoveredPosition(Disk disk, Position recovered) {
-    byte[] stored = disk.readSmallFile(FILE, FORMAT_VERSION);
-    if (stored == null) {
-      return;
-    }
-    ByteReader input = new ByteReader(stored);
-    long historyId = input.readLong();
-    long csn = input.readVarint();
+    Truncation last = readLastTruncation(disk);
     // A store that has lost everything names no history.
-    boolean isSameHistory = recovered.getHistoryId() == historyId || recovered.getHistoryId() == 0;
-    if (isSameHistory && recovered.getCsn() < csn) {
+    boolean isSameHistory =
+        recovered.getHistoryId() == last.historyId() || recovered.getHistoryId() == 0;
+    if (isSameHistory && recovered.getCsn() < last.csn()) {
       throw new DamagedDataException(
           "the committed state ends at CSN %d, but the logs were truncated at CSN %d"
-              .formatted(recovered.getCsn(), csn));
+              .formatted(recovered.getCsn(), last.csn()));
     }
+  }
+
+  /** Returns the CSN by which all truncated entries had committed, or 0 without a record. */
+  public static long readTruncationCsn(Disk disk) {
+    return readLastTruncation(disk).csn();
+  }
+
+  private static Truncation readLastTruncation(Disk disk) {
+    byte[] stored = disk.readSmallFile(FILE, FORMAT_VERSION);
+    if (stored == null) {
+      return new Truncation(0, 0);
+    }
+    ByteReader input = new ByteReader(stored);
+    return new Truncation(input.readLong(), input.readVarint());
   }
 
   /** Deletes the segments of {@code log} below {@code position}, on the store's loop. */

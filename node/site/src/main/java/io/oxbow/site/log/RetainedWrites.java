@@ -130,6 +130,17 @@ public final class RetainedWrites {
     }
   }
 
+  /**
+   * Counts as dropped the segments below {@code tailStartPosition} that were deleted without being
+   * retained, as release 0.1.0 did. They precede every batch.
+   */
+  public void recordUnretainedSegments(long tailStartPosition) {
+    if (droppedCsn == 0 && sizeBytes < tailStartPosition) {
+      advanceDroppedCsn(
+          batches.isEmpty() ? LogTruncator.readTruncationCsn(disk) : batches.element().csn());
+    }
+  }
+
   private void addIncomingBatch(long csn, long bytes) {
     Batch batch = new Batch(nextIndex++, csn, bytes);
     disk.rename(INCOMING_DIRECTORY, batch.getPath());

@@ -106,6 +106,9 @@ final class Components implements AutoCloseable {
             mainLoop,
             requestRound);
     LogTruncator.checkRecoveredPosition(disk, commitLog.getPosition());
+    storage
+        .getRetainedWrites()
+        .recordUnretainedSegments(storage.getTailSegments().getStartPosition());
     applier =
         new FrameApplier(
             storage.getStore(),

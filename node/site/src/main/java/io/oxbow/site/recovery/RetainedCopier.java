@@ -3,6 +3,7 @@ package io.oxbow.site.recovery;
 import com.google.protobuf.ByteString;
 import io.oxbow.engine.Histories;
 import io.oxbow.engine.VersionVector;
+import io.oxbow.replication.Entry;
 import io.oxbow.replication.KnownRestores;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.Vectors;
@@ -23,6 +24,7 @@ import io.oxbow.site.peer.PeerState;
 import io.oxbow.site.replica.Replica;
 import io.oxbow.site.replica.SiteStorage;
 import io.oxbow.storage.Disk;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,7 @@ public final class RetainedCopier implements MessageLink.Handler {
   private final Parts parts;
   private final CatchUp catchUp;
   private final long minFreeBytes;
+  private final CopiedEntries copiedEntries = new CopiedEntries();
   private RetainedCopy progress;
   private @Nullable MessageLink link;
   private boolean isStoring;
@@ -198,8 +201,7 @@ public final class RetainedCopier implements MessageLink.Handler {
 
   private void storeChunk(
       MessageLink source, RetainedChunk chunk, long nextCsn, Runnable onStored) {
-    List<byte[]> records = chunk.getRecordsList().stream().map(ByteString::toByteArray).toList();
-    records.forEach(TentativeLog::decodeEntry);
+    List<byte[]> records = selectNewRecords(source, chunk);
     VersionVector discarded =
         Vectors.readVector(new ByteReader(chunk.getDiscardedVector().toByteArray()));
     parts.storage().addKnownRestores(KnownRestores.fromWire(chunk.getKnownRestores()));
@@ -230,6 +232,27 @@ public final class RetainedCopier implements MessageLink.Handler {
           retained.advanceDroppedCsn(chunk.getDroppedCsn());
         },
         onStored);
+  }
+
+  /** Omits what another node's copy had, since duplicates would use up the quota. */
+  private List<byte[]> selectNewRecords(MessageLink source, RetainedChunk chunk) {
+    boolean isFullCopy = source.equals(link);
+    List<byte[]> records = new ArrayList<>();
+    for (ByteString encoded : chunk.getRecordsList()) {
+      byte[] record = encoded.toByteArray();
+      Entry entry = TentativeLog.decodeEntry(record);
+      if (copiedEntries.isInFinishedCopy(entry)) {
+        continue;
+      }
+      records.add(record);
+      if (isFullCopy && parts.replica().getCommittedVector().covers(entry.getStamp(0))) {
+        copiedEntries.addEntry(source.getPeerName(), entry);
+      }
+    }
+    if (isFullCopy && chunk.getLast()) {
+      copiedEntries.finishCopy(source.getPeerName());
+    }
+    return records;
   }
 
   @Override

@@ -1,0 +1,106 @@
+package io.oxbow.simulator;
+
+import static io.oxbow.simulator.RecoveryCluster.NODE_A;
+import static io.oxbow.simulator.RecoveryCluster.SITE;
+import static io.oxbow.simulator.RecoveryCluster.createReceipt;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.LIST;
+
+import io.oxbow.engine.WriteRequest;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which committed writes a site node retains, and what a recovery reports about the others. */
+final class RetainedWriteCoverageTest extends RecoveryTestBase {
+  private static final List<String> NODES = SimulatedCluster.getNodeNames(SITE);
+
+  @Test
+  void nodesThatDeletedSegmentsBeforeAnUpgradeAreIncomplete() {
+    startFleetWithoutRetainedSegments();
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isLessThan(300);
+    assertThat(getStatus()).extractingByKey("incomplete_nodes", LIST).contains(NODE_A);
+  }
+
+  @Test
+  void recoveryFromABackupAfterTheUpgradeIsComplete(@TempDir Path laterBackup) {
+    startFleetWithoutRetainedSegments();
+    RestoreRunbook laterRunbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    commitReceipts("later");
+    fleet.killNodes(NODES);
+    fleet.startNodes(NODES);
+
+    recoverHistory(laterRunbook.restoreGroup(), 600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(500);
+    assertThat(getStatus()).containsEntry("incomplete_nodes", List.of());
+  }
+
+  /** The receipts take about 30 KiB, so the quota holds them once. */
+  @Test
+  void replacedDisksKeepEveryWriteThatFitsTheQuota() {
+    startFleet(
+        SettingsRecords.replaceComponents(SETTINGS, Map.of("siteRetainedWriteBytes", 48L << 10)));
+    commitReceipts("a");
+    NODES.forEach(this::replaceDisk);
+    NODES.forEach(this::replaceDisk);
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(300);
+    assertThat(getStatus()).containsEntry("incomplete_nodes", List.of());
+  }
+
+  /** The first copies have a CSN before the backup's, so they cannot stand for the later ones. */
+  @Test
+  void writesThatWereCopiedWhileTentativeOutliveFurtherReplacements(@TempDir Path laterBackup) {
+    startFleet(SETTINGS);
+    fleet.cutSite(SITE);
+    for (int sequence = 1; sequence <= 200; sequence++) {
+      fleet.submitWrite(NODE_A, createReceipt("a", sequence, 1), 0);
+    }
+    // A chunk takes the CSN of its last record, so the early copies must fill one.
+    Map<String, ?> filler =
+        Map.of("partition", SITE, "records", Map.of("f", Map.of("text", "x".repeat(50_000))));
+    for (int sequence = 1; sequence <= 25; sequence++) {
+      fleet.submitWrite(NODE_A, WriteRequest.createCall("f", sequence, "put_records", filler), 0);
+    }
+    NODES.forEach(this::replaceDisk);
+    fleet.commitWrite("hq-1", createReceipt("hq", 1, 7));
+    RestoreRunbook laterRunbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    network.healAll();
+    commitReceipts("later");
+    NODES.forEach(this::replaceDisk);
+
+    recoverHistory(laterRunbook.restoreGroup(), 600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(507);
+  }
+
+  private void replaceDisk(String node) {
+    fleet.wipeNode(node);
+    fleet.startNodes(List.of(node));
+    fleet.simulation.runFor(20_000);
+  }
+
+  /** Leaves the site's disks as release 0.1.0 did, which deleted the truncated segments. */
+  private void startFleetWithoutRetainedSegments() {
+    startFleet(SETTINGS);
+    commitReceipts("a");
+    fleet.killNodes(NODES);
+    NODES.forEach(node -> fleet.getDisk(node).delete("retained-writes"));
+    fleet.startNodes(NODES);
+  }
+
+  private void commitReceipts(String session) {
+    for (int sequence = 1; sequence <= 200; sequence++) {
+      fleet.commitWrite(NODE_A, createReceipt(session, sequence, 1));
+    }
+    fleet.simulation.runFor(5000);
+  }
+}

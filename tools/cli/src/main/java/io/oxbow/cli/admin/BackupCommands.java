@@ -108,7 +108,7 @@ final class BackupCommands {
                   founder.getNodeName(),
                   restore.forkCsn(),
                   undoneRanges.isEmpty()
-                      ? "Repeat the catalog changes made since the backup"
+                      ? "Repeat the catalog changes made after that CSN"
                       : "Repeat only the catalog changes that the archive lacks",
                   toCsn == null ? "recover" : "authorize-history",
                   history),

@@ -90,6 +90,44 @@ final class ExpiredOrderTest extends RecoveryTestBase {
     assertReservationIsRecovered();
   }
 
+  /** The cut site predicts a rejection, since it has not seen the receipt that commits first. */
+  @Test
+  void writeWithAnUnpredictedVerdictKeepsItsPosition() {
+    fleet.cutSite(OTHER_SITE);
+    fleet.commitWrite(NODE_A, RETAINED);
+    fleet.commitWrite(NODE_A, RECEIPT);
+    WriteRequest reservation = createReservation("b", 1, 601);
+    fleet.submitWrite(OTHER_NODE, reservation, 0);
+    network.healAll();
+    runbook.waitForCommonStock();
+    expireVerdicts(NODE_C, RECEIPT);
+    expireVerdicts(OTHER_NODE, reservation);
+
+    assertReservationIsRecovered();
+  }
+
+  /**
+   * The first recovery gives the listed rejection a CSN of its generation, which must not move the
+   * site's receipt behind the other site's reservation.
+   */
+  @Test
+  void secondRecoveryKeepsTheOrderAfterAListedRejection() {
+    fleet.cutSite(SITE);
+    fleet.submitWrite(NODE_A, createReservation("loser", 1, 100), 0);
+    fleet.submitWrite(NODE_A, RECEIPT, 0);
+    fleet.commitWrite(OTHER_NODE, createReservation("b", 1, 100));
+    network.healAll();
+    runbook.waitForCommonStock();
+    WriteRequest reservation = createReservation("b", 2, 500);
+    fleet.commitWrite(OTHER_NODE, reservation);
+    assertReservationIsRecovered();
+    expireVerdicts(NODE_C, createReservation("loser", 1, 100));
+    expireVerdicts(NODE_C, RECEIPT);
+    expireVerdicts(OTHER_NODE, reservation);
+
+    assertReservationIsRecovered();
+  }
+
   /** Acknowledges the session's verdicts through {@code last}, and waits until they are gone. */
   private void expireVerdicts(String node, WriteRequest last) {
     fleet.simulation.runFor(30_000);

@@ -1,10 +1,13 @@
 package io.oxbow.site.replica;
 
+import io.oxbow.engine.Histories;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
+import io.oxbow.replication.Verdict;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates the CSNs of expired verdicts during one scan of the tentative log. An estimate is the
@@ -40,9 +43,14 @@ final class CsnEstimates {
     }
   }
 
-  long estimateCsn(Stamp stamp, Write write) {
+  /** {@code listed} is the write's verdict, if the node still has it outside the verdict runs. */
+  long estimateCsn(Stamp stamp, Write write, @Nullable Verdict listed) {
     long seenCsn = Math.min(maxCsn, Math.max(write.getAcceptedCsn(), write.getAwaitedCsn()));
     long csn = Math.max(seenCsn, findHighestCsn(stamp));
+    // An earlier recovery's CSN cannot be compared with the estimates of other replica sets.
+    if (listed != null && Histories.getGeneration(listed.csn()) == Histories.getGeneration(csn)) {
+      csn = Math.max(csn, listed.csn() - 1);
+    }
     addCommit(stamp, csn);
     return csn;
   }

@@ -245,7 +245,7 @@ public final class ReportScan implements AutoCloseable {
           .setVerdict(ReportCodec.encodeVerdict(listed))
           .setReusesSequence(listed != null && listed.hasReason("sequence_reused"))
           .setWasRejected(listed == null && write.getPredictedOutcome() == Outcome.CONFLICT)
-          .setOrderCsn(estimates.estimateCsn(stamp, write))
+          .setOrderCsn(estimates.estimateCsn(stamp, write, listed))
           .setRunVersion(Long.MAX_VALUE);
     } else {
       VersionVector uploaded = scope.uploadedVector();

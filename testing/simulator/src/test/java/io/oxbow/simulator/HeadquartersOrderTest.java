@@ -13,10 +13,13 @@ import io.oxbow.service.Refusal;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteSubmission;
+import io.oxbow.testkit.ExpectedFailure;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -154,6 +157,34 @@ final class HeadquartersOrderTest extends RecoveryTestBase {
     assertThat(listExceptions(NODE_A))
         .flatMap(RecoveredState::listCauseCodes)
         .containsExactly("late_write");
+  }
+
+  /** The site missed the first restore's recovery, so it reports although the second has none. */
+  @Test
+  void writeWaitsForALateSiteAfterALaterAuthorization(@TempDir Path laterBackup) {
+    scanner.decideWrite(NODE_A, RECEIPT);
+    fleet.cutSite(SITE);
+    recoverGroup(3);
+    runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    runbook.authorizeHistory(restoreGroup());
+    dropReadGuarantees();
+    WriteRequest successor = createReceipt("a", 2, 1);
+
+    var _ =
+        scanner.<List<WriteResult>>sendRequest(
+            "hq-1",
+            (service, responder) ->
+                service.submitWrites(
+                    scanner.getContext(), List.of(new WriteSubmission(successor)), 0, responder));
+    network.healAll();
+    runbook.waitForCommonStock();
+    long successorCsn = scanner.logWrite("hq-1", successor).csn();
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(151);
+    long receiptCsn = getVerdict(RECEIPT).csn();
+    ExpectedFailure.expectFailure(
+        "write-overtakes-report-after-authorization",
+        () -> assertThat(receiptCsn).isLessThan(successorCsn));
   }
 
   private static WriteRequest linkToFirstWrite(WriteRequest write) {

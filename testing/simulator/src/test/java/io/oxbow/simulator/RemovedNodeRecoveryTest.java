@@ -1,6 +1,8 @@
 package io.oxbow.simulator;
 
 import static io.oxbow.simulator.RecoveryCluster.NODE_A;
+import static io.oxbow.simulator.RecoveryCluster.NODE_B;
+import static io.oxbow.simulator.RecoveryCluster.NODE_C;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.NodeStatus;
 import io.oxbow.service.ReadView;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,9 +63,54 @@ final class RemovedNodeRecoveryTest extends RecoveryTestBase {
     fleet.simulation.runFor(10_000);
     List<String> oldNodes = SimulatedCluster.getNodeNames(SITE);
     List<String> newNodes = List.of(SITE + "-d", SITE + "-e", SITE + "-f").subList(0, newNodeCount);
+    Map<String, Object> site = replaceNodes(oldNodes, newNodes);
+    if (newNodeCount > 1) {
+      fleet.wipeNode(newNodes.getFirst());
+      fleet.startNodes(List.of(newNodes.getFirst()));
+    }
+
+    var restore = restoreGroup();
+    commitCall("hq-1", "put_site", site);
+    recoverHistory(restore, 20);
+
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(300);
+  }
+
+  /** Node c misses the first 200 receipts. The quota holds all 400 once. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void writesThatTheRemainingNodeMissedAreRecovered(int newNodeCount) {
+    startFleet(
+        SettingsRecords.replaceComponents(SETTINGS, Map.of("siteRetainedWriteBytes", 72L << 10)));
+    fleet.simulation.runFor(10_000);
+    fleet.killNodes(List.of(NODE_C));
+    for (int sequence = 1; sequence <= 400; sequence++) {
+      fleet.commitWrite(NODE_A, createReceipt("a", sequence, 1));
+      if (sequence == 200) {
+        fleet.simulation.runFor(10_000);
+        fleet.startNodes(List.of(NODE_C));
+        fleet.simulation.runFor(10_000);
+      }
+    }
+    fleet.simulation.runFor(10_000);
+    List<String> nodes = List.of(NODE_C, SITE + "-d", SITE + "-e").subList(0, 1 + newNodeCount);
+    Map<String, Object> site = replaceNodes(List.of(NODE_A, NODE_B), nodes);
+
+    var restore = restoreGroup();
+    commitCall("hq-1", "put_site", site);
+    recoverHistory(restore, 20);
+
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(500);
+    assertThat(getStatus()).containsEntry("incomplete_nodes", List.of());
+  }
+
+  /** Makes {@code nodes} the site's, drains {@code oldNodes}, and returns the site's entry. */
+  private Map<String, Object> replaceNodes(List<String> oldNodes, List<String> nodes) {
+    List<String> newNodes = new ArrayList<>(nodes);
+    newNodes.removeAll(SimulatedCluster.getNodeNames(SITE));
     newNodes.forEach(node -> fleet.simulation.addNode(node, SITE));
     Map<String, Object> site = new HashMap<>(fleet.cluster.describeSite(SITE, false, List.of()));
-    site.put("nodes", newNodes);
+    site.put("nodes", nodes);
     commitCall("hq-1", "put_site", site);
     fleet.simulation.runFor(5000);
     fleet.startNodes(newNodes);
@@ -74,16 +122,7 @@ final class RemovedNodeRecoveryTest extends RecoveryTestBase {
                         Boolean.FALSE.equals(
                             fleet.getStatus(node).details().get("has_uncopied_writes"))));
     oldNodes.forEach(fleet.cluster::removeNode);
-    if (newNodeCount > 1) {
-      fleet.wipeNode(newNodes.getFirst());
-      fleet.startNodes(List.of(newNodes.getFirst()));
-    }
-
-    var restore = restoreGroup();
-    commitCall("hq-1", "put_site", site);
-    recoverHistory(restore, 20);
-
-    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(300);
+    return site;
   }
 
   private void commitRemoval(String session) {

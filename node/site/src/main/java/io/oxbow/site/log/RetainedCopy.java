@@ -52,24 +52,13 @@ public record RetainedCopy(
 
   public RetainedCopy withProgress(String peerName, long nextCsn, VersionVector discarded) {
     Map<String, Long> nextCsns = new TreeMap<>(nextCsnsByPeer);
-    // An entry would make a copy that an earlier release ended look incomplete.
-    if (nextCsn != getNextCsn(peerName)) {
-      nextCsns.put(peerName, nextCsn);
-    }
+    nextCsns.put(peerName, nextCsn);
     return new RetainedCopy(isPending, nextCsns, discardedVector.merge(discarded));
   }
 
-  /** Returns false if release 0.4.0 or earlier ended the copy, which kept no names. */
-  public boolean lacksCopyFrom(String nodeName) {
-    return (isPending || !nextCsnsByPeer.isEmpty()) && getNextCsn(nodeName) != Long.MAX_VALUE;
-  }
-
-  /** Returns the state before the first copy, or after the last. That keeps at least one name. */
+  /** Returns the state before the first copy, or after the last. */
   public RetainedCopy withPending(boolean isNowPending) {
-    return isNowPending
-        ? new RetainedCopy(true, Map.of(), discardedVector)
-        : new RetainedCopy(false, nextCsnsByPeer, discardedVector)
-            .withProgress("", Long.MAX_VALUE, VersionVector.EMPTY);
+    return new RetainedCopy(isNowPending, Map.of(), discardedVector);
   }
 
   /** Blocks on the disk. */

@@ -22,6 +22,7 @@ import io.oxbow.site.log.TentativeLog;
 import io.oxbow.site.peer.Membership;
 import io.oxbow.site.peer.PeerState;
 import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.RetainedScan;
 import io.oxbow.site.replica.SiteStorage;
 import io.oxbow.storage.Disk;
 import java.util.ArrayList;
@@ -36,6 +37,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RetainedCopier implements MessageLink.Handler {
   private static final long RETRY_MILLIS = 1000;
+  private static final int SCAN_STEP_BYTES = 1 << 20;
+
+  /** Names this node's own logs in {@link #copiedEntries}. */
+  private static final String OWN_SOURCE_NAME = "";
 
   /** What both ends of a copy use of their node. */
   public record Parts(
@@ -82,8 +87,7 @@ public final class RetainedCopier implements MessageLink.Handler {
         environment.getMainLoop(),
         MessageLink.Timeouts.DEFAULT,
         Channel.RECOVERY,
-        _ ->
-            new RetainedSender(environment.getMainLoop(), parts, _ -> true, /* minCsn= */ 0, this));
+        _ -> new RetainedSender(environment.getMainLoop(), parts, _ -> true, this));
     scheduleAttempt();
   }
 
@@ -146,17 +150,53 @@ public final class RetainedCopier implements MessageLink.Handler {
   }
 
   /**
-   * Answers a removed node. If it was removed before this node had copied its writes, it sends them
-   * all. It then has the only link, since an interrupted copy repeats a batch.
+   * Answers a removed node, which sends all of its writes, since this node may have missed any. It
+   * has the only link meanwhile. The entries that this node holds are omitted, so it reads them
+   * first.
    */
   void handleRemovedNode(MessageLink source, long drainedCsn) {
     if (link != null || isStoring || !hasSpace() || lacksCommits(drainedCsn)) {
       source.close();
-    } else if (progress.lacksCopyFrom(source.getPeerName())) {
-      link = source;
-      requestChunk(source);
+      return;
+    }
+    link = source;
+    isStoring = true;
+    parts
+        .storeLoop()
+        .execute(
+            () ->
+                readOwnEntries(source, new RetainedScan(parts.disk(), parts.storage(), _ -> true)));
+  }
+
+  /** Runs on the store's loop, for {@link #SCAN_STEP_BYTES} at a time. */
+  private void readOwnEntries(MessageLink source, RetainedScan scan) {
+    List<Entry> entries = new ArrayList<>();
+    long bytes = 0;
+    for (byte[] record; bytes < SCAN_STEP_BYTES && (record = scan.readRecord()) != null; ) {
+      entries.add(TentativeLog.decodeEntry(record));
+      bytes += record.length;
+    }
+    if (entries.isEmpty()) {
+      scan.close();
+    }
+    environment.getMainLoop().execute(() -> addOwnEntries(source, scan, entries));
+  }
+
+  private void addOwnEntries(MessageLink source, RetainedScan scan, List<Entry> entries) {
+    if (entries.isEmpty()) {
+      copiedEntries.finishCopy(OWN_SOURCE_NAME);
+      isStoring = false;
+      source.send(
+          Envelope.newBuilder().setRecovery(RecoveryMessage.newBuilder().setCopyFromCsn(0)));
     } else {
-      acknowledgeChunk(source);
+      entries.forEach(entry -> addCommittedEntry(OWN_SOURCE_NAME, entry));
+      parts.storeLoop().execute(() -> readOwnEntries(source, scan));
+    }
+  }
+
+  private void addCommittedEntry(String sourceName, Entry entry) {
+    if (parts.replica().getCommittedVector().covers(entry.getStamp(0))) {
+      copiedEntries.addEntry(sourceName, entry);
     }
   }
 
@@ -245,8 +285,8 @@ public final class RetainedCopier implements MessageLink.Handler {
         continue;
       }
       records.add(record);
-      if (isFullCopy && parts.replica().getCommittedVector().covers(entry.getStamp(0))) {
-        copiedEntries.addEntry(source.getPeerName(), entry);
+      if (isFullCopy) {
+        addCommittedEntry(source.getPeerName(), entry);
       }
     }
     if (isFullCopy && chunk.getLast()) {

@@ -29,7 +29,6 @@ final class RetainedSender implements MessageLink.Handler {
   private final EventLoop mainLoop;
   private final RetainedCopier.Parts parts;
   private final Predicate<Entry> isSelected;
-  private final long minCsn;
   private final @Nullable RetainedCopier receiver;
   private EventLoop.@Nullable Timer timeout;
   private boolean hasSentLastChunk;
@@ -40,16 +39,13 @@ final class RetainedSender implements MessageLink.Handler {
   /**
    * Creates the sender of one link.
    *
-   * @param minCsn raises the CSN of each chunk; if not 0, every entry has committed by it
    * @param receiver gets the chunks that a peer sends unasked, on a link that it has opened
    */
   RetainedSender(
       EventLoop mainLoop,
       RetainedCopier.Parts parts,
       Predicate<Entry> isSelected,
-      long minCsn,
       @Nullable RetainedCopier receiver) {
-    this.minCsn = minCsn;
     this.isSelected = isSelected;
     this.receiver = receiver;
     this.mainLoop = mainLoop;
@@ -152,7 +148,6 @@ final class RetainedSender implements MessageLink.Handler {
     }
     long droppedCsn = parts.storage().getRetainedWrites().getDroppedCsn();
     return chunk
-        .setCsn(Math.max(minCsn, chunk.getCsn()))
         .setDiscardedVector(
             encodeVector(discarded.merge(RetainedCopy.read(parts.disk()).discardedVector())))
         .setDroppedCsn(Math.max(droppedCsn, records.getDamagedCsn()));

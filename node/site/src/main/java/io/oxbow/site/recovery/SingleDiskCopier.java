@@ -39,9 +39,6 @@ public final class SingleDiskCopier implements MessageLink.Handler {
   private RetainedSender sender;
   private int attemptCount;
 
-  /** Whether {@link #link} carries every retained write of this removed node. */
-  private boolean isFullCopy;
-
   /** The only node that has taken a full copy. A second follows, so that two disks have it. */
   private @Nullable String firstReceiver;
 
@@ -81,6 +78,7 @@ public final class SingleDiskCopier implements MessageLink.Handler {
       copyAfterRemoval();
     } else {
       drainedCsn = 0;
+      firstReceiver = null;
       copyToReturnedPeer();
     }
     scheduleTick();
@@ -88,7 +86,7 @@ public final class SingleDiskCopier implements MessageLink.Handler {
 
   /**
    * The site's nodes stopped taking this node's entries before it learned of its removal. The copy
-   * has the recent entries of all origins, since the node may have restarted meanwhile.
+   * has every retained entry, since those nodes may also have missed earlier ones.
    */
   private void copyAfterRemoval() {
     Replica replica = parts.replica();
@@ -128,7 +126,6 @@ public final class SingleDiskCopier implements MessageLink.Handler {
   private void startCopy(List<PeerState> peers) {
     if (link == null && !peers.isEmpty() && !range.firstTimestamps().isEmpty()) {
       sender = createSender();
-      isFullCopy = false;
       link =
           MessageLink.connect(
               environment,
@@ -172,10 +169,7 @@ public final class SingleDiskCopier implements MessageLink.Handler {
 
   @Override
   public void onMessage(MessageLink target, Envelope message) {
-    if (message.getRecovery().hasCopyFromCsn() && drainedCsn != 0 && !isFullCopy) {
-      isFullCopy = true;
-      sender =
-          new RetainedSender(environment.getMainLoop(), parts, _ -> true, /* minCsn= */ 0, null);
+    if (message.getRecovery().hasCopyFromCsn() && drainedCsn != 0) {
       sender.sendChunk(target, message.getRecovery().getCopyFromCsn());
       return;
     }
@@ -184,7 +178,7 @@ public final class SingleDiskCopier implements MessageLink.Handler {
           "unexpected " + message.getRecovery().getBodyCase() + " in a copy of single-disk writes");
     }
     if (sender.hasSentLastChunk()) {
-      if (isFullCopy && firstReceiver == null && parts.sitePeers().size() > 1) {
+      if (drainedCsn != 0 && firstReceiver == null && parts.sitePeers().size() > 1) {
         firstReceiver = target.getPeerName();
       } else {
         firstReceiver = null;
@@ -204,7 +198,7 @@ public final class SingleDiskCopier implements MessageLink.Handler {
 
   private RetainedSender createSender() {
     Predicate<Entry> isSelected = drainedCsn == 0 ? range::includesEntry : _ -> true;
-    return new RetainedSender(environment.getMainLoop(), parts, isSelected, drainedCsn, null);
+    return new RetainedSender(environment.getMainLoop(), parts, isSelected, null);
   }
 
   private void storeRange(SingleDiskRange next) {

@@ -22,8 +22,11 @@ import java.util.stream.Stream;
  * so it collects their stamps for its later reports. It has the owner of its {@link ReportScan}.
  */
 final class MissedAuthorizations {
-  /** Every commit of this node after this CSN was given up. */
+  /** Every commit of this node after this CSN was given up, if {@link #isForkInOwnHistory}. */
   private final long lastKeptCsn;
+
+  /** If false, a recovery has given later CSNs to the writes that the authorization kept. */
+  private final boolean isForkInOwnHistory;
 
   private final boolean holdsKeptCommits;
   private final Map<Long, List<GivenUpRange>> storedRangesByOrigin;
@@ -34,9 +37,15 @@ final class MissedAuthorizations {
    * Creates the filter of one report.
    *
    * @param restores those of the restored history
-   * @param isLost whether that history lacks a CSN, and may recover its commit
+   * @param ownRestores those of the node's history
+   * @param isLost whether the restored history lacks a CSN, and may recover its commit
    */
-  MissedAuthorizations(KnownRestores known, Restores restores, Position own, LongPredicate isLost) {
+  MissedAuthorizations(
+      KnownRestores known,
+      Restores restores,
+      Restores ownRestores,
+      Position own,
+      LongPredicate isLost) {
     List<RestoreRecord> missed =
         Stream.concat(
                 known.restores().stream().map(KnownRestores.Restore::record),
@@ -52,6 +61,7 @@ final class MissedAuthorizations {
             .filter(csn -> csn < own.getCsn())
             .min()
             .orElse(Long.MAX_VALUE);
+    isForkInOwnHistory = ownRestores.findFork(lastKeptCsn) == null;
     holdsKeptCommits = lastKeptCsn != Long.MAX_VALUE && !isLost.test(lastKeptCsn);
     storedRangesByOrigin =
         known.givenUpRanges().stream()
@@ -72,19 +82,31 @@ final class MissedAuthorizations {
     return csn > lastKeptCsn;
   }
 
-  /** Records that the committed write at {@code stamp} was given up. */
-  void addWrite(Stamp stamp) {
-    extendRange(exactRangesByOrigin, stamp, /* heldCsn= */ 0);
+  /** Returns whether {@code write}, which committed at {@code csn}, needs no report. */
+  boolean isOmitted(Write write, long csn) {
+    return isGivenUp(csn) && (isForkInOwnHistory || followsFork(write) || holdsKeptCommits);
+  }
+
+  /** Records a committed write for which {@link #isOmitted} holds. */
+  void addWrite(Stamp stamp, Write write) {
+    addWrite(stamp, isForkInOwnHistory || followsFork(write));
+  }
+
+  private void addWrite(Stamp stamp, boolean isExact) {
+    extendRange(
+        isExact ? exactRangesByOrigin : conditionalRangesByOrigin,
+        stamp,
+        isExact ? 0 : lastKeptCsn);
+  }
+
+  private boolean followsFork(Write write) {
+    return write.getAcceptedCsn() >= lastKeptCsn;
   }
 
   /** Returns whether a committed write without a verdict needs no report, and records that. */
   boolean tryOmitWrite(Stamp stamp, Write write) {
-    if (write.getAcceptedCsn() >= lastKeptCsn) {
-      addWrite(stamp);
-      return true;
-    }
-    if (holdsKeptCommits) {
-      extendRange(conditionalRangesByOrigin, stamp, lastKeptCsn);
+    if (followsFork(write) || holdsKeptCommits) {
+      addWrite(stamp, followsFork(write));
       return true;
     }
     return storedRangesByOrigin.getOrDefault(stamp.originId(), List.of()).stream()

@@ -110,11 +110,12 @@ public final class ReportScan implements AutoCloseable {
                 ? known
                 : new KnownRestores(List.of(), List.of(), known.givenUpRanges()),
             reusedGenerations.isEmpty() ? scope.restores() : Restores.NONE,
+            prefix.getCatalog().getRestores(),
             prefix.getState().getPosition(),
             this::isLost);
     storeReport =
         new StoreReport(prefix.getState(), prefix.getSetRecords(), known, this::needsReport);
-    exceptions = new FormerExceptions(prefix.getSetReader(), this::needsReport);
+    exceptions = new FormerExceptions(prefix.getSetReader(), this::isLost);
     records = new RetainedScan(disk, storage, this::isLost);
     hasDroppedWrites = isLost(storage.getRetainedWrites().getDroppedCsn());
     RestoreRecord missed = scope.restores().findFirstAfter(prefix.getCsn());
@@ -189,6 +190,10 @@ public final class ReportScan implements AutoCloseable {
     return isLost(csn) && !missedAuthorizations.isGivenUp(csn);
   }
 
+  private boolean needsReport(Write write, long csn) {
+    return isLost(csn) && !missedAuthorizations.isOmitted(write, csn);
+  }
+
   /** Returns null if the restored history needs no report of {@code write}. */
   private @Nullable ReportedWrite createReport(Stamp stamp, Write write) {
     ReportedWrite.Builder report = ReportedWrite.newBuilder();
@@ -200,18 +205,18 @@ public final class ReportScan implements AutoCloseable {
       if (isCommitted) {
         estimates.addCommit(stamp, verdict.csn());
       }
-      if (isCommitted && missedAuthorizations.isGivenUp(verdict.csn())) {
-        missedAuthorizations.addWrite(stamp);
+      if (isCommitted && missedAuthorizations.isOmitted(write, verdict.csn())) {
+        missedAuthorizations.addWrite(stamp, write);
       }
       Effect note =
           Histories.getGeneration(verdict.csn()) == 0
               ? null
               : prefix.getState().get(notes.createListingKey(verdict.csn()));
-      if (note != null && note.value() != null && needsReport(note.version())) {
+      if (note != null && note.value() != null && needsReport(write, note.version())) {
         report.setListedVerdict(RecoveryNotes.decodeNote(note.getLiveValue()).getPreviousVerdict());
       }
       if (verdict.contentHash() != write.getContentHash()
-          || !(needsReport(verdict.csn()) || report.hasListedVerdict())) {
+          || !(needsReport(write, verdict.csn()) || report.hasListedVerdict())) {
         return null;
       }
       boolean isLaterCopy =
@@ -234,10 +239,10 @@ public final class ReportScan implements AutoCloseable {
       return null;
     } else if (isCommitted) {
       Verdict listed = exceptions.findExpiredVerdict(write);
-      if (listed != null && missedAuthorizations.isGivenUp(listed.csn())) {
-        missedAuthorizations.addWrite(stamp);
+      if (listed != null && missedAuthorizations.isOmitted(write, listed.csn())) {
+        missedAuthorizations.addWrite(stamp, write);
       }
-      if (listed != null && !needsReport(listed.csn())) {
+      if (listed != null && !needsReport(write, listed.csn())) {
         return null;
       }
       // Any other write was rejected exactly if that was predicted.

@@ -260,6 +260,10 @@ final class CommandPass {
    * Each visited write of the interrupted {@code entry} has taken one CSN after {@code startCsn}.
    */
   private void markFirstCopies(Source source, StampedWrites entry, long startCsn) {
+    // An earlier version keeps its effects, except at the fork point of a restore.
+    if (sessions.getCommandVersion() < 3 && csn < maxCsn) {
+      return;
+    }
     VerdictWriter writer = records.isSpeculating() ? null : recorder.getVerdicts();
     for (int index = 0; writer != null && startCsn + index < csn; index++) {
       // A duplicate's mark names no verdict, and is never read.

@@ -112,10 +112,8 @@ final class VerdictWriter {
 
   /** Keeps a write that has run at {@code csn} from counting as a later copy when it returns. */
   void markFirstCopy(Source source, Write write, long csn) {
-    if (commandVersion >= 3) {
-      RecordKey key = new LaterCopies(source.replicaSet()).createKey(write, csn);
-      writeRecord(key, csn, LaterCopies.encodeFirstCopy(timeMillis));
-    }
+    RecordKey key = new LaterCopies(source.replicaSet()).createKey(write, csn);
+    writeRecord(key, csn, LaterCopies.encodeFirstCopy(timeMillis));
   }
 
   /** Records the verdict that a hint names. */

@@ -122,23 +122,29 @@ final class TestMember implements Metrics, AutoCloseable {
 
   /** Runs {@code command} in one final pass, on the calling thread. */
   void applyWithoutSpeculation(long index, Command command) {
+    applyThroughCsn(index, command, Long.MAX_VALUE);
+  }
+
+  /** Like {@link #applyWithoutSpeculation}, but ends at {@code maxCsn}, as a restore does. */
+  void applyThroughCsn(long index, Command command, long maxCsn) {
     MemoryBudget budget = new MemoryBudget(command.memoryBytes(), 0);
     applyJob(
         index,
-        new CommandJob(state, command, List.of(), budget, WriteExecutor.createForCommitGroup()));
+        new CommandJob(state, command, List.of(), budget, WriteExecutor.createForCommitGroup()),
+        maxCsn);
   }
 
   private void applyCommands() {
     for (QueuedCommand next; (next = queue.peek()) != null && next.job != null; ) {
-      applyJob(next.index, next.job);
+      applyJob(next.index, next.job, Long.MAX_VALUE);
       queue.removeApplied();
     }
   }
 
   /** Flushes after the command. */
-  private void applyJob(long index, CommandJob job) {
+  private void applyJob(long index, CommandJob job, long maxCsn) {
     Generation generation = new Generation(SessionRecord.PARTITION);
-    CommandOutcome outcome = job.commit(generation, metrics);
+    CommandOutcome outcome = job.commitThrough(maxCsn, generation, metrics);
     metrics.storeReads().add(outcome.storeReadCount());
     publishState(index, outcome.csn(), outcome.catalog());
     AppliedState applied = state.getApplied();

@@ -9,14 +9,14 @@ import java.util.UUID;
 
 /**
  * What a recovery stores in a replica set's partition for the next one, which may start from the
- * same backup. Each record is a {@code RecoveryNote} under the new CSN of a recovered write, and
- * expires with the acknowledged verdicts.
+ * same backup. Each record is a {@code RecoveryNote} under the new CSN of a recovered write.
  *
  * <ul>
- *   <li>{@code 'k' csn}: the recovery's report lists this write of the set.
+ *   <li>{@code 'k' csn}: the recovery's report lists this write of the set. It expires with the
+ *       acknowledged verdicts.
  *   <li>{@code 'n' csn}: the position and any rejection of a write whose site may not follow the
  *       history, such as a retired one. Its nodes then know only the former verdict. Each later
- *       recovery retains it.
+ *       recovery retains it, and it does not expire, since their copies of the write do not.
  * </ul>
  *
  * <p>Every set also has a {@code NoteLocation} of each recovery, as {@code 'q' hash}. It does not

@@ -402,6 +402,60 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
     }
   }
 
+  /**
+   * The site has both receipts from a recovery, so their CSNs follow the authorization's fork
+   * point. The last restore starts from before the first receipt.
+   */
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void recoveredWriteThatAMissedAuthorizationKeptIsRecovered(
+      boolean hasExpired, boolean firstUsesLaterBackup, @TempDir Path laterBackup) {
+    startFleetWithShortRetention();
+    fleet.commitWrite(NODE_A, createReceipt("a", 1, 10));
+    runbook.waitForCommonStock();
+    RestoreRunbook laterRunbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    fleet.commitWrite(NODE_A, createReceipt("a", 2, 999));
+    recoverGroup(600);
+    fleet.simulation.runFor(hasExpired ? 120_000 : 0);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(1109);
+    fleet.cutSite(SITE);
+    runbook.authorizeHistory(laterRunbook.restoreGroup());
+    fleet.simulation.runFor(20_000);
+
+    for (RestoreRunbook source : List.of(firstUsesLaterBackup ? laterRunbook : runbook, runbook)) {
+      PendingRestore restore = source.restoreGroup();
+      network.healAll();
+      recoverHistory(restore, 600);
+
+      assertThat(runbook.waitForCommonStock()).isEqualTo(110);
+      fleet.simulation.runFor(120_000);
+    }
+  }
+
+  /** The site is cut at the fork point, and again during the authorization. */
+  @Test
+  void givenUpWriteThatWasPendingAtTheForkPointDoesNotReturn(@TempDir Path laterBackup) {
+    startFleetWithShortRetention();
+    fleet.cutSite(SITE);
+    fleet.submitWrite(NODE_A, createReceipt("a", 1, 999), 0);
+    fleet.commitWrite("hq-1", WriteRequest.createCall("hq", 1, "noop", Map.of()));
+    RestoreRunbook laterRunbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    network.healAll();
+    fleet.simulation.runFor(120_000);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(1099);
+    fleet.cutSite(SITE);
+    runbook.authorizeHistory(laterRunbook.restoreGroup());
+    fleet.simulation.runFor(20_000);
+
+    PendingRestore restore = restoreGroup();
+    network.healAll();
+    recoverHistory(restore, 600);
+
+    long stock = runbook.waitForCommonStock();
+    ExpectedFailure.expectFailure(
+        "pending-given-up-write-returns", () -> assertThat(stock).isEqualTo(100));
+  }
+
   @Test
   void writeThatALaterAuthorizationGaveUpDoesNotReturn(@TempDir Path laterBackup) {
     startFleet(SETTINGS);
@@ -492,6 +546,25 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
 
     assertThat(runbook.waitForCommonStock()).isEqualTo(50);
     assertThat(listWrites()).containsExactly("changed a 1");
+  }
+
+  /** The site is cut from the undo until the other sites' verdicts have long expired. */
+  @Test
+  void undoneWriteOfAnAbsentSiteDoesNotReturnAfterTheRetention(@TempDir Path archive) {
+    startFleetWithArchive(archive, Map.of("retention", createShortRetention()));
+    long mistakeCsn = fleet.commitWrite(NODE_A, createReceipt("a", 1, 999)).csn();
+    fleet.cutSite(SITE);
+    PendingRestore undo = restoreWithUndo(archive, mistakeCsn);
+    fleet.cutSite(SITE);
+    recoverHistory(undo, 10);
+    fleet.simulation.runFor(120_000);
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(100);
+
+    PendingRestore restore = restoreGroup();
+    network.healAll();
+    recoverHistory(restore, 600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
   }
 
   /** The archive lacks both writes, and only the first one's verdict has expired. */

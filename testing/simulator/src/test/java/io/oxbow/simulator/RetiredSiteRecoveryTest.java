@@ -12,6 +12,7 @@ import io.oxbow.commit.PendingRestore;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.ReadView;
+import io.oxbow.testkit.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -274,6 +275,27 @@ final class RetiredSiteRecoveryTest extends RecoveryTestBase {
 
     assertThat(readFinalStock()).isEqualTo(100);
     assertThat(runbook.waitForCommonStock()).isEqualTo(100);
+  }
+
+  /** Both sites that followed the authorization are cut for more than half of the wait. */
+  @Test
+  void givenUpWriteDoesNotReturnIfTheOtherSitesAreLate() {
+    startFleet(SETTINGS);
+    fleet.commitWrite(OTHER_NODE, createReceipt("mistake", 1, 999));
+    runbook.waitForCommonStock();
+    fleet.cutSite(OTHER_SITE);
+    runbook.authorizeHistory(restoreGroup());
+    assertThat(readFinalStock()).isEqualTo(100);
+
+    PendingRestore restore = restoreGroup();
+    network.healAll();
+    List.of(SITE, THIRD_SITE).forEach(fleet::cutSite);
+    recoverHistory(restore, 20);
+    network.healAll();
+
+    long stock = runbook.waitForCommonStock();
+    ExpectedFailure.expectFailure(
+        "unknown-authorization-returns-writes", () -> assertThat(stock).isEqualTo(100));
   }
 
   /** The admin returns to a backup that holds the write, and the site misses that restore too. */

@@ -217,14 +217,11 @@ public final class VerdictExpiry {
     if (afterKey == null || !afterKey.startsWith(set.getVerdictPrefix())) {
       RecordKey runs = new ScheduledRuns(set.getReplicaSet()).getPrefix();
       RecordKey copies = new LaterCopies(set.getReplicaSet()).getPrefix();
-      RecoveryNotes notes = new RecoveryNotes(set.getReplicaSet());
+      RecordKey listings = new RecoveryNotes(set.getReplicaSet()).getListingPrefix();
       if (addOldestRecords(view, runs, ScheduledRuns::decodeTime, acknowledgedCutoff, payload)
           || addOldestRecords(view, copies, LaterCopies::decodeTime, acknowledgedCutoff, payload)
-          || Stream.of(notes.getListingPrefix(), notes.getPositionPrefix())
-              .anyMatch(
-                  prefix ->
-                      addOldestRecords(
-                          view, prefix, RecoveryNotes::decodeTime, acknowledgedCutoff, payload))) {
+          || addOldestRecords(
+              view, listings, RecoveryNotes::decodeTime, acknowledgedCutoff, payload)) {
         return new Step(payload.toByteArray(), runs);
       }
     }

@@ -14,6 +14,9 @@ A model that had written none of the changes read each one. No limit or seed of 
 | `CountTest` | The pack must refuse the retry of an `unobserved` pick, not of every deferred one | [A deferred pick that saw its reservation has a retry](bug-old-exception-has-no-retry.md). `RetryTest` runs both |
 | `SequentialWriters` | A roaming session pauses after 20 writes on average, and a new one replaces it, so these sessions are shorter | The paused ones continue at the restored group |
 
+`SimulationTest` failed because none of its ten restore clusters changed a verdict, a path that it requires. They broke no promise. Of the 30 clusters among seeds 1 to 120, nine reach that path.
+The test keeps its 40 seeds and all assertions, and adds the ten restore clusters of seeds 41 to 80. It now also requires a view with a fallback.
+
 Three of the relaxations of 0.4.0 were narrowed:
 
 - A scanner drops its read guarantees only if a site that it has used lost a disk, and a node has refused its first pending write with `session_ahead`. Its last read may fail only in the first case.

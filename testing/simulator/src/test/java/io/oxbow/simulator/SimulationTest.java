@@ -14,6 +14,12 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
   private static final int SEED_COUNT = 40;
 
+  /**
+   * The seeds after {@link #SEED_COUNT} run only their restore cluster, if they have one. About one
+   * such cluster in three changes a verdict, so ten may miss that path.
+   */
+  private static final int LAST_RESTORE_SEED = 80;
+
   /** A seed holds up to 600 MB, and other test classes run at the same time. */
   private static final int THREAD_COUNT =
       Math.clamp(
@@ -24,8 +30,9 @@ class SimulationTest {
     List<RunResult> results;
     try (ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT)) {
       List<CompletableFuture<RunResult>> runs =
-          LongStream.rangeClosed(1, SEED_COUNT)
-              .mapToObj(seed -> CompletableFuture.supplyAsync(() -> runSeed(seed), threads))
+          LongStream.rangeClosed(1, LAST_RESTORE_SEED)
+              .filter(seed -> seed <= SEED_COUNT || seed % 4 == 1)
+              .mapToObj(seed -> CompletableFuture.supplyAsync(() -> runFixedSeed(seed), threads))
               .toList();
       results = runs.stream().map(CompletableFuture::join).toList();
     }
@@ -57,6 +64,7 @@ class SimulationTest {
             "oracle_scans",
             "oracle_dry_runs",
             "oracle_views_after_shift",
+            "oracle_fallbacks",
             "resolutions",
             "tentative_resolutions",
             "watch_comparisons",
@@ -138,7 +146,7 @@ class SimulationTest {
       assertThat(totals.get(name)).as(name).isPositive();
     }
     // Each of the nine site nodes installs one snapshot at its first start.
-    assertThat(totals.get("site_installed_snapshots")).isGreaterThan(9L * SEED_COUNT);
+    assertThat(totals.get("site_installed_snapshots")).isGreaterThan(9L * results.size());
   }
 
   @Test
@@ -147,6 +155,12 @@ class SimulationTest {
 
     assertThat(runSeed(1001)).isEqualTo(result);
     assertThat(result.traceHash()).isNotEqualTo(runSeed(1002).traceHash());
+  }
+
+  private static RunResult runFixedSeed(long seed) {
+    return seed <= SEED_COUNT
+        ? runSeed(seed)
+        : SimulationRun.runCluster(seed, SimulationRun.Scenario.RESTORES, _ -> {});
   }
 
   private static RunResult runSeed(long seed) {

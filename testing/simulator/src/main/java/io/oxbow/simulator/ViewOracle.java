@@ -6,11 +6,13 @@ import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
+import io.oxbow.engine.WriteLink;
 import io.oxbow.replay.Prediction;
 import io.oxbow.replay.TentativeValue;
 import io.oxbow.replay.TentativeView;
 import io.oxbow.replay.TextbookView;
 import io.oxbow.replication.Entry;
+import io.oxbow.site.replica.TentativeRunner;
 import io.oxbow.site.replica.ViewInputs;
 import io.oxbow.site.replica.VirtualRecords;
 import java.util.Arrays;
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * Computes a node's published view again, by running its whole tail on its committed prefix as
  * Bayou does, and compares every value and prediction. Once the verdicts are known, it also checks
  * that the view ran each write once, and after its predecessor. A write that its accepting node ran
- * must run in every view that has reached that node's CSN.
+ * must run in every view that has reached that node's CSN, unless another node's unrunnable copy
+ * has displaced it or a predecessor.
  */
 final class ViewOracle {
   private static final RecordKey FIRST_KEY = RecordKey.of("", "");
@@ -67,6 +70,10 @@ final class ViewOracle {
     Set<WriteId> executedIds = new HashSet<>();
     Set<WriteId> suspendedIds = new HashSet<>();
     Set<WriteId> expectedIds = new LinkedHashSet<>();
+    // The writes of which a successor has run.
+    Set<WriteId> succeededIds = new HashSet<>();
+    // For each write whose first copy is unrunnable, and for its successors, that copy's origin.
+    Map<WriteId, Long> unrunnableOrigins = new HashMap<>();
     long unexecutedCount = 0;
     for (Entry entry : published.entries()) {
       List<Write> writes = entry.decodeWrites();
@@ -74,7 +81,17 @@ final class ViewOracle {
         Write write = writes.get(index);
         WriteId id = new WriteId(write.getSessionKey().getSession(), write.getSequence());
         Prediction prediction = published.view().getPrediction(entry.getStamp(index));
-        if (mustRun(write, sighting) && !published.isOnlyInRebase().test(write)) {
+        WriteId predecessor = findPredecessor(id, write);
+        Long unrunnableOrigin =
+            !viewIds.contains(id) && !TentativeRunner.isRunnable(write)
+                ? Long.valueOf(entry.originId())
+                : unrunnableOrigins.getOrDefault(id, unrunnableOrigins.get(predecessor));
+        if (unrunnableOrigin != null) {
+          unrunnableOrigins.put(id, unrunnableOrigin);
+        }
+        if (mustRun(write, sighting)
+            && (unrunnableOrigin == null || unrunnableOrigin == entry.originId())
+            && !published.isOnlyInRebase().test(write)) {
           expectedIds.add(id);
         }
         if (prediction == null) {
@@ -116,6 +133,14 @@ final class ViewOracle {
         if (execution.getOutcome() != Outcome.DEFERRED && !executedIds.add(id)) {
           reportViolation(sighting, "runs two copies of " + id);
         }
+        if (execution.getOutcome() != Outcome.DEFERRED) {
+          if (write.isFallback() && succeededIds.contains(id)) {
+            reportViolation(sighting, "runs a fallback of %s after its successor".formatted(id));
+          }
+          if (predecessor != null && !ledger.hasDroppedGuarantees(id)) {
+            succeededIds.add(predecessor);
+          }
+        }
         if (isSuspended(write, execution)) {
           suspendedIds.add(id);
         }
@@ -141,6 +166,11 @@ final class ViewOracle {
     recorder.getCounts().merge("oracle_predictions", expected.getWriteCount(), Long::sum);
     countViewAfterShift(node, published.view().getCounters().shiftCount(), expected);
     return expected;
+  }
+
+  private static @Nullable WriteId findPredecessor(WriteId id, Write write) {
+    WriteLink link = write.getLink();
+    return link == null ? new WriteId(id.session(), id.sequence() - 1) : link.previous();
   }
 
   private static boolean mustRun(Write copy, Sighting sighting) {

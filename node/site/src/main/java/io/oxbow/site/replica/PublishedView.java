@@ -77,6 +77,11 @@ public final class PublishedView {
     return VirtualRecords.hasSuspendedWriteBefore(replica.getView(), version) ? version : 0;
   }
 
+  /** Returns whether the view defers a write of which a view of {@code vector} ran another copy. */
+  public boolean defersCopyRunBy(VersionVector vector) {
+    return replica.defersCopyRunBy(vector);
+  }
+
   public boolean hasDeferredWrite(SessionKey session) {
     return VirtualRecords.hasDeferredWrite(replica.getView(), session);
   }

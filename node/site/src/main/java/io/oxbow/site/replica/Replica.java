@@ -47,6 +47,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   private final int maxInsertionCount;
   private final PublicationListener listener;
   private final ViewChanges viewChanges = new ViewChanges();
+  private final DisplacedCopies displacedCopies = new DisplacedCopies();
 
   /** What the tail held at start-up, less what has committed, which a restore may lose again. */
   private VersionVector recoveredVector;
@@ -253,6 +254,11 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     return publishedVector.dominates(subtractCommitted(vector));
   }
 
+  /** Returns whether the view defers a write of which a view of {@code vector} ran another copy. */
+  boolean defersCopyRunBy(VersionVector vector) {
+    return displacedCopies.isAnyRunBy(vector, view);
+  }
+
   /** Returns whether this replica holds the causal past of entries that build on {@code base}. */
   public boolean canReceiveEntries(VersionVector base) {
     return hasState() && tail.getReceivedVector().dominates(subtractCommitted(base));
@@ -388,7 +394,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
           appendWrite(write);
           session.putStamp(write.getSequence(), lastStamp);
         } else {
-          Stamp first = noteOtherCopy(session, write);
+          Stamp first = noteOtherCopy(session, lastStamp, write);
           if (first != null && mayDefer(tail.readWrite(first))) {
             appendWrite(write.asFallback());
           }
@@ -408,9 +414,9 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     view.appendPredicted(lastStamp, write);
   }
 
-  /** Returns false during a rebase or its scans. */
+  /** Returns false during a rebase or its scans, and while only the log shows a displaced copy. */
   boolean canTransferState() {
-    return pass == null && sessions.stepScans(1);
+    return pass == null && displacedCopies.isEmpty() && sessions.stepScans(1);
   }
 
   /** Saves or loads the state that goes with a view of the entries in {@code vector}. */
@@ -442,19 +448,25 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   }
 
   /** Notes a received {@code write}, and returns the session's uncommitted copy of it, if any. */
-  private @Nullable Stamp noteOtherCopy(SessionState session, Write write) {
+  private @Nullable Stamp noteOtherCopy(SessionState session, Stamp receivedStamp, Write write) {
     Stamp stamp = session.findStamp(write.getSequence());
     if (stamp == null || stamp.timestamp() <= prefix.readTimestamp(stamp.originId())) {
       return null;
     }
     session.markOtherCopy(write.getSequence());
+    if (stamp.compareTo(receivedStamp) < 0) {
+      displacedCopies.addCopy(stamp, tail.readWrite(stamp), receivedStamp, write);
+    } else {
+      displacedCopies.addCopy(receivedStamp, write, stamp, tail.readWrite(stamp));
+    }
     return stamp;
   }
 
   /** Returns whether the view needs later copies as fallbacks for {@code firstCopy}. */
   private boolean mayDefer(Write firstCopy) {
-    return getCsn() < runner.getHighestAwaitedCsn()
-        || firstCopy.getPredictedOutcome() == Outcome.DEFERRED;
+    return TentativeRunner.isRunnable(firstCopy)
+        && (getCsn() < runner.getHighestAwaitedCsn()
+            || firstCopy.getPredictedOutcome() == Outcome.DEFERRED);
   }
 
   private boolean isSettled(Write write) {
@@ -563,7 +575,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       Collection<Stamp> removals) {
     SessionState session = sessions.getSession(write.getSessionKey());
     Stamp otherCopy = session.findStamp(write.getSequence());
-    boolean hasUncommittedCopy = noteOtherCopy(session, write) != null;
+    boolean hasUncommittedCopy = noteOtherCopy(session, stamp, write) != null;
     if (write.getSequence() <= session.getNextVerdictSequence()) {
       return;
     }
@@ -605,6 +617,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       prefix.close();
       prefix = batch.prefix();
       tail.removeCommitted(prefix.readVector(tail.getReceivedVector()));
+      displacedCopies.retainHeld(tail.getReceivedVector(), prefix.getVector());
       recoveredVector = recoveredVector.subtract(prefix.getVector());
       lastCommittedTimestamp =
           Math.max(lastCommittedTimestamp, prefix.getVector().getMaxTimestamp());

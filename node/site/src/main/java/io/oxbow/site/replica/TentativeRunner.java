@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * and deferral. It expresses them through {@link VirtualRecords}. Owned by the main loop.
  *
  * <p>Of a write's copies, the first that can run takes effect. So a write that one view has run is
- * not hidden when an earlier copy arrives that must wait.
+ * not hidden when an earlier copy arrives that must wait. A first copy that is not {@linkplain
+ * #isRunnable runnable} has no fallbacks: see {@link DisplacedCopies}.
  */
 public final class TentativeRunner implements WriteRunner {
   /**
@@ -143,18 +144,15 @@ public final class TentativeRunner implements WriteRunner {
       execution = DeferredObservations.observeView(executor, catalog, write, reader);
     } else {
       execution = extendWait(write, recordOutcome(write, execute(catalog, write, reader)), reader);
-      // Any other deferred copy has run: its successors follow it, so no later copy may.
-      isWaiting =
-          execution.getOutcome() == Outcome.DEFERRED
-              && write.getAwaitedCsn() == 0
-              && (write.getPredictedOutcome() == null || !isRunnable(write));
+      // Even if this copy is deferred, its successors follow it, so no later copy may.
+      isWaiting = false;
       if ((write.isFallback() || followsFallback) && !isOvertaken(catalog, write, reader)) {
         execution =
             execution.withEffectIfAbsent(
                 createStateKey(write), VirtualRecords.encodeWriteState(execution));
       }
     }
-    if (isWaiting && !write.isFallback()) {
+    if (isWaiting && !write.isFallback() && isRunnableAfterDeferral(write)) {
       execution = execution.withEffectIfAbsent(createStateKey(write), VirtualRecords.WAITING);
     }
     WriteLink link = write.getLink();
@@ -205,6 +203,11 @@ public final class TentativeRunner implements WriteRunner {
   /** Returns whether any view may run {@code copy}. */
   public static boolean isRunnable(Write copy) {
     return copy.getPredictedOutcome() != Outcome.DEFERRED || copy.getAwaitedCsn() != 0;
+  }
+
+  /** A copy without a prediction is logged with the outcome of this execution. */
+  private static boolean isRunnableAfterDeferral(Write copy) {
+    return copy.getPredictedOutcome() == null ? copy.getAwaitedCsn() != 0 : isRunnable(copy);
   }
 
   private static RecordKey createStateKey(Write write) {

@@ -123,7 +123,8 @@ public final class SessionGuarantees {
   /** Returns whether {@code token} may have read a write that the view no longer runs. */
   private boolean mayHaveReadSuspendedWrite(SessionToken token) {
     return !published.subtractCommitted(token.readVector()).isEmpty()
-        && token.suspensionVersion() < published.findSuspensionVersion();
+        && (token.suspensionVersion() < published.findSuspensionVersion()
+            || published.defersCopyRunBy(token.readVector()));
   }
 
   /**

@@ -40,12 +40,12 @@ final class TentativeRunnerTest {
   void onlyTheFirstRunnableFallbackRunsWhileTheFirstCopyWaits() {
     Write later = createWrite(createNoop("s", 1).withCsns(5, 0)).asFallback();
     assertThat(runWrite(later)).as("without its first copy").isEqualTo(Outcome.DEFERRED);
-    runWrite(createWrite(createNoop("s", 1).withCsns(9, 0)).withFollowedReads());
-    assertThat(runWrite(createWrite(createNoop("s", 2)))).isEqualTo(Outcome.DEFERRED);
+    runWrite(createAppliedWrite(createNoop("s", 1).withCsns(9, 0)).withFollowedReads());
+    assertThat(runWrite(createAppliedWrite(createNoop("s", 2)))).isEqualTo(Outcome.DEFERRED);
 
     assertThat(runWrite(later)).isEqualTo(Outcome.APPLIED);
     assertThat(runWrite(later)).isEqualTo(Outcome.DEFERRED);
-    assertThat(runWrite(createWrite(createNoop("s", 3)))).isEqualTo(Outcome.DEFERRED);
+    assertThat(runWrite(createAppliedWrite(createNoop("s", 3)))).isEqualTo(Outcome.DEFERRED);
     assertThat(runWrite(createWrite(createNoop("s", 2)).asFallback())).isEqualTo(Outcome.APPLIED);
     assertThat(runWrite(createWrite(createNoop("s", 3)).asFallback())).isEqualTo(Outcome.APPLIED);
     assertThat(runWrite(createWrite(createNoop("s", 4)))).isEqualTo(Outcome.APPLIED);
@@ -63,6 +63,16 @@ final class TentativeRunnerTest {
     assertThat(runWrite(createWrite(createNoop("s", 1)).asFallback())).isEqualTo(Outcome.DEFERRED);
   }
 
+  @Test
+  void fallbackOfAnUnrunnableCopyNeitherRunsNorDefersItsSuccessors() {
+    runWrite(createWrite(createNoop("s", 1).withCsns(5, 0)).withPrediction(Execution.DEFERRED));
+    Write later = createWrite(createNoop("s", 1).withCsns(9, 0));
+    runWrite(later.withFollowedReads().asFallback());
+
+    assertThat(runWrite(createWrite(createNoop("s", 2)))).isEqualTo(Outcome.APPLIED);
+    assertThat(runWrite(later.asFallback())).isEqualTo(Outcome.DEFERRED);
+  }
+
   private Outcome runWrite(Write write) {
     Execution execution = runner.run(write, records::get);
     for (int index = 0; index < execution.getEffectCount(); index++) {
@@ -73,6 +83,12 @@ final class TentativeRunnerTest {
 
   private static WriteRequest createNoop(String session, long sequence) {
     return WriteRequest.createCall(session, sequence, "noop", Map.of());
+  }
+
+  /** Returns a copy as it is logged by a node that has applied it. */
+  private static Write createAppliedWrite(WriteRequest request) {
+    Write write = createWrite(request);
+    return write.withPrediction(new TentativeRunner(Catalog.EMPTY).predict(write, _ -> null));
   }
 
   private static Write createWrite(WriteRequest request) {

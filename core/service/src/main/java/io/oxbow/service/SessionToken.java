@@ -93,11 +93,14 @@ public record SessionToken(
       return writtenSequence <= verdictSequence;
     }
 
-    /** Returns the union, with this mark's hashes and stamp in preference. */
+    /**
+     * Returns the union, with this mark's hashes, and a stamp that is not deferred, in preference.
+     */
     Mark merge(Mark other) {
       boolean hasLatestStamp =
           writtenSequence == other.writtenSequence
               ? stamp != null
+                  && (other.stamp == null || other.stamp.isDeferred() || !stamp.isDeferred())
               : writtenSequence > other.writtenSequence;
       return new Mark(
           session,

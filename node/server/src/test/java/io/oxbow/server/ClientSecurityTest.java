@@ -195,6 +195,25 @@ final class ClientSecurityTest extends FleetTestBase {
     assertThat(read.getToken().readVector()).isEqualTo(served.readVector());
   }
 
+  /** The owner's verdict ends a stamp, but not a vector. */
+  @Test
+  void keepsAnotherPrincipalsStampsOutOfTheVectorsUnlessItServesARead() throws Exception {
+    startSiteNode();
+    SessionToken token =
+        SessionToken.EMPTY
+            .withMark(
+                new Mark(SessionKey.of("bo", "s"), 3, 0).withStamp(new MarkStamp(5, 40, false)))
+            .withMark(
+                new Mark(SessionKey.of("bo", "t"), 1, 0).withStamp(new MarkStamp(6, 41, true)))
+            .addReadVector(VersionVector.EMPTY.advance(5, 30), 7);
+
+    for (String path : List.of("/v1/status", "/v1/sessions/own", "/v1/records/p/k?view=unknown")) {
+      assertThat(scanner.get(path, SESSION_TOKEN_HEADER, token.encode()).getToken())
+          .as(path)
+          .isEqualTo(token);
+    }
+  }
+
   @Test
   void readsAtTheCsnOfAnotherPrincipalsCommittedWrite() throws Exception {
     FakeService service = startSiteNode();

@@ -52,6 +52,50 @@ final class MarkStampTest extends SessionTestBase {
   }
 
   @Test
+  void writersReadUpdatesTheStampOfADeferredWriteThatHasRun() {
+    isolateNodes(List.of(NODE_C));
+    scanner.decideWrite(NODE_A, createReceipt("s", 1, 2));
+    isolateNodes(SITE_NODES);
+    assertThat(scanner.logWrite(NODE_C, createReceipt("s", 2, 3)).outcome())
+        .isEqualTo(Outcome.DEFERRED);
+    SessionToken acknowledged = scanner.token;
+    cluster.getSimulation().getNetwork().heal(NODE_B, NODE_C);
+    cluster.getSimulation().runFor(5000);
+    assertThat(readStock(NODE_B)).isEqualTo(5L);
+    scanner.token = scanner.token.merge(acknowledged);
+
+    replaceMarkByStamp();
+
+    assertThat(readStock(NODE_B)).isEqualTo(5L);
+  }
+
+  /** Node c lacks write 1, whose verdict the scanner has. Node b has it as a tentative write. */
+  @Test
+  void stampOfAWaitingCopyIsDeferredAlthoughAFallbackHasRun() {
+    isolateNodes(List.of(NODE_C));
+    cluster.getSimulation().getNetwork().isolate(SITE_NODES);
+    scanner.logWrite(NODE_A, createReceipt("s", 1, 1));
+    isolateNodes(List.of(NODE_B));
+    SimulatedCluster.COMMIT_NODES.forEach(
+        member -> cluster.getSimulation().getNetwork().heal(NODE_A, member));
+    scanner.awaitVerdict(NODE_A, createReceipt("s", 1, 1));
+    scanner.logWrite(NODE_C, createReceipt("s", 2, 10));
+    scanner = new ScriptedScanner(cluster);
+    scanner.logWrite(NODE_B, createReceipt("s", 2, 10));
+    SessionToken fallbackToken = scanner.token;
+    cluster.getSimulation().getNetwork().heal(NODE_B, NODE_C);
+    cluster.getSimulation().runFor(5000);
+
+    scanner.token = SessionToken.EMPTY;
+    assertThat(scanner.logWrite(NODE_B, createReceipt("s", 2, 10)).outcome())
+        .isEqualTo(Outcome.APPLIED);
+
+    assertThat(scanner.token.marks().getFirst().stamp().isDeferred()).isTrue();
+    assertThat(fallbackToken.merge(scanner.token).marks().getFirst().stamp())
+        .isEqualTo(fallbackToken.marks().getFirst().stamp());
+  }
+
+  @Test
   void verdictEndsTheStamp() {
     scanner.decideWrite(NODE_A, createReceipt("s", 1, 2));
 

@@ -78,6 +78,9 @@ final class Exchange {
   /** Moved out of {@link #token} once the caller is known, and returned as they came. */
   private ForeignMarks foreignMarks = ForeignMarks.NONE;
 
+  private boolean isViewRead;
+  private boolean hasServedRead;
+
   Exchange(HttpContext server, ClientConnection connection, ReceivedRequest request) {
     this.server = server;
     this.connection = connection;
@@ -125,7 +128,14 @@ final class Exchange {
 
   /** Returns the text of the token that covers the request's and every answer so far. */
   String encodeToken() {
-    return forkGuard.toClientToken(foreignMarks.addTo(Objects.requireNonNull(token))).encode();
+    return forkGuard
+        .toClientToken(foreignMarks.addTo(Objects.requireNonNull(token), hasServedRead))
+        .encode();
+  }
+
+  /** Marks the request as one whose answer shows the records of a view that covers its token. */
+  void markViewRead() {
+    isViewRead = true;
   }
 
   void setIdentity(Authenticator.Identity identity) {
@@ -239,6 +249,7 @@ final class Exchange {
               return;
             }
             token = newToken;
+            hasServedRead = isViewRead;
             onValue.accept(value);
           }
 

@@ -1,5 +1,6 @@
 package io.oxbow.server.http;
 
+import io.oxbow.engine.VersionVector;
 import io.oxbow.service.MarkStamp;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.SessionToken.Mark;
@@ -12,13 +13,13 @@ import java.util.List;
  * the service never gets them: whether a view covers one would reveal that session's progress. It
  * gets their stamps in the token's vectors, which name no session.
  */
-record ForeignMarks(List<Mark> marks) {
-  static final ForeignMarks NONE = new ForeignMarks(List.of());
+record ForeignMarks(SessionToken requestToken, List<Mark> marks) {
+  static final ForeignMarks NONE = new ForeignMarks(SessionToken.EMPTY, List.of());
 
   static ForeignMarks find(SessionToken token, String principal) {
     List<Mark> marks = new ArrayList<>(token.marks());
     marks.removeIf(mark -> mark.session().getPrincipal().equals(principal));
-    return new ForeignMarks(marks);
+    return new ForeignMarks(token, marks);
   }
 
   SessionToken removeFrom(SessionToken token) {
@@ -35,12 +36,38 @@ record ForeignMarks(List<Mark> marks) {
     return result;
   }
 
-  /** Omits the stamps, since {@code token} has them until they have committed. */
-  SessionToken addTo(SessionToken token) {
-    return marks.isEmpty()
-        ? token
-        : SessionToken.EMPTY
-            .withMarks(marks.stream().map(mark -> mark.withStamp(null)).toList())
-            .merge(token);
+  /**
+   * Returns the response's token. The owner's verdict ends a stamp but not a vector, so the stamps
+   * stay in the vectors only if the response has built on them.
+   *
+   * @param token the service's last token, or else the result of {@link #removeFrom}
+   */
+  SessionToken addTo(SessionToken token, boolean hasServedRead) {
+    if (marks.isEmpty()) {
+      return token;
+    }
+    SessionToken stamped = removeFrom(requestToken);
+    if (hasServedRead
+        || !stamped.readVector().dominates(token.readVector())
+        || !stamped.commitVector().dominates(token.commitVector())) {
+      return SessionToken.EMPTY
+          .withMarks(marks.stream().map(mark -> mark.withStamp(null)).toList())
+          .merge(token);
+    }
+    // An element that token lacks has committed.
+    VersionVector readVector =
+        requestToken.readVector().subtract(stamped.readVector().subtract(token.readVector()));
+    VersionVector commitVector =
+        requestToken.commitVector().subtract(stamped.commitVector().subtract(token.commitVector()));
+    return SessionToken.EMPTY
+        .withMarks(marks)
+        .merge(
+            new SessionToken(
+                token.csn(),
+                readVector,
+                commitVector,
+                token.marks(),
+                requestToken.suspensionVersion(),
+                token.hasSiteWrites()));
   }
 }

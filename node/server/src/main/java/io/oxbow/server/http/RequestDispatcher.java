@@ -162,6 +162,9 @@ final class RequestDispatcher {
         || route == Route.LOOK_UP_RECORDS) {
       exchange.getForkGuard().requireReadGuarantees(ForkGuard.Requirement.BEFORE_AND_AFTER_SERVING);
     }
+    if (route.readsView()) {
+      exchange.markViewRead();
+    }
     switch (route) {
       case SUBMIT_WRITE -> writes.submitWrite(exchange);
       case DRY_RUN_WRITE -> writes.dryRunWrite(exchange);

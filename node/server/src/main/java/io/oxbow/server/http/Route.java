@@ -76,6 +76,13 @@ enum Route {
     this.queryParameters = List.of(queryParameters);
   }
 
+  boolean readsView() {
+    return switch (this) {
+      case GET_RECORD, SCAN_RECORDS, LOOK_UP_RECORDS, WATCH_RECORDS, DRY_RUN_WRITE -> true;
+      default -> false;
+    };
+  }
+
   private static String[] addExceptionFilters(String... parameters) {
     return Stream.concat(
             Stream.of("site", "through", "group", "code", "procedure", "principal", "search"),

@@ -68,11 +68,12 @@ public final class SessionGuarantees {
       marks.add(
           mark.isCommitted()
               ? mark
-              : mark.withSequences(
-                  mark.writtenSequence(),
-                  Math.max(
-                      mark.verdictSequence(),
-                      published.getSession(mark.session()).getVerdictSequence())));
+              : refreshStamp(mark)
+                  .withSequences(
+                      mark.writtenSequence(),
+                      Math.max(
+                          mark.verdictSequence(),
+                          published.getSession(mark.session()).getVerdictSequence())));
     }
     return new SessionToken(
         Math.max(token.csn(), published.getCsn()),
@@ -81,6 +82,13 @@ public final class SessionGuarantees {
         marks,
         readVector.isEmpty() ? 0 : token.suspensionVersion(),
         token.hasSiteWrites());
+  }
+
+  /** Replaces a deferred stamp if the published view has run the write. */
+  private Mark refreshStamp(Mark mark) {
+    MarkStamp stamp = mark.stamp();
+    MarkStamp current = stamp != null && stamp.isDeferred() ? findStamp(mark) : null;
+    return current == null || current.isDeferred() ? mark : mark.withStamp(current);
   }
 
   /** Returns the token after the client has learnt how far the verdicts of {@code key} reach. */
@@ -102,7 +110,7 @@ public final class SessionGuarantees {
       return issueReadToken(issued, /* tentative= */ false);
     }
     for (Mark mark : written) {
-      issued = issued.withMark(mark.withStamp(findStamp(token, mark)));
+      issued = issued.withMark(mark.withStamp(findStamp(mark)));
     }
     issued = issueReadToken(issued, /* tentative= */ false);
     for (int index = 0; index < issued.marks().size() - written.size(); index++) {
@@ -147,14 +155,16 @@ public final class SessionGuarantees {
     return prediction == null || prediction.outcome() == Outcome.DEFERRED;
   }
 
-  private @Nullable MarkStamp findStamp(SessionToken token, Mark mark) {
+  private @Nullable MarkStamp findStamp(Mark mark) {
     Stamp stamp = published.getSession(mark.session()).findStamp(mark.writtenSequence());
-    return stamp == null
-        ? null
-        : new MarkStamp(
-            stamp.originId(),
-            stamp.timestamp(),
-            isUnexecuted(token, mark) || hasDeferredWrite(mark));
+    if (stamp == null) {
+      return null;
+    }
+    // A fallback may have run, but a view that has this copy may lack that one.
+    Prediction prediction = published.findPrediction(stamp);
+    boolean isDeferred =
+        prediction == null || prediction.outcome() == Outcome.DEFERRED || hasDeferredWrite(mark);
+    return new MarkStamp(stamp.originId(), stamp.timestamp(), isDeferred);
   }
 
   private boolean isHeld(Mark mark) {

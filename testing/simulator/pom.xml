@@ -14,7 +14,7 @@
     <test.parallel>true</test.parallel>
     <test.logging.options>${simulated.logging.options}</test.logging.options>
     <!-- These tests share one JVM for minutes, so it has the compiler options of `oxbow simulate`. -->
-    <test.jvm.options>-XX:+UseParallelGC -XX:MaxRAMPercentage=40 -XX:ErgoHeapSizeLimit=8g -XX:+UseCompactObjectHeaders -XX:+UseTransparentHugePages -Xlog:pagesize=off -XX:FreqInlineSize=100 -XX:MaxInlineLevel=8 -XX:InlineSmallCode=1000 -XX:LoopUnrollLimit=0</test.jvm.options>
+    <test.jvm.options>-XX:+UseParallelGC -XX:MaxRAMPercentage=40 -XX:ErgoHeapSizeLimit=16g -XX:+UseCompactObjectHeaders -XX:+UseTransparentHugePages -Xlog:pagesize=off -XX:FreqInlineSize=100 -XX:MaxInlineLevel=8 -XX:InlineSmallCode=1000 -XX:LoopUnrollLimit=0</test.jvm.options>
   </properties>
   <dependencies>
     <dependency>

@@ -20,10 +20,13 @@ class SimulationTest {
    */
   private static final int LAST_RESTORE_SEED = 80;
 
-  /** A seed holds up to 600 MB, and other test classes run at the same time. */
+  /**
+   * A seed holds up to 600 MB. Half of the heap is left to the other test classes, which run at the
+   * same time and hold up to 3.5 GB each.
+   */
   private static final int THREAD_COUNT =
       Math.clamp(
-          Runtime.getRuntime().maxMemory() >> 30, 1, Runtime.getRuntime().availableProcessors());
+          Runtime.getRuntime().maxMemory() >> 31, 1, Runtime.getRuntime().availableProcessors());
 
   @Test
   void fixedSeedsKeepEveryPromiseAndReachTheRarePaths() {

@@ -7,7 +7,7 @@ A model that had written none of the changes read each one. No limit or seed of 
 | Check | Change | Reason |
 | --- | --- | --- |
 | `RecoveryOrderTest.newWriteAtHeadquartersWaitsForALateSite` | The client of headquarters that continues during the wait now sends its token. Nothing requires that one without a token is served | Without it, that client [looks like a late site's](bug-headquarters-write-overtakes-late-site.md), which must wait |
-| `ViewOracle` | A view may hold two copies of a write, if it marks the later one as a fallback. Only one may run, and a marked first copy counts as absent | [Fallbacks](bug-awaiting-copy-hides-followed-write.md). The oracle also fails a view that defers a write which its accepting node ran |
+| `ViewOracle` | A view may hold two copies of a write, if it marks the later one as a fallback. Only one may run, and a marked first copy counts as absent | [Fallbacks](bug-awaiting-copy-hides-followed-write.md). The oracle also fails a view that runs a fallback after its successor, or defers a write which its accepting node ran. The last rule exempts an [open bug](bug-unrunnable-copy-hides-followed-write.md): a write behind another node's unrunnable copy |
 | `FollowedReadsTest`, `ReadTokenTest`, `LaggingNodeTest` | One test of each requires the write, where it required `session_ahead` or the write's absence | The same. `ReadTokenTest.viewThatNoLongerRunsAWriteDoesNotCoverItsReader` still requires the refusal |
 | `RequiredCsnsTest` | Deleted with its class. `FollowedReadsTest.heapDoesNotGrowWithTheResentWrites` counts the live objects of the package `site.replica` instead | It would miss a map whose keys and values have other packages' classes. A count of all classes would include the insertions of each node's last rebase, which stay reachable |
 | `ArchiveTest.listReplayedRecords` | It also omits the last restore's record of kept writes | The lost history cannot have it. `RecoveryRetentionTest.onlyTheKeptPartOfASplitBatchIsRecovered` depends on its content |
@@ -15,7 +15,7 @@ A model that had written none of the changes read each one. No limit or seed of 
 | `SequentialWriters` | A roaming session pauses after 20 writes on average, and a new one replaces it, so these sessions are shorter | The paused ones continue at the restored group |
 
 `SimulationTest` failed because none of its ten restore clusters changed a verdict, a path that it requires. They broke no promise. Of the 30 clusters among seeds 1 to 120, nine reach that path.
-The test keeps its 40 seeds and all assertions, and adds the ten restore clusters of seeds 41 to 80. It now also requires a view with a fallback.
+The test keeps its 40 seeds and all assertions, and adds the ten restore clusters of seeds 41 to 80. It now also requires a view with a fallback. The simulator's tests have a heap of up to 16 GiB, since they had exhausted 8.
 
 Three of the relaxations of 0.4.0 were narrowed:
 
@@ -59,7 +59,7 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 - After a recovery's wait is abandoned, the product says which writes are late. A session's late writes must keep their order only if no node's report arrived between them, since each report may hold an earlier one.
 - A write that `authorize-history` gives up may still run if a node has a copy in its tail. The first form of that check failed on seeds 225 and 237 for this reason. Seed 29 showed that a site which misses an authorization still reported to a recovery from the same backup. [The fix](bug-older-backup-returns-given-up-writes.md) needs a node that followed it to connect in time, which the seeds' waits of 0 to 5 s do not ensure. So `RestoreLedger.recordRestore` still excuses that case, and only directed tests check it.
 - A node that loses power before it has noticed its peers' failure keeps its last committed writes alone. The seeds do not excuse that.
-- `ViewOracle` predicts with the product's runner and takes the fallback marks from the view. It requires a write's predecessor to be earlier in the view, but not to have run.
+- `ViewOracle` predicts with the product's runner and takes the fallback marks from the view. It requires a write's predecessor to be earlier in the view, but not to have run. The product also says which copies are unrunnable.
 - The simulator has no HTTP layer, so `RestoreReader` applies `ForkCheck` itself.
 - A scanner may drop its read guarantees after a disk loss that took no write which it had read. Its pending writes' predictions then also escape the check of `conflict_reported`.
 - About one new seed in 300 failed while the fixes of 0.3.0 were made, so more seeds will probably find more bugs.

@@ -8,12 +8,17 @@ import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.runtime.Channel;
 import io.oxbow.service.NodeStatus;
 import io.oxbow.service.ReadView;
+import io.oxbow.site.log.RetainedCopy;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -102,6 +107,41 @@ final class RemovedNodeRecoveryTest extends RecoveryTestBase {
 
     assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(500);
     assertThat(getStatus()).containsEntry("incomplete_nodes", List.of());
+  }
+
+  /**
+   * Node b's new disk copies node c while the receipt is tentative there, and stops before that
+   * reaches its own log. The receipt commits after the later backup.
+   */
+  @Test
+  void copyOfATentativeWriteDoesNotStandForItsCommit(@TempDir Path laterBackup) {
+    startFleet(SETTINGS);
+    fleet.cutSite(SITE);
+    fleet.wipeNode(NODE_B);
+    fleet.startNodes(List.of(NODE_B));
+    fleet.waitUntil(
+        () -> RetainedCopy.read(fleet.getDisk(NODE_B)).getNextCsn(NODE_A) == Long.MAX_VALUE);
+    fleet.simulation.runFor(700);
+    network.cut(NODE_A, NODE_B);
+    fleet.submitWrite(NODE_A, createReceipt("a", 1, 10), 0);
+    network.interceptMessages(Channel.PEER, (_, _) -> {});
+    fleet.simulation.runFor(400);
+    fleet.killNodes(List.of(NODE_B));
+    network.interceptMessages(Channel.PEER, (message, send) -> send.accept(message));
+    network.resetLinks(NODE_A, NODE_C);
+    fleet.commitWrite("hq-1", createReceipt("hq", 1, 7));
+    RestoreRunbook laterRunbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    network.healAll();
+    fleet.simulation.runFor(20_000);
+    fleet.startNodes(List.of(NODE_B));
+    fleet.simulation.runFor(10_000);
+    Map<String, Object> site = replaceNodes(List.of(NODE_A, NODE_C), List.of(NODE_B));
+
+    var restore = laterRunbook.restoreGroup();
+    fleet.commitWrite("hq-1", WriteRequest.createCall("after-restore", 1, "put_site", site));
+    recoverHistory(restore, 20);
+
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(117);
   }
 
   /** Makes {@code nodes} the site's, drains {@code oldNodes}, and returns the site's entry. */

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RetainedCopier implements MessageLink.Handler {
   private static final long RETRY_MILLIS = 1000;
+  private static final long ENTRY_POLL_MILLIS = 100;
   private static final int SCAN_STEP_BYTES = 1 << 20;
 
   /** Names this node's own logs in {@link #copiedEntries}. */
@@ -241,9 +242,25 @@ public final class RetainedCopier implements MessageLink.Handler {
 
   private void storeChunk(
       MessageLink source, RetainedChunk chunk, long nextCsn, Runnable onStored) {
-    List<byte[]> records = selectNewRecords(source, chunk);
     VersionVector discarded =
         Vectors.readVector(new ByteReader(chunk.getDiscardedVector().toByteArray()));
+    if (chunk.getCsn() == 0
+        && isPeerInOwnHistory(source)
+        && lacksTentativeEntry(chunk, discarded)) {
+      isStoring = true;
+      environment
+          .getMainLoop()
+          .schedule(
+              ENTRY_POLL_MILLIS,
+              () -> {
+                isStoring = false;
+                if (source.isOpen()) {
+                  storeChunk(source, chunk, nextCsn, onStored);
+                }
+              });
+      return;
+    }
+    List<byte[]> records = selectNewRecords(source, chunk);
     parts.storage().addKnownRestores(KnownRestores.fromWire(chunk.getKnownRestores()));
     parts
         .storage()
@@ -272,6 +289,35 @@ public final class RetainedCopier implements MessageLink.Handler {
           retained.advanceDroppedCsn(chunk.getDroppedCsn());
         },
         onStored);
+  }
+
+  /**
+   * Returns whether an entry of the peer's live log may commit after the chunk's CSN without
+   * reaching this node's own log. Its early copy must not be the only one, since it would make
+   * {@link #selectNewRecords} omit a later one.
+   */
+  private boolean lacksTentativeEntry(RetainedChunk chunk, VersionVector discarded) {
+    VersionVector lacking = VersionVector.EMPTY;
+    for (ByteString record : chunk.getRecordsList()) {
+      Entry entry = TentativeLog.decodeEntry(record.toByteArray());
+      lacking = lacking.advance(entry.originId(), entry.timestamp());
+    }
+    return !parts
+        .replica()
+        .subtractCommitted(lacking)
+        .subtract(parts.replica().getTail().getDurableVector())
+        .subtract(discarded.merge(parts.storage().getDiscardedVector()))
+        .isEmpty();
+  }
+
+  /** Only a peer in this node's history sends it its tentative entries. */
+  private boolean isPeerInOwnHistory(MessageLink source) {
+    long historyId = parts.replica().getCommitLog().getPosition().getHistoryId();
+    return parts.sitePeers().stream()
+        .anyMatch(
+            peer ->
+                peer.getIdentity().name().equals(source.getPeerName())
+                    && peer.getPosition().getHistoryId() == historyId);
   }
 
   /** Omits what another node's copy had, since duplicates would use up the quota. */

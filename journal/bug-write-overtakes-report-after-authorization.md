@@ -1,10 +1,9 @@
-# After `authorize-history`, a session's new write overtakes a late report of an earlier recovery
+# After `authorize-history`, a session's new write overtook a late report of an earlier recovery
 
-This bug is open.
-
-- **Found by** simulator seed 30 of the restore scenario, at 5fe66a97.
-- **Symptom.** A site misses a recovery. The group is restored again, from a later backup, and authorized without a recovery. The site still reports, but its sessions' next writes at headquarters run first. Each write runs once. Release 0.2.0 documented that order for every late report.
-- **Cause.** The gates for new writes (`RestoreGate`, `AdmissionTerm.awaitsReports`) apply only if the latest restore has a recovery.
-- **Left to try.** No fix was attempted. The gates could apply while an earlier recovery lacks reports. They would then also stop the sessions whose writes were given up, and `recover --wait-seconds 0`, which ends such a wait, is refused after `authorize-history`.
-- **Why the checks missed it.** The seeds have only begun to resume sessions at headquarters.
-- **Test.** `HeadquartersOrderTest.writeWaitsForALateSiteAfterALaterAuthorization`, which is expected to fail.
+- **Found by** simulator seeds 30 and 7200233 of the restore scenario.
+- **Symptom.** A site missed a recovery. The group was restored again, from a later backup, and authorized without a recovery. The site still reported, but its sessions' next writes, at headquarters or another site, ran first and could be rejected.
+- **Cause.** The gates for new writes (`RestoreGate`, `AdmissionTerm.awaitsReports`) applied only if the latest restore had a recovery.
+- **Fix.** They also apply while a replica set whose reports the backup's last recovery lacked has neither reported nor followed (`RecoveryRoster.readLateSets`). No other set is awaited, and none if that recovery had all reports or a timeout of 0.
+- **Cost.** Meanwhile a session whose last write was given up waits too, and so do its site's uploads: a write does not show which restore lost its predecessor. `recover --wait-seconds 0` is refused after `authorize-history`, and accepting it needs a command version. So the wait for a dead site ends only when its nodes are replaced or it is retired.
+- **Why the checks missed it.** The seeds had only begun to resume sessions at headquarters.
+- **Test.** `HeadquartersOrderTest.writeWaitsForALateSiteAfterALaterAuthorization`, `uploadWaitsForALateSiteAfterALaterAuthorization` and `waitAfterALaterAuthorizationEndsWithTheLateSite`.

@@ -31,6 +31,14 @@ public final class Restores {
     return recordsByStartCsn.isEmpty() ? null : recordsByStartCsn.lastEntry().getValue();
   }
 
+  /** Returns the last restore that has a recovery, or null if none has. */
+  public @Nullable RestoreRecord findLatestRecovered() {
+    return recordsByStartCsn.descendingMap().values().stream()
+        .filter(RestoreRecord::isRecovered)
+        .findFirst()
+        .orElse(null);
+  }
+
   public List<RestoreRecord> listRecords() {
     return List.copyOf(recordsByStartCsn.values());
   }

@@ -7,15 +7,16 @@ import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
+import io.oxbow.commit.PendingRestore;
 import io.oxbow.engine.WriteLink;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteSubmission;
-import io.oxbow.testkit.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -163,28 +164,58 @@ final class HeadquartersOrderTest extends RecoveryTestBase {
   @Test
   void writeWaitsForALateSiteAfterALaterAuthorization(@TempDir Path laterBackup) {
     scanner.decideWrite(NODE_A, RECEIPT);
+    recoverWithoutSiteAndBackUp(laterBackup);
+    authorizeLaterRestore();
+    fleet.simulation.runFor(5000);
+
+    assertWaitsForReports(RESERVATION, 30);
+  }
+
+  @Test
+  void uploadWaitsForALateSiteAfterALaterAuthorization(@TempDir Path laterBackup) {
+    scanner.decideWrite(NODE_A, RECEIPT);
+    recoverWithoutSiteAndBackUp(laterBackup);
+    authorizeLaterRestore();
+    fleet.simulation.runFor(5000);
+    scanner.submitWrites(OTHER_NODE, 0, RESERVATION);
+    fleet.simulation.runFor(10_000);
+
+    network.healAll();
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(30);
+  }
+
+  /** The stopped site owes no report, so it does not delay a session whose write was given up. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitAfterALaterAuthorizationEndsWithTheLateSite(
+      boolean retiresSite, @TempDir Path laterBackup) {
+    recoverWithoutSiteAndBackUp(laterBackup);
+    scanner.decideWrite(OTHER_NODE, RECEIPT);
+    PendingRestore restore = restoreGroup();
+    fleet.killNodes(SimulatedCluster.getNodeNames(RestoreRunbook.THIRD_SITE));
+    runbook.authorizeHistory(restore);
+    dropReadGuarantees();
+
+    if (retiresSite) {
+      commitCall("hq-1", "remove_site", Map.of("site", SITE));
+    } else {
+      network.healAll();
+    }
+    fleet.simulation.runFor(30_000);
+
+    assertThat(scanner.logWrite("hq-1", createReceipt("a", 2, 1)).isRejected()).isFalse();
+  }
+
+  private void recoverWithoutSiteAndBackUp(Path laterBackup) {
     fleet.cutSite(SITE);
     recoverGroup(3);
     runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+  }
+
+  private void authorizeLaterRestore() {
     runbook.authorizeHistory(restoreGroup());
     dropReadGuarantees();
-    WriteRequest successor = createReceipt("a", 2, 1);
-
-    var _ =
-        scanner.<List<WriteResult>>sendRequest(
-            "hq-1",
-            (service, responder) ->
-                service.submitWrites(
-                    scanner.getContext(), List.of(new WriteSubmission(successor)), 0, responder));
-    network.healAll();
-    runbook.waitForCommonStock();
-    long successorCsn = scanner.logWrite("hq-1", successor).csn();
-
-    assertThat(runbook.waitForCommonStock()).isEqualTo(151);
-    long receiptCsn = getVerdict(RECEIPT).csn();
-    ExpectedFailure.expectFailure(
-        "write-overtakes-report-after-authorization",
-        () -> assertThat(receiptCsn).isLessThan(successorCsn));
   }
 
   private static WriteRequest linkToFirstWrite(WriteRequest write) {

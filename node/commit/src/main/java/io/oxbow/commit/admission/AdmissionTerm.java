@@ -5,7 +5,7 @@ import io.oxbow.commit.execution.CommandResult;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.engine.Catalog;
-import io.oxbow.engine.RestoreRecord;
+import io.oxbow.engine.Restores;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.UploadPacing;
 import io.oxbow.runtime.Environment;
@@ -105,8 +105,9 @@ final class AdmissionTerm {
   }
 
   private boolean awaitsReports() {
-    RestoreRecord restore = components.state().getApplied().catalog().getRestores().findLatest();
-    return !hasAllReports && restore != null && !restore.abandonsLostWrites();
+    Restores restores = components.state().getApplied().catalog().getRestores();
+    return !hasAllReports
+        && (restores.awaitsAuthorization() || restores.findLatestRecovered() != null);
   }
 
   int getBacklogLinkCount() {

@@ -69,7 +69,8 @@ final class RecoveryCoordinator {
       long lastArchivedCsn,
       Map<String, Effect> nodeRecords,
       boolean isUndo,
-      KnownRestores knownRestores) {}
+      KnownRestores knownRestores,
+      Set<String> lateSets) {}
 
   private final EventLoop loop;
   private final CommitState state;
@@ -92,6 +93,9 @@ final class RecoveryCoordinator {
 
   /** The retired sites whose reports are awaited, according to {@link #retirementCatalog}. */
   private List<SiteRecord> retiredSites = List.of();
+
+  /** If the restore has no recovery, the sets whose reports an earlier recovery still lacked. */
+  private Set<String> lateSets = Set.of();
 
   private Catalog retirementCatalog = Catalog.EMPTY;
   private boolean hasIncompleteSets = true;
@@ -181,10 +185,11 @@ final class RecoveryCoordinator {
         restore.recoveryTimeoutSeconds() == 0
             ? Set.of()
             : roster.listIncompleteSets(listExpectedSites(catalog));
-    hasIncompleteSets = !incompleteSets.isEmpty();
+    hasIncompleteSets =
+        incompleteSets.stream().anyMatch(set -> restore.isRecovered() || lateSets.contains(set));
     if (!hasHadAllReports
         && restore.authorized()
-        && restore.recoveryTimeoutSeconds() > 0
+        && (restore.recoveryTimeoutSeconds() > 0 || !lateSets.isEmpty())
         && hasReplayedAllReports()) {
       hasHadAllReports = true;
       submitStep(RecoveryStep.newBuilder().setHasAllReports(true), 0, _ -> {});
@@ -288,6 +293,7 @@ final class RecoveryCoordinator {
   }
 
   private void loadReports() {
+    Catalog catalog = state.getApplied().catalog();
     readState(
         view ->
             new StoredProgress(
@@ -295,13 +301,17 @@ final class RecoveryCoordinator {
                 keys.readLastArchivedCsn(view),
                 keys.readNodeRecords(view),
                 view.get(keys.getUndoKey()) != null,
-                ReportGate.readKnownRestores(view, keys.generation())),
+                ReportGate.readKnownRestores(view, keys.generation()),
+                RecoveryRoster.readLateSets(view, catalog)),
         loaded -> {
           RecoveryTotals totals = loaded.totals();
           isUndo = loaded.isUndo();
           lastArchivedCsn = loaded.lastArchivedCsn();
           gate.addKnownRestores(loaded.knownRestores());
-          hasHadAllReports = totals.getHasAllReports();
+          lateSets = loaded.lateSets();
+          RestoreRecord restore = Objects.requireNonNull(catalog.getRestores().findLatest());
+          hasHadAllReports =
+              totals.getHasAllReports() || (restore.abandonsLostWrites() && lateSets.isEmpty());
           loaded
               .nodeRecords()
               .forEach(

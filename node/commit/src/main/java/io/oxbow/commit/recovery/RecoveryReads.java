@@ -98,7 +98,7 @@ public final class RecoveryReads {
       String command, Map<String, Object> arguments, Responder<Map<String, Object>> responder) {
     Catalog catalog = state.getApplied().catalog();
     RestoreRecord restore = catalog.getRestores().findLatest();
-    if (restore == null || findRecovered(catalog.getRestores()) == null) {
+    if (restore == null || catalog.getRestores().findLatestRecovered() == null) {
       responder.refuse(
           new Refusal(
               ErrorCode.FAILED_PRECONDITION,
@@ -149,7 +149,7 @@ public final class RecoveryReads {
     RecoveryTotals totals = keys.readTotals(view);
     Map<String, Effect> nodeRecords = keys.readNodeRecords(view);
     // A restore without a recovery still waits for the nodes that the last recovery missed.
-    RestoreRecord recovered = Objects.requireNonNull(findRecovered(catalog.getRestores()));
+    RestoreRecord recovered = Objects.requireNonNull(catalog.getRestores().findLatestRecovered());
     Set<String> reportedNodes = new HashSet<>();
     for (int generation = recovered.generation(); generation <= keys.generation(); generation++) {
       reportedNodes.addAll(new RecoveryRecords(generation).readNodeRecords(view).keySet());
@@ -192,13 +192,6 @@ public final class RecoveryReads {
     }
     status.put("blockers", blockers);
     return status;
-  }
-
-  private static @Nullable RestoreRecord findRecovered(Restores restores) {
-    return restores.listRecords().reversed().stream()
-        .filter(RestoreRecord::isRecovered)
-        .findFirst()
-        .orElse(null);
   }
 
   private static List<String> selectNodes(

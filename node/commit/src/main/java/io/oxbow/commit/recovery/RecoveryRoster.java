@@ -1,5 +1,6 @@
 package io.oxbow.commit.recovery;
 
+import io.oxbow.commit.state.RecoveryRecords;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Histories;
 import io.oxbow.engine.RecordKey;
@@ -8,6 +9,7 @@ import io.oxbow.engine.SiteRecord;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.NodeReport;
+import io.oxbow.replication.wire.RecoveryTotals;
 import io.oxbow.replication.wire.SiteSummary;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -49,6 +51,38 @@ final class RecoveryRoster {
       }
     }
     return sites;
+  }
+
+  /**
+   * Returns the replica sets whose reports the last recovery had yet to run when the backup was
+   * taken. Empty unless the latest restore was authorized without a recovery.
+   */
+  static Set<String> readLateSets(StateView view, Catalog catalog) {
+    RestoreRecord latest = Objects.requireNonNull(catalog.getRestores().findLatest());
+    RestoreRecord recovered = catalog.getRestores().findLatestRecovered();
+    if (latest.isRecovered() || recovered == null || recovered.recoveryTimeoutSeconds() == 0) {
+      return Set.of();
+    }
+    RecoveryRoster replayed = new RecoveryRoster();
+    Set<String> lateSets = new TreeSet<>();
+    for (int generation = recovered.generation(); generation < latest.generation(); generation++) {
+      RecoveryRecords keys = new RecoveryRecords(generation);
+      RecoveryTotals totals = keys.readTotals(view);
+      if (totals.getHasAllReports()) {
+        return Set.of();
+      }
+      lateSets.addAll(totals.getHeldReplicaSetsList());
+      keys.readNodeRecords(view)
+          .forEach(
+              (nodeName, record) -> {
+                if (record.version() <= totals.getFinishedCsn()) {
+                  replayed.addReport(
+                      nodeName, RecoveryRecords.decodeValue(NodeReport.parser(), record.value()));
+                }
+              });
+    }
+    lateSets.addAll(replayed.listIncompleteSets(catalog.getSites()));
+    return lateSets;
   }
 
   void addReport(String nodeName, NodeReport report) {

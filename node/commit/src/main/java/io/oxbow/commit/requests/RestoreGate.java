@@ -36,13 +36,14 @@ final class RestoreGate {
       RequestContext context,
       List<WriteSubmission> submissions,
       boolean hasAllReports) {
-    RestoreRecord restore = state.getApplied().catalog().getRestores().findLatest();
+    Restores restores = state.getApplied().catalog().getRestores();
+    RestoreRecord restore = restores.findLatest();
     if (restore == null) {
       return null;
     }
     if (restore.authorized()) {
-      return restore.isRecovered()
-              && !hasAllReports
+      return !hasAllReports
+              && restores.findLatestRecovered() != null
               && state.readView(
                   view ->
                       submissions.stream()

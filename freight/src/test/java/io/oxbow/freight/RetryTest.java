@@ -2,8 +2,12 @@ package io.oxbow.freight;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.engine.Execution;
 import io.oxbow.engine.Role;
+import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -105,5 +109,61 @@ class RetryTest {
     assertThat(store.retryLastWrite(cut).getCauses())
         .extracting(cause -> Values.toJavaMap(cause.reason()).get("code"))
         .containsExactly("concurrent_count");
+  }
+
+  /** Each letter observes that field, which was 1 for a and 2 for b, and is now 9. */
+  @ParameterizedTest
+  @CsvSource({
+    "ab, ba,  false, 21",
+    "ab, b,   false, 2",
+    "b,  ab,  true,  02",
+    "ab, cb,  true,  02",
+    "b,  ab,  false,",
+    "ab, cb,  false,",
+    "aab, ba, false,"
+  })
+  void retryTakesItsOriginalsObservationsByName(
+      String calledNames, String latestNames, boolean observesWhenDeferred, String expected)
+      throws Exception {
+    FreightStore admin = new FreightStore().connectCaller("hq", Role.ADMIN);
+    admin.putRecord("site", "fields", "{'a':1,'b':2,'c':3}");
+    registerObserver(admin, calledNames, false);
+    FreightStore cut = admin.cutSite("site");
+    cut.assertApplied("observer", "");
+    admin.putRecord("site", "fields", "{'a':9,'b':9,'c':9}");
+    registerObserver(admin, latestNames, observesWhenDeferred);
+
+    Execution retry = admin.connectCaller("site", Role.SUPERVISOR).retryLastWrite(cut);
+
+    if (expected == null) {
+      assertThat(retry).isNull();
+    } else {
+      assertThat(Values.toJavaMap(retry.getResult()))
+          .containsEntry("values", expected.chars().mapToObj(digit -> (long) digit - '0').toList());
+    }
+  }
+
+  private static void registerObserver(
+      FreightStore admin, String letters, boolean observesWhenDeferred) throws Exception {
+    List<String> names = List.of(letters.split(""));
+    List<Map<String, String>> bindings =
+        names.stream()
+            .map(name -> Map.of(name, "get_field(read(partition, 'fields'), '" + name + "', 0)"))
+            .toList();
+    Map<String, ?> definition =
+        Map.of(
+            "name",
+            "observer",
+            "parameters",
+            Map.of("partition", "partition"),
+            "observe",
+            bindings,
+            "observe_when_deferred",
+            observesWhenDeferred,
+            "update",
+            List.of(Map.of("result", Map.of("values", names))));
+    admin.executeRequest(
+        WriteRequest.createCall(
+            letters, 1, "register_procedure", Map.of("definition", definition)));
   }
 }

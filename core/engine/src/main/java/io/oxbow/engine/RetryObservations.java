@@ -5,13 +5,14 @@ import io.oxbow.engine.value.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the retry of a rejected write takes from that write. Its arguments refer to the state that
- * it observed, so the retry never observes in its place.
+ * it observed, so the retry never observes in its place. Variables are matched by name.
  *
- * <p>A write can lack values, because its version observed fewer or its node did not hold a
+ * <p>A write can lack values, because its version observed others or its node did not hold a
  * partition. A procedure with {@code observe_when_deferred} accepts the values of any older view.
  * Its retry gets the missing ones from the oldest, the empty view, and counts as deferred.
  */
@@ -51,19 +52,33 @@ public final class RetryObservations {
     List<String> calledNames = called == null ? List.of() : called.listObservedNames();
     List<String> names = latest.listObservedNames();
     int commonCount = Math.min(calledNames.size(), names.size());
-    if (!calledNames.subList(0, commonCount).equals(names.subList(0, commonCount))) {
+    boolean hasSameOrder =
+        calledNames.subList(0, commonCount).equals(names.subList(0, commonCount));
+    if (!hasSameOrder && (hasDuplicates(calledNames) || hasDuplicates(names))) {
       return null;
     }
-    List<@Nullable Object> values = decodeValues(original.getObserved());
-    int storedCount = values.size();
-    if (storedCount < names.size() && procedure.observesWhenDeferred()) {
-      values.addAll(
-          observeEmptyView(catalog, original, latest).stream().skip(storedCount).toList());
+    List<@Nullable Object> stored = decodeValues(original.getObserved());
+    List<@Nullable Object> values = new ArrayList<>();
+    List<@Nullable Object> emptyViewValues = null;
+    boolean isCompleted = false;
+    for (int index = 0; index < names.size(); index++) {
+      int storedIndex = hasSameOrder ? index : calledNames.indexOf(names.get(index));
+      if (storedIndex >= 0 && storedIndex < stored.size()) {
+        values.add(stored.get(storedIndex));
+        continue;
+      }
+      if (emptyViewValues == null && procedure.observesWhenDeferred()) {
+        emptyViewValues = observeEmptyView(catalog, original, latest);
+      }
+      if (emptyViewValues == null || index >= emptyViewValues.size()) {
+        break;
+      }
+      values.add(emptyViewValues.get(index));
+      isCompleted = true;
     }
-    if (calledNames.size() < names.size() && values.size() < names.size()) {
+    if ((!hasSameOrder || calledNames.size() < names.size()) && values.size() < names.size()) {
       return null;
     }
-    boolean isCompleted = values.size() > storedCount;
     boolean isUnobserved = values.size() < names.size() || values.contains(null);
     if ((isCompleted || wasDeferred)
         && (procedure.refusesRetry("deferred")
@@ -74,7 +89,11 @@ public final class RetryObservations {
         original.getFirstSite(),
         latest.version(),
         /* wasDeferred= */ isCompleted,
-        isCompleted ? Values.fromJava(values) : original.getObserved());
+        isCompleted || !hasSameOrder ? Values.fromJava(values) : original.getObserved());
+  }
+
+  private static boolean hasDuplicates(List<String> names) {
+    return Set.copyOf(names).size() < names.size();
   }
 
   private static List<@Nullable Object> observeEmptyView(

@@ -11,7 +11,7 @@ A review (by a model) found the manual's promises about imports narrower than th
 | 262,144 index entries in a write | It stays, since larger writes [ended all members](bug-index-entries-exhaust-members.md). No chunk of `oxbow import` reaches it |
 | 1,024 expiring reservations in a write | It stays. Release 0.2.0 took more, but they [never expired](bug-reservation-never-expires.md). No chunk of `oxbow import` reaches it |
 | An import that an earlier release began and converted differently is refused | It stays: [resuming it](bug-import-restarts-after-upgrade.md) would read one file by two sets of rules, and starting again repeats its calls |
-| Deleting most bookings of a very full day in one write | It stays. See below |
+| Deleting most bookings of a very full day in one write | It is [an open bug](bug-docks-exceed-write-limits.md). See below |
 
 ## Deleting many bookings of one day
 

@@ -10,6 +10,7 @@ import io.oxbow.engine.Role;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.value.Values;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
@@ -106,6 +107,23 @@ class CountTest {
     cut.assertApplied("count_stock", "'sku':'A','counted':14");
     assertThat(store.commitWrites(cut)).containsExactly("APPLIED", "count_unobserved");
     assertThat((Map<?, ?>) store.getRecord("site", "stock/A").get("deferred_writes")).hasSize(1);
+  }
+
+  @Test
+  void countCommitsBehindTheDeferredWriteOfAFifthSite() throws Exception {
+    store.putRecord(
+        "site", "stock/A", "{'available':10,'deferred_writes':{'a':1,'b':1,'c':1,'d':1}}");
+    cut = store.cutSite("site");
+    cut.assertApplied("count_stock", "'sku':'A','counted':9");
+    FreightStore second = store.cutSite("second");
+    second.deferCall("receive_stock", "'sku':'A','quantity':4");
+    assertThat(store.commitWrites(second)).containsExactly("APPLIED");
+
+    var verdicts = store.commitWrites(cut);
+
+    ExpectedFailure.expectFailure(
+        "fifth-site-rejects-counts",
+        () -> assertThat(verdicts).containsExactly("APPLIED concurrent_count@site"));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.value.Values;
+import io.oxbow.testkit.ExpectedFailure;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -74,6 +75,21 @@ class LargeDockDayTest {
 
     assertThat(FreightStore.formatVerdict(store.importRecords("site", bookings, false)))
         .isEqualTo("APPLIED");
+  }
+
+  @Test
+  void bookingsOfAFullDayCanBeDeletedInOneWrite() throws Exception {
+    List<Entry> entries = createDay("a", 1000, 36, 0);
+    entries.forEach(this::storeBooking);
+    assertThat(importDay(store, entries)).isEqualTo("APPLIED");
+    Map<String, Object> deletions = new HashMap<>();
+    entries.forEach(entry -> deletions.put("booking/" + entry.id(), null));
+
+    String verdict = FreightStore.formatVerdict(store.importRecords("site", deletions, false));
+
+    assertThat(verdict).isIn("APPLIED", "limit_exceeded");
+    ExpectedFailure.expectFailure(
+        "docks-exceed-write-limits", () -> assertThat(verdict).isEqualTo("APPLIED"));
   }
 
   @Test

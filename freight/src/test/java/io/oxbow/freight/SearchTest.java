@@ -1,11 +1,13 @@
 package io.oxbow.freight;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.WriteRefusedException;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -146,6 +148,21 @@ final class SearchTest {
     store.assertApplied(
         "book_next_slot",
         "'booking_id':'b','minutes':30,'earliest_start':'2027-03-01T23:45:00Z','latest_end':'2027-03-02T06:00:00Z'");
+  }
+
+  @Test
+  void partitionCanListAThousandDocks() {
+    FreightStore supervisor = store.connectCaller("site", Role.SUPERVISOR);
+    String docks =
+        IntStream.range(0, 1000)
+            .mapToObj(index -> "'D" + index + "'")
+            .collect(Collectors.joining(",", "'docks':[", "]"));
+
+    ExpectedFailure.expectFailure(
+        "docks-exceed-write-limits",
+        () ->
+            assertThatCode(() -> supervisor.assertApplied("set_docks", docks))
+                .doesNotThrowAnyException());
   }
 
   private void createPallet(String id, String sku, String receivedAt) throws WriteRefusedException {

@@ -214,7 +214,12 @@ final class RetiredSiteRecoveryTest extends RecoveryTestBase {
       network.healAll();
     }
 
-    assertThat(readFinalStock()).isEqualTo(endsWait ? 1104 : 105);
+    long stock = readFinalStock();
+    assertThat(stock).isEqualTo(endsWait ? 1104 : 105);
+    if (endsWait) {
+      ExpectedFailure.expectFailure(
+          "unknown-authorization-returns-writes", () -> assertThat(stock).isEqualTo(105));
+    }
   }
 
   /** The site is retired before the authorization, or cut throughout it. */

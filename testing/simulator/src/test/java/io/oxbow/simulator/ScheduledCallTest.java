@@ -19,6 +19,7 @@ import io.oxbow.testkit.SimulatedNetwork;
 import io.oxbow.testkit.SimulatedProcess;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -109,6 +110,27 @@ class ScheduledCallTest extends FreightFleetTestBase {
     runFor(15_000);
     assertThat(readAvailableStock()).isEqualTo(10);
     assertThat(listExceptionCodes()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void holdExpiresAfterItsSiteIsRetiredOrLosesTheRight(boolean isRetired) {
+    reserveStock(5000);
+    runFor(1000);
+    Map<String, Object> site = new HashMap<>(fleet.cluster.describeSite(SITE, false, List.of()));
+    site.put("writable_partitions", List.of(SITE));
+    WriteStatus change =
+        isRetired
+            ? submitCall("hq-1", "remove_site", Map.of("site", SITE))
+            : submitCall("hq-1", "put_site", site);
+    assertThat(change.outcome()).isEqualTo(Outcome.APPLIED);
+    assertThat(readAvailableStock()).isEqualTo(7);
+    runFor(30_000);
+    long available = readAvailableStock();
+
+    expectFailure("expiry-needs-right-of-site", () -> assertThat(available).isEqualTo(10));
+    submitCall("hq-1", "release_stock", RESERVATION);
+    assertThat(readAvailableStock()).isEqualTo(10);
   }
 
   @Test

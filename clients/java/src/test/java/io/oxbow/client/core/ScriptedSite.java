@@ -140,7 +140,9 @@ final class ScriptedSite implements Transport, Scheduler {
               if (request instanceof Request.SubmitWrites
                   && replyDroppingNodes.contains(nodeIndex)) {
                 response = Response.ofFailure(Response.Kind.UNANSWERED, "connection reset");
-              } else if (isReachable) {
+              } else if (isReachable
+                  && (response.problem() == null || response.problem().status() != 413)) {
+                // A request's size is refused before its caller is known, and so without a scope.
                 response = response.withValidationScope(validationScope);
               }
               onResponse.accept((Response<T>) response);

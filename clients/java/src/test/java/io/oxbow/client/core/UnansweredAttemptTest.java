@@ -2,12 +2,14 @@ package io.oxbow.client.core;
 
 import static io.oxbow.client.core.ScriptedSite.createProblem;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReply;
 import io.oxbow.client.http.HttpCall;
+import io.oxbow.client.http.HttpCodec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -44,6 +46,31 @@ class UnansweredAttemptTest {
 
     assertThat(device.events).isEmpty();
     assertThat(device.errors).contains("invalid");
+  }
+
+  @Test
+  void sizeRefusalUnderALowerLimitIsNotFinal() throws IOException {
+    var firstSiteLog = acceptWriteWithoutReply();
+    refuseWritesAtProxy();
+    site.runMillis(30_000);
+
+    site.commitWrites(firstSiteLog);
+
+    assertThat(device.events).hasSize(1);
+    // Expected to fail: refusal-depends-on-more-than-scope. This module does not use the testkit.
+    assertThatThrownBy(() -> assertThat(device.events).containsExactly("1 COMMITTED"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void sizeRefusalIsFinalAfterAHedgedAttempt() throws IOException {
+    device.learnValidationScopes();
+    refuseWritesAtProxy();
+    site.nanosPerByte = 4_000_000;
+    device.submitWrite("receive");
+    site.runMillis(60_000);
+
+    assertThat(device.events).containsExactly("1 refused too_large");
   }
 
   @Test
@@ -167,6 +194,13 @@ class UnansweredAttemptTest {
     site.validationScope = scope;
     site.writeRefusals = write -> problem;
     site.runMillis(30_000);
+  }
+
+  private void refuseWritesAtProxy() {
+    Problem refusal =
+        HttpCodec.decodeResponse(Object.class, 413, name -> null, new byte[0]).problem();
+    site.requestRefusals =
+        (node, request) -> request instanceof Request.SubmitWrites ? refusal : null;
   }
 
   private Failure sendRefusedCall() {

@@ -11,6 +11,7 @@ import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteSubmission;
+import io.oxbow.simulator.SimulatedCluster.Answer;
 import io.oxbow.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
@@ -56,16 +57,8 @@ final class UnrunnableCopyTest extends SessionTestBase {
 
     assertThat(new ScriptedScanner(cluster).readRecord(NODE_B, PARTITION, "stock/A"))
         .containsEntry("available", 10L);
-    RecordKey key = RecordKey.of(PARTITION, "stock/A");
     for (String node : SITE_NODES) {
-      assertRefused(
-          scanner
-              .<RecordResult>sendRequest(
-                  node,
-                  (service, responder) ->
-                      service.getRecord(scanner.getContext(), key, ReadView.TENTATIVE, responder))
-              .refusal(),
-          ErrorCode.SESSION_AHEAD);
+      assertRefused(requestStock(node).refusal(), ErrorCode.SESSION_AHEAD);
     }
     healNetwork();
     assertThat(readStock(NODE_B)).isEqualTo(15L);
@@ -84,6 +77,64 @@ final class UnrunnableCopyTest extends SessionTestBase {
     Object stock = readStock(NODE_B);
     ExpectedFailure.expectFailure(
         "unrunnable-copy-hides-followed-write", () -> assertThat(stock).isIn(10L, 115L));
+  }
+
+  @Test
+  void readerOfAThirdCopyIsRefused() {
+    for (int sequence = 1; sequence <= 10; sequence++) {
+      scanner.logWrite(NODE_C, WriteRequest.createCall("third", sequence, "noop", Map.of()));
+    }
+    isolateNodes(List.of(NODE_C));
+    scanner = new ScriptedScanner(cluster);
+    scanner.logWrite(NODE_B, TRANSFER);
+    scanner = new ScriptedScanner(cluster);
+    scanner.logWrite(NODE_C, WriteRequest.createCall("third", 11, "noop", Map.of()));
+    scanner.logWrite(NODE_C, TRANSFER);
+    scanner = new ScriptedScanner(cluster);
+    assertThat(readStock(NODE_C)).isEqualTo(5L);
+    cluster.getSimulation().getNetwork().heal(NODE_B, NODE_C);
+    cluster.getSimulation().runFor(5000);
+
+    connectPeers();
+
+    for (String node : SITE_NODES) {
+      assertRefused(requestStock(node).refusal(), ErrorCode.SESSION_AHEAD);
+      ScriptedScanner newReader = new ScriptedScanner(cluster);
+      for (int readCount = 0; readCount < 2; readCount++) {
+        assertThat(newReader.readRecord(node, PARTITION, "stock/A"))
+            .containsEntry("available", 10L);
+      }
+    }
+    healNetwork();
+    assertThat(readStock(NODE_C)).isEqualTo(15L);
+  }
+
+  /** The HTTP server replaces another principal's mark by its stamp, as this test does. */
+  @Test
+  void readerOfTheLaterCopyIsRefusedWithAnotherPrincipalsStamp() {
+    scanner.logWrite(NODE_B, TRANSFER);
+    scanner = new ScriptedScanner(cluster);
+    assertThat(readStock(NODE_B)).isEqualTo(5L);
+    ScriptedScanner writer = new ScriptedScanner(cluster);
+    writer.token = scanner.token;
+    writer.logWrite(NODE_A, WriteRequest.createCall("unrelated", 1, "noop", Map.of()));
+    connectPeers();
+    assertRefused(requestStock(NODE_B).refusal(), ErrorCode.SESSION_AHEAD);
+
+    scanner.token = writer.token.marks().getFirst().stamp().addTo(scanner.token);
+
+    Answer<RecordResult> answer = requestStock(NODE_B);
+    ExpectedFailure.expectFailure(
+        "shared-token-hides-displaced-copy",
+        () -> assertRefused(answer.refusal(), ErrorCode.SESSION_AHEAD));
+  }
+
+  private Answer<RecordResult> requestStock(String node) {
+    RecordKey key = RecordKey.of(PARTITION, "stock/A");
+    return scanner.sendRequest(
+        node,
+        (service, responder) ->
+            service.getRecord(scanner.getContext(), key, ReadView.TENTATIVE, responder));
   }
 
   private void connectPeers() {

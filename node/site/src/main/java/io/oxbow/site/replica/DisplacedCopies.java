@@ -15,7 +15,9 @@ import java.util.Map;
  * view runs. Its successors do run, so a fallback would run after them. Owned by the main loop.
  */
 final class DisplacedCopies {
-  private record Key(SessionKey session, long firstOriginId, long laterOriginId) {}
+  /** With {@code hasUnknownCopies}, any origin may have a copy that sorts after the later one. */
+  private record Key(
+      SessionKey session, long firstOriginId, long laterOriginId, boolean hasUnknownCopies) {}
 
   /**
    * A session's first pair of copies, and the first copy of its last pair, which may commit later.
@@ -28,11 +30,25 @@ final class DisplacedCopies {
   /** Notes that the view has {@code first} in place of {@code later}, a copy of the same write. */
   void addCopy(Stamp firstStamp, Write first, Stamp laterStamp, Write later) {
     if (!TentativeRunner.isRunnable(first) && TentativeRunner.isRunnable(later)) {
-      pairs.merge(
-          new Key(first.getSessionKey(), firstStamp.originId(), laterStamp.originId()),
-          new Pair(firstStamp, laterStamp, firstStamp),
-          (known, added) -> new Pair(known.first(), known.later(), added.first()));
+      addPair(first.getSessionKey(), firstStamp, laterStamp, /* hasUnknownCopies= */ false);
     }
+  }
+
+  /**
+   * Notes that the view has {@code first} in place of the copy at {@code laterStamp}, and of copies
+   * after that one whose stamps it has not kept.
+   */
+  void addCopiesFrom(Stamp firstStamp, Write first, Stamp laterStamp) {
+    if (!TentativeRunner.isRunnable(first)) {
+      addPair(first.getSessionKey(), firstStamp, laterStamp, /* hasUnknownCopies= */ true);
+    }
+  }
+
+  private void addPair(SessionKey session, Stamp first, Stamp later, boolean hasUnknownCopies) {
+    pairs.merge(
+        new Key(session, first.originId(), later.originId(), hasUnknownCopies),
+        new Pair(first, later, first),
+        (known, added) -> new Pair(known.first(), known.later(), added.first()));
   }
 
   boolean isEmpty() {
@@ -41,8 +57,13 @@ final class DisplacedCopies {
 
   /** Returns whether a view of {@code vector} may have run a write that {@code view} defers. */
   boolean isAnyRunBy(VersionVector vector, TentativeView view) {
-    for (Pair pair : pairs.values()) {
-      if (vector.covers(pair.later())
+    for (Map.Entry<Key, Pair> entry : pairs.entrySet()) {
+      Pair pair = entry.getValue();
+      boolean mayCoverLaterCopy =
+          entry.getKey().hasUnknownCopies()
+              ? vector.getMaxTimestamp() >= pair.later().timestamp()
+              : vector.covers(pair.later());
+      if (mayCoverLaterCopy
           && (isDeferredUnseen(pair.first(), vector, view)
               || isDeferredUnseen(pair.lastFirst(), vector, view))) {
         return true;

@@ -453,12 +453,14 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     if (stamp == null || stamp.timestamp() <= prefix.readTimestamp(stamp.originId())) {
       return null;
     }
-    session.markOtherCopy(write.getSequence());
     if (stamp.compareTo(receivedStamp) < 0) {
       displacedCopies.addCopy(stamp, tail.readWrite(stamp), receivedStamp, write);
+    } else if (session.hasOtherCopy(write.getSequence())) {
+      displacedCopies.addCopiesFrom(receivedStamp, write, stamp);
     } else {
       displacedCopies.addCopy(receivedStamp, write, stamp, tail.readWrite(stamp));
     }
+    session.markOtherCopy(write.getSequence());
     return stamp;
   }
 

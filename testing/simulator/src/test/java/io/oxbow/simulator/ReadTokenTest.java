@@ -15,6 +15,7 @@ import io.oxbow.service.WriteSubmission;
 import io.oxbow.simulator.SimulatedCluster.Answer;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.node.SiteNode;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,22 @@ final class ReadTokenTest extends SessionTestBase {
 
     scanner.token = scanner.token.merge(earlierToken);
     assertRefused(sendRead(NODE_A).refusal(), ErrorCode.SESSION_AHEAD);
+  }
+
+  /** The HTTP server replaces another principal's mark by its stamp, as this test does. */
+  @Test
+  void stampOfAWriteAfterTheSuspensionIsCovered() {
+    transferFromPartitionThatIsThenRemoved();
+    scanner = new ScriptedScanner(cluster);
+    scanner.logWrite(NODE_A, createReceipt("later", 1, 2));
+    assertThat(readStock(NODE_A)).isEqualTo(2L);
+
+    SessionToken token = scanner.token;
+    scanner.token = token.marks().getFirst().stamp().addTo(token.withMarks(List.of()));
+
+    Answer<RecordResult> answer = sendRead(NODE_A);
+    ExpectedFailure.expectFailure(
+        "shared-token-refused-after-unsubscribe", () -> assertThat(answer.refusal()).isNull());
   }
 
   /**

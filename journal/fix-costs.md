@@ -1,4 +1,4 @@
-# What the fixes of releases 0.3.0 and 0.4.0 cost
+# What the fixes of releases 0.3.0 to 0.5.0 cost
 
 `./oxbow bench storm --sites 17 --cut-sites 7 --backlog 400000` ran alternately on both builds, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores. Nothing was tuned, and no run had a violation.
 Each file `bug-NAME.md` has the cost of its own fix.
@@ -30,3 +30,18 @@ The same method, in a later series. No run had a violation.
 | Time that the processors waited for their host, s | 427, 49, 28 | 61, 3, 25 |
 
 Again only the download differs by more than the runs do, by about 7%.
+
+## Release 0.5.0
+
+The same method, in a third series. No run had a violation.
+
+| Figure | 0.2.0 (`ffac2f10`) | 0.5.0 (`3bf04492`) |
+| --- | --- | --- |
+| Heal time, s | 16.3, 14.9, 14.4 | 15.8, 15.5, 15.9 |
+| Acknowledgement p99, ms | 32, 28, 31 | 28, 29, 35 |
+| Longest acknowledgement in the heal, the cut or the backlog's build, ms | 123, 101, 161 | 134, 120, 150 |
+| CPU time of the heal, s | 370, 357, 351 | 383, 380, 386 |
+| Downloaded bytes for each write | 36.5, 36.2, 36.4 | 39.1, 38.8, 39.0 |
+| Time that the processors waited for their host, s | 94, 12, 3 | 6, 7, 9 |
+
+The median CPU time and the download are each about 7% higher, which is more than the runs differ. The heal times overlap.

@@ -8,10 +8,12 @@ import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.replication.CommittedOrigins;
 import io.oxbow.runtime.Channel;
 import io.oxbow.service.NodeStatus;
 import io.oxbow.service.ReadView;
 import io.oxbow.site.log.RetainedCopy;
+import io.oxbow.testkit.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -109,6 +111,38 @@ final class RemovedNodeRecoveryTest extends RecoveryTestBase {
     assertThat(getStatus()).containsEntry("incomplete_nodes", List.of());
   }
 
+  @Test
+  void removalDoesNotDuplicateWritesOfPrunedOrigins() {
+    startFleetWithQuotaForOneCopy();
+    for (int sequence = 1; sequence <= CommittedOrigins.MAX_ORIGIN_COUNT; sequence++) {
+      fleet.killNodes(List.of(NODE_A));
+      fleet.startNodes(List.of(NODE_A));
+      fleet.commitWrite(NODE_A, createReceipt("restart", sequence, 1));
+    }
+
+    removeNodeAndRecover();
+
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST))
+        .isEqualTo(500 + CommittedOrigins.MAX_ORIGIN_COUNT);
+    ExpectedFailure.expectFailure(
+        "removal-duplicates-retained-writes",
+        () -> assertThat(getStatus()).containsEntry("incomplete_nodes", List.of()));
+  }
+
+  @Test
+  void removalDoesNotDuplicateRecoveredWrites() {
+    startFleetWithQuotaForOneCopy();
+    recoverGroup(600);
+    fleet.simulation.runFor(10_000);
+
+    removeNodeAndRecover();
+
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(500);
+    ExpectedFailure.expectFailure(
+        "removal-duplicates-retained-writes",
+        () -> assertThat(getStatus()).containsEntry("incomplete_nodes", List.of()));
+  }
+
   /**
    * Node b's new disk copies node c while the receipt is tentative there, and stops before that
    * reaches its own log. The receipt commits after the later backup.
@@ -142,6 +176,24 @@ final class RemovedNodeRecoveryTest extends RecoveryTestBase {
     recoverHistory(restore, 20);
 
     assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(117);
+  }
+
+  /** Commits 400 receipts, which the quota holds once. */
+  private void startFleetWithQuotaForOneCopy() {
+    startFleet(
+        SettingsRecords.replaceComponents(SETTINGS, Map.of("siteRetainedWriteBytes", 72L << 10)));
+    for (int sequence = 1; sequence <= 400; sequence++) {
+      fleet.commitWrite(NODE_A, createReceipt("a", sequence, 1));
+    }
+    fleet.simulation.runFor(10_000);
+  }
+
+  private void removeNodeAndRecover() {
+    Map<String, Object> site = replaceNodes(List.of(NODE_B), List.of(NODE_A, NODE_C));
+    fleet.simulation.runFor(10_000);
+    var restore = restoreGroup();
+    commitCall("hq-1", "put_site", site);
+    recoverHistory(restore, 20);
   }
 
   /** Makes {@code nodes} the site's, drains {@code oldNodes}, and returns the site's entry. */

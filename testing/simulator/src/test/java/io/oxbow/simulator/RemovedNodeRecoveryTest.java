@@ -13,7 +13,6 @@ import io.oxbow.runtime.Channel;
 import io.oxbow.service.NodeStatus;
 import io.oxbow.service.ReadView;
 import io.oxbow.site.log.RetainedCopy;
-import io.oxbow.testkit.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -124,9 +123,7 @@ final class RemovedNodeRecoveryTest extends RecoveryTestBase {
 
     assertThat(fleet.readStock("hq-1", ReadView.LATEST))
         .isEqualTo(500 + CommittedOrigins.MAX_ORIGIN_COUNT);
-    ExpectedFailure.expectFailure(
-        "removal-duplicates-retained-writes",
-        () -> assertThat(getStatus()).containsEntry("incomplete_nodes", List.of()));
+    assertThat(getStatus()).containsEntry("incomplete_nodes", List.of());
   }
 
   @Test
@@ -138,9 +135,7 @@ final class RemovedNodeRecoveryTest extends RecoveryTestBase {
     removeNodeAndRecover();
 
     assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(500);
-    ExpectedFailure.expectFailure(
-        "removal-duplicates-retained-writes",
-        () -> assertThat(getStatus()).containsEntry("incomplete_nodes", List.of()));
+    assertThat(getStatus()).containsEntry("incomplete_nodes", List.of());
   }
 
   /**

@@ -55,6 +55,9 @@ public final class RetainedCopier implements MessageLink.Handler {
     }
   }
 
+  /** An entry of this node's logs, with its {@link RetainedScan#getBatchCsn}. */
+  private record OwnEntry(Entry entry, long batchCsn) {}
+
   private final Environment environment;
   private final Parts parts;
   private final CatchUp catchUp;
@@ -171,10 +174,10 @@ public final class RetainedCopier implements MessageLink.Handler {
 
   /** Runs on the store's loop, for {@link #SCAN_STEP_BYTES} at a time. */
   private void readOwnEntries(MessageLink source, RetainedScan scan) {
-    List<Entry> entries = new ArrayList<>();
+    List<OwnEntry> entries = new ArrayList<>();
     long bytes = 0;
     for (byte[] record; bytes < SCAN_STEP_BYTES && (record = scan.readRecord()) != null; ) {
-      entries.add(TentativeLog.decodeEntry(record));
+      entries.add(new OwnEntry(TentativeLog.decodeEntry(record), scan.getBatchCsn()));
       bytes += record.length;
     }
     if (entries.isEmpty()) {
@@ -183,22 +186,41 @@ public final class RetainedCopier implements MessageLink.Handler {
     environment.getMainLoop().execute(() -> addOwnEntries(source, scan, entries));
   }
 
-  private void addOwnEntries(MessageLink source, RetainedScan scan, List<Entry> entries) {
+  private void addOwnEntries(MessageLink source, RetainedScan scan, List<OwnEntry> entries) {
     if (entries.isEmpty()) {
       copiedEntries.finishCopy(OWN_SOURCE_NAME);
       isStoring = false;
       source.send(
           Envelope.newBuilder().setRecovery(RecoveryMessage.newBuilder().setCopyFromCsn(0)));
     } else {
-      entries.forEach(entry -> addCommittedEntry(OWN_SOURCE_NAME, entry));
+      VersionVector discarded = mergeDiscardedVectors();
+      entries.forEach(
+          own -> addCommittedEntry(OWN_SOURCE_NAME, own.entry(), own.batchCsn(), discarded));
       parts.storeLoop().execute(() -> readOwnEntries(source, scan));
     }
   }
 
-  private void addCommittedEntry(String sourceName, Entry entry) {
-    if (parts.replica().getCommittedVector().covers(entry.getStamp(0))) {
+  /**
+   * A recovered entry is only in {@code discarded}. It counts only in a batch of a former history:
+   * a later {@code batchCsn} may precede the entry's recovery, and a backup may lie between them.
+   */
+  private void addCommittedEntry(
+      String sourceName, Entry entry, long batchCsn, VersionVector discarded) {
+    Replica replica = parts.replica();
+    VersionVector vector = VersionVector.EMPTY.advance(entry.originId(), entry.timestamp());
+    if ((discarded.dominates(vector) && isInFormerHistory(batchCsn))
+        || replica.subtractCommitted(vector).isEmpty()) {
       copiedEntries.addEntry(sourceName, entry);
     }
+  }
+
+  /** Returns false for a live log, whose {@code batchCsn} is 0 or {@code Long.MAX_VALUE}. */
+  private boolean isInFormerHistory(long batchCsn) {
+    return parts.replica().getPrefix().getCatalog().getRestores().findFork(batchCsn) != null;
+  }
+
+  private VersionVector mergeDiscardedVectors() {
+    return parts.storage().getDiscardedVector().merge(progress.discardedVector());
   }
 
   /** Takes a chunk of a peer's {@link SingleDiskCopier}, which tries again if the link closes. */
@@ -260,7 +282,8 @@ public final class RetainedCopier implements MessageLink.Handler {
               });
       return;
     }
-    List<byte[]> records = selectNewRecords(source, chunk);
+    List<byte[]> records =
+        selectNewRecords(source, chunk, discarded.merge(mergeDiscardedVectors()));
     parts.storage().addKnownRestores(KnownRestores.fromWire(chunk.getKnownRestores()));
     parts
         .storage()
@@ -321,7 +344,8 @@ public final class RetainedCopier implements MessageLink.Handler {
   }
 
   /** Omits what another node's copy had, since duplicates would use up the quota. */
-  private List<byte[]> selectNewRecords(MessageLink source, RetainedChunk chunk) {
+  private List<byte[]> selectNewRecords(
+      MessageLink source, RetainedChunk chunk, VersionVector discarded) {
     boolean isFullCopy = source.equals(link);
     List<byte[]> records = new ArrayList<>();
     for (ByteString encoded : chunk.getRecordsList()) {
@@ -332,7 +356,7 @@ public final class RetainedCopier implements MessageLink.Handler {
       }
       records.add(record);
       if (isFullCopy) {
-        addCommittedEntry(source.getPeerName(), entry);
+        addCommittedEntry(source.getPeerName(), entry, chunk.getCsn(), discarded);
       }
     }
     if (isFullCopy && chunk.getLast()) {

@@ -166,7 +166,6 @@ final class HeadquartersOrderTest extends RecoveryTestBase {
     scanner.decideWrite(NODE_A, RECEIPT);
     recoverWithoutSiteAndBackUp(laterBackup);
     authorizeLaterRestore();
-    fleet.simulation.runFor(5000);
 
     assertWaitsForReports(RESERVATION, 30);
   }

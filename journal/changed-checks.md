@@ -17,8 +17,6 @@ A model that had written none of the changes read each one. No limit or seed of 
 `SimulationTest` failed because none of its ten restore clusters changed a verdict, a path that it requires. They broke no promise. Of the 30 clusters among seeds 1 to 120, nine reach that path.
 The test keeps its 40 seeds and all assertions, and adds the ten restore clusters of seeds 41 to 80. It now also requires a view with a fallback. The simulator's tests have a heap of up to 16 GiB, since they had exhausted 8.
 
-`RetireSiteTest` retired a site without waiting for its last write to commit, and failed once at a load of over 100. It now waits for the drain, as the manual tells an operator to. Its assertions are the same.
-
 Three of the relaxations of 0.4.0 were narrowed:
 
 - A scanner drops its read guarantees only if a site that it has used lost a disk, and a node has refused its first pending write with `session_ahead`. Its last read may fail only in the first case.

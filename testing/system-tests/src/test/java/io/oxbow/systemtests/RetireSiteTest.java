@@ -2,7 +2,6 @@ package io.oxbow.systemtests;
 
 import static io.oxbow.systemtests.Commands.runForError;
 import static io.oxbow.systemtests.Commands.runForJson;
-import static io.oxbow.systemtests.Commands.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -87,23 +86,12 @@ class RetireSiteTest {
       runForJson(
           "write receive_stock partition=site-002 sku=A quantity=1 --node site-002-a --dir %s",
           cluster);
-      waitUntil("site-002 has drained", () -> countTentativeWrites(cluster, "site-002") == 0);
 
       runForJson("admin revoke --principal node:site-001-c --force " + options);
       runForJson("admin retire-site site-002 " + options);
     } finally {
       runForJson("cluster stop --dir %s", cluster);
     }
-  }
-
-  private static long countTentativeWrites(Path cluster, String site) {
-    long count = 0;
-    for (JsonNode node : runForJson("cluster status --dir %s", cluster).path("nodes")) {
-      if (node.path("site").asText().equals(site)) {
-        count += node.path("tentative_count").asLong();
-      }
-    }
-    return count;
   }
 
   private void forwardRequest(HttpExchange exchange, URI member) throws IOException {

@@ -17,6 +17,7 @@ import io.oxbow.fleet.CatalogAdmin;
 import io.oxbow.fleet.Polling;
 import io.oxbow.server.config.Topology;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -109,15 +110,21 @@ final class RetireSiteCommand implements Runnable {
   }
 
   private void checkDrained(String nodeName) {
-    StatusReply status;
+    List<StatusReply> statuses = new ArrayList<>();
     try {
       OxbowClient node = new OxbowClient(connection.createOptions(nodeName));
       // The markers of a seal that a revocation has just requested are tentative writes too.
-      Polling.waitUntil(SEAL_TIMEOUT, () -> countSiteWrites(node.getStatus()) == 0);
-      status = node.getStatus();
+      Polling.waitUntil(
+          SEAL_TIMEOUT,
+          () -> {
+            statuses.add(node.getStatus());
+            return countSiteWrites(statuses.getLast()) == 0;
+          });
     } catch (OxbowException e) {
       throw new CommandException(nodeName + " may hold tentative writes: " + e.getMessage(), e);
     }
+    // A further request could count a marker that was logged after the wait had ended.
+    StatusReply status = statuses.getLast();
     if (!status.ready()) {
       throw new CommandException(nodeName + " is not ready, so its tail is unknown");
     }

@@ -12,7 +12,6 @@
   Voiding the id with a `noop` needs the commit group, and kills a copy that a cut site acknowledged to a clone.
 - **Cost.** One status request before a client's first write at a node, and one more round trip for its first batch after a change of catalog (revocations excepted), role or site.
   A refusable write is blocked, not refused, if it had an unanswered attempt before such a change, or is in the first batch at a new site. The API has a new header, parameter and error code.
-- **What remains.** Two refusals depend on more than the scope: a proxy's size limit, and a forbidden partition that the procedure computes from records. They still need the same URL, where the node looks for its copy first.
-  They would be wrong only if the limit or those records changed between the attempts, and the node lacked the copy at the time of the refusal. That is [an open bug](bug-refusal-depends-on-more-than-scope.md).
+- **What remained.** Two refusals depend on more than the scope: a size limit, and a forbidden partition that the procedure computes from records. That is [another bug](bug-refusal-depends-on-more-than-scope.md).
 - **Why the checks missed it.** Simulated scanners change sites only by reopening their outbox, which makes every attempted write uncertain.
 - **Test.** `UnansweredAttemptTest`, `unanswered-attempts.test.ts` and `CommitServiceTest.writeIsAcceptedOnlyInTheValidationScopeThatItNames`. The simulator's scanners now use the scope too.

@@ -67,8 +67,11 @@ export class Exchange {
   get answeringDestination(): Destination | undefined {
     const scope = this.#answer?.response.headers.get(VALIDATION_SCOPE_HEADER);
     const destination = this.#answer?.destination;
-    // A size is refused before the caller's role is known, and also by a proxy.
-    const isInScope = scope ? scope === destination?.scope : this.#answer?.response.status === 413;
+    // A size is refused before the caller's role is known, and also by a proxy. Only a scope that
+    // this attempt has fetched then shows which site refused it.
+    const isInScope = scope
+      ? scope === destination?.scope
+      : this.request.refreshesScope && this.#answer?.response.status === 413;
     return isInScope ? destination : undefined;
   }
 
@@ -224,7 +227,8 @@ export class Exchange {
     Authorization: string,
     signal: AbortSignal,
   ): Promise<Answer | undefined> {
-    if (!this.request.namesValidationScope || this.pool.validationScopes.has(nodeIndex)) {
+    const { namesValidationScope, refreshesScope } = this.request;
+    if (!namesValidationScope || (this.pool.validationScopes.has(nodeIndex) && !refreshesScope)) {
       return undefined;
     }
     const request = { target: formatTarget(["status"]) };

@@ -5,6 +5,9 @@ import type { Refusal } from "./outbox-state.js";
 import type { Problem, WriteBody, WriteReply } from "./protocol.js";
 import { isSameDestination, type Destination } from "./request.js";
 
+/** The `field` of a 403 that arose while the write ran, and so may depend on records. */
+const RECORDS_FIELD = "records";
+
 /**
  * A write that is in the outbox. Both promises reject with `RefusedError` if it is refused, with
  * `OutcomeUnknownError` if its verdict has expired, and with `UnavailableError` if the session is
@@ -52,6 +55,8 @@ export class PendingWrite {
   outcome: Outcome | undefined;
   /** Whether the listener has handled `outcome`. */
   delivered = false;
+  /** Whether its last refusal was for its size. */
+  #wasTooLarge = false;
 
   /** `key` is its position in the store. `text` is its JSON, which never changes. */
   constructor(
@@ -100,9 +105,17 @@ export class PendingWrite {
     }
   }
 
-  /** Validation is deterministic, so a refusal answers for all attempts with its destination. */
-  recordRefusal(destination: Destination | undefined): void {
-    this.unanswered = this.unanswered.filter((other) => !isSameDestination(other, destination));
+  /** A refusal answers for all attempts with its destination, unless it depends on records. */
+  recordRefusal(problem: Problem, destination: Destination | undefined): void {
+    this.#wasTooLarge = problem.code === "too_large";
+    if (problem.field !== RECORDS_FIELD) {
+      this.unanswered = this.unanswered.filter((other) => !isSameDestination(other, destination));
+    }
+  }
+
+  /** Returns whether it awaits a size refusal, which names no scope, for an unanswered attempt. */
+  needsCurrentScope(): boolean {
+    return this.#wasTooLarge && this.unanswered.length > 0;
   }
 
   /** Returns whether it asks for a binding conflict, and no copy of it can exist yet. */

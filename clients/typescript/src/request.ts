@@ -11,6 +11,8 @@ export interface NodeRequest {
   hasNoEffect?: boolean;
   /** Whether each attempt names its node's validation scope. The caller then judges refusals. */
   namesValidationScope?: boolean;
+  /** Whether each attempt first asks its node for the scope, even if the pool has it. */
+  refreshesScope?: boolean;
   /** If set, the request is sent only with a bearer token of this principal. */
   principal?: string;
   /** The node to ask first. Default: the current one. */

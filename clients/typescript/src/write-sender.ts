@@ -71,6 +71,7 @@ export class WriteSender {
       body: `{"writes":[${text}]}`,
       formatLaterBody: () => `{"writes":[${texts.join(",")}]}`,
       namesValidationScope: true,
+      refreshesScope: batch[0]!.needsCurrentScope(),
       principal: this.window.queue.principal,
       firstNodeIndex: this.#confirmingNodes.at(-1),
       serviceTimeMillis: this.#budget.getTransferMillis(text.length),

@@ -377,7 +377,7 @@ export class WriteWindow {
     } else if (!isAboutContent(problem)) {
       return "retry";
     } else {
-      write.recordRefusal(destination);
+      write.recordRefusal(problem, destination);
       if (write.mayBeHeld() && !followsFromBytes(write, problem)) {
         return "unconfirmed_refusal";
       }

@@ -95,6 +95,8 @@ export class MockSite {
   readonly sentWrites: SentWrite[] = [];
   token = createToken("ana");
   validationScope = "site-001:1";
+  /** A proxy refuses a longer body, without a validation scope. */
+  maxBodyLength = Infinity;
   answerBatch = (writes: SentWrite[], _: MockRequest): Response | Promise<Response> =>
     answerWrites(writes);
   /** Streams deliver these verdicts, and then end. */
@@ -104,6 +106,9 @@ export class MockSite {
     context.mock.method(globalThis, "fetch", async (url: string, options: MockRequest) => {
       const request = { ...options, url: new URL(url) };
       await setTimeout(0);
+      if ((request.body?.length ?? 0) > this.maxBodyLength) {
+        return new Response(null, { status: 413 });
+      }
       const response = await this.#answerRequest(request);
       response.headers.set("Oxbow-Validation-Scope", this.validationScope);
       return response;

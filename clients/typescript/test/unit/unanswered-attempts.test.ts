@@ -31,6 +31,7 @@ function predictConflicts(writes: SentWrite[]): Response {
 for (const [cause, scope, error] of [
   ["another site at the same URL", "site-002:1", createProblem(403, "forbidden")],
   ["another catalog", "site-001:2", createProblem(400, "invalid", "procedure")],
+  ["a partition from records", "site-001:1", createProblem(403, "forbidden", "records")],
 ] as const) {
   test(`a refusal by ${cause} does not answer for an earlier attempt`, async (context) => {
     const site = new MockSite(context);
@@ -60,6 +61,36 @@ test("a refusal in the same scope answers for an earlier attempt", async (contex
   await session.submitWrite(CALL);
   await session.waitForVerdicts();
   assert.deepEqual(events, ["1 forbidden"]);
+});
+
+/** Loses the first batch's reply. A proxy of the site with `scope` then refuses every batch's size. */
+function refuseSizeAfterLostReply(site: MockSite, scope: string): void {
+  site.answerBatch = () => {
+    site.validationScope = scope;
+    site.maxBodyLength = 0;
+    return dropReply();
+  };
+}
+
+test("a size refusal by another site does not answer for an earlier attempt", async (context) => {
+  const site = new MockSite(context);
+  refuseSizeAfterLostReply(site, "site-002:1");
+  const { session, events, errors } = await site.openSession();
+  const write = await session.submitWrite(CALL);
+  await waitUntil(() => errors.length + events.length > 0);
+  assert.deepEqual(events, []);
+  site.streamedVerdicts = [createReply(write)];
+  await session.waitForVerdicts();
+  assert.deepEqual(events, ["1 committed"]);
+});
+
+test("a size refusal in the same scope answers for an earlier attempt", async (context) => {
+  const site = new MockSite(context);
+  refuseSizeAfterLostReply(site, site.validationScope);
+  const { session, events } = await site.openSession();
+  await session.submitWrite(CALL);
+  await session.waitForVerdicts();
+  assert.deepEqual(events, ["1 too_large"]);
 });
 
 test("a call with an effect is not refused after an unanswered attempt", async (context) => {

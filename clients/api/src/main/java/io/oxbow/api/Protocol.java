@@ -13,6 +13,9 @@ public final class Protocol {
   /** The {@code field} of a 413 that concerns the request line or the headers, not the body. */
   public static final String HEADERS_FIELD = "headers";
 
+  /** The {@code field} of a 403 that arose while the write ran, and so may depend on records. */
+  public static final String RECORDS_FIELD = "records";
+
   /**
    * The limit on a session's name in UTF-8, which fits a name of 128 bytes with a random suffix.
    */

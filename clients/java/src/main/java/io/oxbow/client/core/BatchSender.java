@@ -159,7 +159,11 @@ final class BatchSender {
     nextSequence = inFlightSequence + 1;
     nextStep =
         pool.sendRequest(
-            new Request.SubmitWrites(writes, budget.getTransferNanos(batch.bytes())),
+            new Request.SubmitWrites(
+                writes,
+                budget.getTransferNanos(batch.bytes()),
+                null,
+                batch.getFirst().needsCurrentScope()),
             credential,
             unansweredNode < 0 ? pool.getCurrentIndex() : unansweredNode,
             result -> handleResult(batch, result));
@@ -321,7 +325,7 @@ final class BatchSender {
   private void handleRefusal(ChainedWrite write, Problem problem, @Nullable Destination answering)
       throws IOException {
     budget.recordRefusedWrite();
-    write.recordRefusal(answering);
+    write.recordRefusal(problem, answering);
     if (Refusals.followsFromBytes(problem) || !write.mayBeHeld()) {
       queue.dropWrite(write.stored, problem, /* isSkipped= */ true);
       return;

@@ -1,6 +1,8 @@
 package io.oxbow.client.core;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
+import io.oxbow.api.Protocol;
 import io.oxbow.api.WriteReply;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -41,6 +43,9 @@ final class ChainedWrite {
   private final boolean isResumed;
 
   private Set<Destination> unanswered = Set.of();
+
+  /** Whether its last refusal was for its size. */
+  private boolean wasTooLarge;
 
   ChainedWrite(StoredWrite stored, boolean isResumed, boolean wasAttempted) {
     this.rejectsOnConflict = stored.rejectsOnConflict();
@@ -88,12 +93,20 @@ final class ChainedWrite {
     }
   }
 
-  /** Validation is deterministic, so a refusal answers for all attempts with its destination. */
-  void recordRefusal(@Nullable Destination destination) {
+  /** A refusal answers for all attempts with its destination, unless it depends on records. */
+  void recordRefusal(Problem problem, @Nullable Destination destination) {
     refusalCount++;
-    if (destination != null && unanswered.contains(destination)) {
+    wasTooLarge = problem.hasCode(ErrorCode.TOO_LARGE);
+    if (destination != null
+        && unanswered.contains(destination)
+        && !Protocol.RECORDS_FIELD.equals(problem.field())) {
       unanswered.remove(destination);
     }
+  }
+
+  /** Returns whether it awaits a size refusal, which names no scope, for an unanswered attempt. */
+  boolean needsCurrentScope() {
+    return wasTooLarge && !unanswered.isEmpty();
   }
 
   /** Returns a node that may have received the write without answering, or -1. */

@@ -32,6 +32,11 @@ public interface Request<T> {
     return false;
   }
 
+  /** Returns whether each attempt first asks its node for the scope, even if the pool has it. */
+  default boolean refreshesScope() {
+    return false;
+  }
+
   /**
    * Returns the request as one attempt sends it.
    *
@@ -51,12 +56,15 @@ public interface Request<T> {
 
   /** Submits writes in order. {@code transferNanos} is the time allowed for their size. */
   record SubmitWrites(
-      List<OutgoingWrite> writes, long transferNanos, @Nullable String validationScope)
+      List<OutgoingWrite> writes,
+      long transferNanos,
+      @Nullable String validationScope,
+      boolean refreshesScope)
       implements Request<BatchReply> {
     public static final long SERVICE_NANOS_PER_WRITE = 100_000;
 
     public SubmitWrites(List<OutgoingWrite> writes, long transferNanos) {
-      this(writes, transferNanos, null);
+      this(writes, transferNanos, null, false);
     }
 
     @Override
@@ -71,7 +79,8 @@ public interface Request<T> {
               ? writes
               : writes.stream().map(OutgoingWrite::toLaterAttempt).collect(Collectors.toList()),
           transferNanos,
-          scope);
+          scope,
+          refreshesScope);
     }
 
     @Override

@@ -322,10 +322,11 @@ final class RequestAttempts<T> implements Cancellable {
     if (destination.validationScope() != null && scope != null && !destination.hasSiteOf(scope)) {
       markUnanswered(attempt);
     }
-    // A size is refused before the caller's role is known, and also by a proxy.
+    // A size is refused before the caller's role is known, and also by a proxy. Only a scope that
+    // this attempt has fetched then shows which site refused it.
     boolean isInScope =
         scope == null
-            ? problem != null && problem.hasCode(ErrorCode.TOO_LARGE)
+            ? request.refreshesScope() && problem != null && problem.hasCode(ErrorCode.TOO_LARGE)
             : scope.equals(destination.validationScope());
     endExchange();
     Result<T> result =

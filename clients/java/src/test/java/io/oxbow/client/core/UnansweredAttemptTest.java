@@ -49,6 +49,39 @@ class UnansweredAttemptTest {
   }
 
   @Test
+  void refusalThatDependsOnRecordsIsNotFinal() throws IOException {
+    var firstSiteLog = acceptWriteWithoutReply();
+    refuseWritesInScope(site.validationScope, createProblem(ErrorCode.FORBIDDEN, "records"));
+    assertThat(device.events).isEmpty();
+
+    site.commitWrites(firstSiteLog);
+
+    assertThat(device.events).containsExactly("1 COMMITTED");
+  }
+
+  @Test
+  void refusalThatDependsOnRecordsIsFinalForTheOnlyAttempt() throws IOException {
+    site.writeRefusals = write -> createProblem(ErrorCode.FORBIDDEN, "records");
+    device.submitWrite("forbidden");
+    site.runMillis(100);
+
+    assertThat(device.events).containsExactly("1 refused forbidden");
+  }
+
+  @Test
+  void sizeRefusalOfAnotherSiteAtTheSameUrlIsNotFinal() throws IOException {
+    var firstSiteLog = acceptWriteWithoutReply();
+    site.validationScope = "site-002:1";
+    refuseWritesAtProxy();
+    site.runMillis(30_000);
+    assertThat(device.events).isEmpty();
+
+    site.commitWrites(firstSiteLog);
+
+    assertThat(device.events).containsExactly("1 COMMITTED");
+  }
+
+  @Test
   void sizeRefusalUnderALowerLimitIsNotFinal() throws IOException {
     var firstSiteLog = acceptWriteWithoutReply();
     refuseWritesAtProxy();

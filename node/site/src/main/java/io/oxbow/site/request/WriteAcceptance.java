@@ -1,6 +1,7 @@
 package io.oxbow.site.request;
 
 import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Protocol;
 import io.oxbow.engine.CredentialSelector;
 import io.oxbow.engine.DeferredObservations;
 import io.oxbow.engine.Execution;
@@ -380,7 +381,10 @@ public final class WriteAcceptance {
     byte[] reason = execution.getReason();
     if (reason != null && execution.isForbidden()) {
       String message = String.valueOf(Values.toJavaMap(reason).get("message"));
-      refuseContent(session, submission, new Refusal(ErrorCode.FORBIDDEN, message));
+      refuseContent(
+          session,
+          submission,
+          new Refusal(ErrorCode.FORBIDDEN, message, Protocol.RECORDS_FIELD, 0));
       return;
     }
     // A conflict may bind only if the view includes everything that the client has done and seen.

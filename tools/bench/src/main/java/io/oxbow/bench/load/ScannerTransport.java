@@ -163,7 +163,11 @@ final class ScannerTransport implements Transport {
     long limit = recorder.getAcknowledgeableSequence();
     if (request
             instanceof
-            Request.SubmitWrites(List<OutgoingWrite> writes, long transferNanos, String scope)
+            Request.SubmitWrites(
+                List<OutgoingWrite> writes,
+                long transferNanos,
+                String scope,
+                boolean refreshesScope)
         && writes.getFirst().acknowledgedSequence() > limit) {
       return (Request<T>)
           new Request.SubmitWrites(
@@ -171,7 +175,8 @@ final class ScannerTransport implements Transport {
                   .map(write -> new OutgoingWrite(write.write(), limit, write.attempt()))
                   .toList(),
               transferNanos,
-              scope);
+              scope,
+              refreshesScope);
     }
     return request;
   }

@@ -7,4 +7,4 @@
 - **Fix.** The command judges the status that ended its wait. Any write after that status is still covered by the command's own seal.
 - **Cost.** None.
 - **Why the checks missed it.** The interval is that of one request.
-- **Test.** `RetireSiteTest.removedNodeOfAPeerSiteBlocksTheRetirementBeforeAnyChange` shows it, but only in some runs.
+- **Test.** `RetireSiteTest.markerAfterTheDrainDoesNotBlockTheRetirement`, in which a stub gives the node's statuses. `removedNodeOfAPeerSiteBlocksTheRetirementBeforeAnyChange` showed it only in some runs.

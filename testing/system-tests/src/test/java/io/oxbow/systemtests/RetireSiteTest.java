@@ -5,6 +5,7 @@ import static io.oxbow.systemtests.Commands.runForJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.oxbow.api.ApiJson;
@@ -17,6 +18,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -92,6 +95,53 @@ class RetireSiteTest {
     } finally {
       runForJson("cluster stop --dir %s", cluster);
     }
+  }
+
+  /** A stub answers for site-001-a. A seal's marker is pending in each status but its second. */
+  @Test
+  void markerAfterTheDrainDoesNotBlockTheRetirement() throws IOException {
+    Path cluster = directory.resolve("cluster");
+    runForJson(
+        "cluster start --dir %s --sites 1 --base-port 0 --jvm-option hq=%s --jvm-option sites=%s",
+        cluster, TestClusters.QUICK_START_OPTION, TestClusters.QUICK_START_OPTION);
+    HttpServer stub =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    try {
+      AtomicInteger requestCount = new AtomicInteger();
+      stub.createContext(
+          "/v1/status",
+          exchange -> sendStatus(exchange, requestCount.incrementAndGet() == 2 ? 0 : 1));
+      stub.start();
+      JsonNode topology = ApiJson.MAPPER.readTree(cluster.resolve("topology.json").toFile());
+      for (JsonNode node : topology.path("nodes")) {
+        if (node.path("name").asText().equals("site-001-a")) {
+          ((ObjectNode) node).put("http_port", stub.getAddress().getPort());
+        }
+      }
+      Path topologyFile =
+          Files.writeString(directory.resolve("topology.json"), topology.toString());
+
+      JsonNode result =
+          runForJson(
+              "admin retire-site site-001 --topology %s --token-file %s",
+              topologyFile, cluster.resolve("admin.token"));
+
+      assertThat(result.path("retired").asText()).isEqualTo("site-001");
+      assertThat(requestCount).hasValueGreaterThanOrEqualTo(2);
+    } finally {
+      stub.stop(0);
+      runForJson("cluster stop --dir %s", cluster);
+    }
+  }
+
+  private static void sendStatus(HttpExchange exchange, int tentativeCount) throws IOException {
+    byte[] body =
+        ApiJson.MAPPER.writeValueAsBytes(
+            Map.of("ready", true, "details", Map.of("site_tentative_count", tentativeCount)));
+    exchange.getResponseHeaders().add("Content-Type", "application/json");
+    exchange.sendResponseHeaders(200, body.length);
+    exchange.getResponseBody().write(body);
+    exchange.close();
   }
 
   private void forwardRequest(HttpExchange exchange, URI member) throws IOException {

@@ -24,7 +24,8 @@ import java.util.List;
  * Mirrors the write log into the PostgreSQL table {@code oxbow_writes}, each write exactly once. A
  * page and the cursor after it commit in one transaction, so the program may be killed at any time,
  * and several copies may run. After a restore, the writes that it lost move to {@code
- * oxbow_lost_writes}. Any error that a retry cannot cure, such as an expired cursor, ends it.
+ * oxbow_lost_writes}. It reconnects to a database that it has reached once. Any error that a retry
+ * cannot cure, such as an expired cursor, ends it.
  *
  * <p>Arguments: URL[,URL...] TOKEN_FILE JDBC_URL [CA_CERTIFICATE]. The URLs are commit nodes'.
  */
@@ -33,6 +34,9 @@ public final class PostgresMirror {
   private static final long CSNS_PER_GENERATION = 1L << 45;
   private static final Duration PAGE_WAIT = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** A failed connection, a server that stops or starts, and a server without a free connection. */
+  private static final String CONNECTION_SQL_STATES = "08...|57P0.|53300";
 
   /** Unlike jsonb, the type json accepts every string of Oxbow's. */
   private static final String SCHEMA =
@@ -61,7 +65,20 @@ public final class PostgresMirror {
       database.setAutoCommit(false);
       statement.execute(SCHEMA);
       database.commit();
-      mirrorLog(new OxbowClient(options), database);
+    }
+    OxbowClient client = new OxbowClient(options);
+    while (true) {
+      try (Connection database = DriverManager.getConnection(arguments[2])) {
+        database.setAutoCommit(false);
+        mirrorLog(client, database);
+      } catch (SQLException e) {
+        if (e.getSQLState() == null || !e.getSQLState().matches(CONNECTION_SQL_STATES)) {
+          throw e;
+        }
+        // The stored cursor shows whether an interrupted commit took effect.
+        System.err.println(e.getMessage());
+        Thread.sleep(RETRY_DELAY);
+      }
     }
   }
 

@@ -30,8 +30,8 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Runs examples/PostgresMirror.java through its own crashes, and through a restore from the
- * archive.
+ * Runs examples/PostgresMirror.java through its own crashes, restarts of PostgreSQL, and a restore
+ * from the archive.
  */
 @Timeout(900)
 @EnabledOnOs(OS.LINUX)
@@ -75,12 +75,7 @@ class PostgresMirrorTest {
           directory.resolve("increment"), directory.resolve("full"), data);
 
       startConsumer(postgres);
-      waitUntil(
-          "the schema exists",
-          () ->
-              !postgres
-                  .queryLongs("SELECT 1 FROM pg_tables WHERE tablename = 'oxbow_cursor'")
-                  .isEmpty());
+      waitForSchema(postgres);
       for (int round = 0; round < 2; round++) {
         killConsumerInsideTransaction(postgres);
         startConsumer(postgres);
@@ -134,6 +129,46 @@ class PostgresMirrorTest {
                   .asLong());
       assertThat(consumers).allMatch(Process::isAlive);
     }
+  }
+
+  @Test
+  void mirrorReconnectsAfterARestartOfPostgres(@TempDir Path postgresDirectory) throws Exception {
+    assumeTrue(PostgresServer.isInstalled(), "PostgreSQL is not installed");
+    cluster =
+        LocalCluster.start(
+            TestClusters.createOptions(directory.resolve("cluster"), 1).setSitesStarted(false));
+    try (PostgresServer postgres = new PostgresServer(postgresDirectory)) {
+      startConsumer(postgres);
+      Process consumer = consumers.getFirst();
+      waitForSchema(postgres);
+
+      for (String mode : List.of("fast", "immediate")) {
+        postgres.stopServer(mode);
+        commitBatch();
+        postgres.startServer();
+        waitUntil(
+            "the mirror is current, or has exited",
+            () -> !consumer.isAlive() || postgres.queryLongs(MIRRORED_CSNS).equals(csns));
+        assertThat(consumer.isAlive()).as("the mirror runs after a stop in mode " + mode).isTrue();
+      }
+
+      // No new connection cures this error.
+      try (java.sql.Connection connection = DriverManager.getConnection(postgres.getUrl())) {
+        connection.createStatement().execute("ALTER TABLE oxbow_writes DROP COLUMN detail");
+      }
+      commitBatch();
+      waitUntil("the mirror has exited", () -> !consumer.isAlive());
+      assertThat(consumer.exitValue()).isOne();
+    }
+  }
+
+  private static void waitForSchema(PostgresServer postgres) {
+    waitUntil(
+        "the schema exists",
+        () ->
+            !postgres
+                .queryLongs("SELECT 1 FROM pg_tables WHERE tablename = 'oxbow_cursor'")
+                .isEmpty());
   }
 
   private void restoreToLastCsn(Path archive, Path data, int generation) {

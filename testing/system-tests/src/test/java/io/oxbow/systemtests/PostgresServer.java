@@ -38,7 +38,16 @@ final class PostgresServer implements AutoCloseable {
     }
     runProgram(
         "initdb", "--no-sync", "--auth=trust", "--username=oxbow", "--encoding=UTF8", "--locale=C");
+    startServer();
+  }
+
+  void startServer() throws IOException, InterruptedException {
     runProgram("pg_ctl", "start", "--log=server.log", "--options=-h 127.0.0.1 -k '' -p " + port);
+  }
+
+  /** Stops the server in a {@code mode} of {@code pg_ctl stop}. */
+  void stopServer(String mode) throws IOException, InterruptedException {
+    runProgram("pg_ctl", "stop", "--mode=" + mode);
   }
 
   static boolean isInstalled() throws IOException {
@@ -65,7 +74,7 @@ final class PostgresServer implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try {
-      runProgram("pg_ctl", "stop", "--mode=immediate");
+      stopServer("immediate");
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -110,6 +110,29 @@ final class RemovedNodeRecoveryTest extends RecoveryTestBase {
     assertThat(getStatus()).containsEntry("incomplete_nodes", List.of());
   }
 
+  /** Node c has dropped nothing itself, but it missed the receipts that the others dropped. */
+  @Test
+  void remainingNodeIsListedForWritesThatRemovedNodesDropped() {
+    startFleet(
+        SettingsRecords.replaceComponents(SETTINGS, Map.of("siteRetainedWriteBytes", 16L << 10)));
+    fleet.simulation.runFor(10_000);
+    fleet.killNodes(List.of(NODE_C));
+    for (int sequence = 1; sequence <= 400; sequence++) {
+      fleet.commitWrite(NODE_A, createReceipt("a", sequence, 1));
+    }
+    fleet.simulation.runFor(10_000);
+    fleet.startNodes(List.of(NODE_C));
+    fleet.simulation.runFor(10_000);
+    Map<String, Object> site = replaceNodes(List.of(NODE_A, NODE_B), List.of(NODE_C));
+
+    var restore = restoreGroup();
+    commitCall("hq-1", "put_site", site);
+    recoverHistory(restore, 20);
+
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isLessThan(500);
+    assertThat(getStatus()).containsEntry("incomplete_nodes", List.of(NODE_C));
+  }
+
   @Test
   void removalDoesNotDuplicateWritesOfPrunedOrigins() {
     startFleetWithQuotaForOneCopy();

@@ -194,6 +194,7 @@ public final class CommitNode implements NodeService {
                 readers,
                 forwarder,
                 () -> admission.isLeader() && !recovery.hasPendingReplay(),
+                () -> admission.getReports().listHeldSets(state.getApplied().catalog()),
                 log::getQuorumWallClockMillis,
                 seals::getEndedRoundCount))
         .start();

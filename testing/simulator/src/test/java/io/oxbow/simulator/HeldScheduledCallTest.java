@@ -6,6 +6,7 @@ import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.commit.PendingRestore;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import java.nio.file.Path;
@@ -74,6 +75,37 @@ final class HeldScheduledCallTest extends RecoveryTestBase {
     assertThat(hasOffer()).isFalse();
   }
 
+  /** The site follows the history. Its new write waits at the leader for a missing report. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void callOfASiteWithADelayedUploadFollowsItsWrites(boolean changesLeader) {
+    backUpOffer(NODE_A, 4 * OFFER_LIFETIME_MILLIS);
+    fleet.commitWrite(OTHER_NODE, createReceipt("roaming", 1, 1));
+    runbook.waitForCommonStock();
+    fleet.cutSite(OTHER_SITE);
+    PendingRestore restore = restoreGroup();
+    fleet.simulation.runFor(10_000);
+    WriteRequest check = createCheck("roaming", 2);
+    fleet.submitWrite(NODE_A, check, 0);
+    recoverHistory(restore, 3);
+    fleet.simulation.runFor(10_000);
+    assertThat(hasOffer(1)).isTrue();
+    fleet.simulation.runFor(4 * OFFER_LIFETIME_MILLIS);
+    if (changesLeader) {
+      List<String> leaders =
+          RestoreRunbook.MEMBERS.stream().filter(name -> fleet.getStatus(name).leader()).toList();
+      fleet.killNodes(leaders);
+      fleet.simulation.runFor(20_000);
+      fleet.startNodes(leaders);
+    }
+
+    network.healAll();
+    fleet.simulation.runFor(60_000);
+
+    assertThat(fleet.commitWrite(NODE_A, check).isRejected()).isFalse();
+    assertThat(hasOffer(2)).isFalse();
+  }
+
   @Test
   void callOfASiteThatFollowsRunsAlthoughAnotherIsHeld() {
     backUpOffer(THIRD_NODE);
@@ -106,6 +138,10 @@ final class HeldScheduledCallTest extends RecoveryTestBase {
   }
 
   private void backUpOffer(String offerNode) {
+    backUpOffer(offerNode, OFFER_LIFETIME_MILLIS);
+  }
+
+  private void backUpOffer(String offerNode, long lifetimeMillis) {
     startFleet(SETTINGS);
     for (String definition : DEFINITIONS) {
       commitCall(
@@ -116,7 +152,7 @@ final class HeldScheduledCallTest extends RecoveryTestBase {
     runbook.waitForCommonStock();
     long nowMillis =
         fleet.simulation.getNode("hq-1").getEnvironment().getClock().getWallClockMillis();
-    String due = Instant.ofEpochMilli(nowMillis + OFFER_LIFETIME_MILLIS).toString();
+    String due = Instant.ofEpochMilli(nowMillis + lifetimeMillis).toString();
     commitCall(offerNode, "create_offer", Map.of("partition", "global", "id", "o1", "due", due));
     runbook.waitForCommonStock();
     runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
@@ -138,7 +174,11 @@ final class HeldScheduledCallTest extends RecoveryTestBase {
   }
 
   private boolean hasOffer() {
-    return !fleet.submitWrite("hq-1", createCheck("probe", 1), 0).isRejected();
+    return hasOffer(1);
+  }
+
+  private boolean hasOffer(long sequence) {
+    return !fleet.submitWrite("hq-1", createCheck("probe", sequence), 0).isRejected();
   }
 
   private static WriteRequest createCheck(String session, long sequence) {

@@ -129,6 +129,7 @@ final class MemberSession {
       if (status == Status.SKIPPED) {
         closeLink(memberName);
       } else {
+        gate.recordExecution();
         reply.addExecutedUploadIds(id);
         scheduleReply();
       }

@@ -38,7 +38,12 @@ final class PredecessorGate {
    */
   private Map<SessionKey, Long> passedSequences = new HashMap<>();
 
-  private boolean isHeld;
+  /** The added blocks without a result, and how many of the first of them have had to wait. */
+  private int pendingBlockCount;
+
+  private int delayedBlockCount;
+
+  private boolean awaitsPredecessor;
   private boolean isClosed;
 
   PredecessorGate(
@@ -52,13 +57,23 @@ final class PredecessorGate {
     this.onPassed = onPassed;
   }
 
-  /** Returns whether the first block waits for a predecessor. */
+  /** Returns whether a block has waited for a predecessor, and has not run yet. */
   boolean isHeld() {
-    return isHeld;
+    return delayedBlockCount > 0;
+  }
+
+  /** Records that the oldest passed block has run. */
+  void recordExecution() {
+    pendingBlockCount--;
+    delayedBlockCount = Math.max(0, delayedBlockCount - 1);
   }
 
   void addBlock(Submission block) {
     waitingBlocks.add(block);
+    pendingBlockCount++;
+    if (awaitsPredecessor) {
+      delayedBlockCount = pendingBlockCount;
+    }
     if (waitingBlocks.size() == 1) {
       advanceQueue();
     }
@@ -97,7 +112,8 @@ final class PredecessorGate {
       return;
     }
     if (blockSequences == null) {
-      isHeld = true;
+      awaitsPredecessor = true;
+      delayedBlockCount = pendingBlockCount;
       loop.schedule(RETRY_MILLIS, this::advanceQueue);
     } else {
       blockSequences.forEach((session, last) -> passedSequences.merge(session, last, Math::max));
@@ -107,7 +123,7 @@ final class PredecessorGate {
   }
 
   private void passFirstBlock() {
-    isHeld = false;
+    awaitsPredecessor = false;
     onPassed.accept(waitingBlocks.remove());
   }
 

@@ -7,7 +7,9 @@ import io.oxbow.replication.wire.SiteSummary;
 import io.oxbow.runtime.Clock;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +97,18 @@ public final class SiteReports {
       csn = Math.min(csn, summary == null ? 0 : summary.getReport().getCsn());
     }
     return csn;
+  }
+
+  /** Returns the connected replica sets whose uploads a {@link PredecessorGate} has delayed. */
+  public Set<String> listHeldSets(Catalog catalog) {
+    Set<String> heldSets = new TreeSet<>();
+    for (SiteRecord site : catalog.getSites()) {
+      SiteSummary summary = findSummary(site.name());
+      if (summary != null && summary.getHeld() && summary.getConnected()) {
+        heldSets.add(site.replicaSet());
+      }
+    }
+    return heldSets;
   }
 
   List<SiteSummary> listSummaries() {

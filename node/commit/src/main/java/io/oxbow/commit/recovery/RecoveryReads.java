@@ -13,7 +13,6 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.Restores;
 import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.Verdict;
@@ -25,7 +24,6 @@ import io.oxbow.replication.wire.CsnRanges;
 import io.oxbow.replication.wire.ListedWrite;
 import io.oxbow.replication.wire.NodeReport;
 import io.oxbow.replication.wire.RecoveryTotals;
-import io.oxbow.replication.wire.SiteSummary;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.service.CommittedReads;
 import io.oxbow.service.Refusal;
@@ -42,7 +40,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -127,17 +124,7 @@ public final class RecoveryReads {
   }
 
   private Set<String> listHeldUploadSets(Catalog catalog) {
-    Set<String> heldSets = new TreeSet<>();
-    for (SiteRecord site : catalog.getSites()) {
-      SiteSummary summary = admission.getReports().findSummary(site.name());
-      if (summary != null
-          && summary.getHeld()
-          && summary.getConnected()
-          && !admission.hasAllReports()) {
-        heldSets.add(site.replicaSet());
-      }
-    }
-    return heldSets;
+    return admission.hasAllReports() ? Set.of() : admission.getReports().listHeldSets(catalog);
   }
 
   private static Map<String, Object> describeStatus(

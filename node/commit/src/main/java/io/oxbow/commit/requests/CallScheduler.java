@@ -34,6 +34,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,7 @@ public final class CallScheduler {
    * What the scheduler uses of its member.
    *
    * @param isEnabled whether the member leads, and no recovered write is about to run
+   * @param heldUploadSets the replica sets whose uploads wait for a missing report of a recovery
    * @param quorumClockMillis the time that a majority of the members' wall clocks have reached
    * @param endedRoundCounts for a replica set, at most the round of its seal; called on a reader
    */
@@ -72,6 +74,7 @@ public final class CallScheduler {
       Executor readers,
       WriteForwarder forwarder,
       BooleanSupplier isEnabled,
+      Supplier<Set<String>> heldUploadSets,
       LongSupplier quorumClockMillis,
       ToLongFunction<String> endedRoundCounts) {}
 
@@ -137,6 +140,7 @@ public final class CallScheduler {
     }
     Set<String> excludedSites = new HashSet<>(busySites);
     excludedSites.addAll(passedSites);
+    Set<String> heldUploadSets = components.heldUploadSets().get();
     long nowMillis = components.quorumClockMillis().getAsLong();
     Predicate<Deadline> isDue =
         components.isEnabled().getAsBoolean() ? deadline -> isDue(deadline, nowMillis) : _ -> false;
@@ -148,7 +152,9 @@ public final class CallScheduler {
               Step step =
                   components
                       .state()
-                      .readView(view -> findDueCalls(view, afterKey, isDue, excludedSites));
+                      .readView(
+                          view ->
+                              findDueCalls(view, afterKey, isDue, excludedSites, heldUploadSets));
               environment.getMainLoop().execute(() -> issueCalls(step));
             });
   }
@@ -157,11 +163,13 @@ public final class CallScheduler {
       StateView view,
       @Nullable RecordKey afterKey,
       Predicate<Deadline> isDue,
-      Set<String> excludedSites) {
+      Set<String> excludedSites,
+      Set<String> heldUploadSets) {
     Map<String, List<RecordKey>> dueKeysBySite = new TreeMap<>();
     Set<String> passed = new HashSet<>();
     Catalog catalog = components.state().getApplied().catalog();
-    Set<String> heldSets = readHeldSets(view, catalog);
+    Set<String> heldSets = new HashSet<>(heldUploadSets);
+    heldSets.addAll(readHeldSets(view, catalog));
     RecordKey position = afterKey;
     int dueCount = 0;
     for (int budget = MAX_STEP_RECORD_COUNT; budget > 0 && dueCount < MAX_STEP_CALL_COUNT; ) {

@@ -383,9 +383,19 @@ public final class OxbowClient {
 
   /** Runs an operator's command on one commit node. It is never sent twice. */
   public JsonNode runAdminCommand(String command, Map<String, ?> arguments) {
+    return runAdminCommand(command, arguments, Duration.ZERO);
+  }
+
+  /**
+   * Waits {@code executionTimeout} longer for the answer. A node that refuses the command or is
+   * down is tried only for the request timeout.
+   */
+  public JsonNode runAdminCommand(
+      String command, Map<String, ?> arguments, Duration executionTimeout) {
     return fetchReply(
         HttpCall.create(JsonNode.class, "POST", "/v1/admin/%s", command)
             .withBody(Json.encodeValue(arguments))
+            .withServiceTime(executionTimeout)
             .withoutRetries());
   }
 

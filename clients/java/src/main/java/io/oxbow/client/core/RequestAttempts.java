@@ -269,6 +269,10 @@ final class RequestAttempts<T> implements Cancellable {
       failRequest();
     } else if (attemptCount < pool.nodeNames.size()) {
       scheduleTimer(0);
+    } else if (request.getEffect() == Request.Effect.NOT_IDEMPOTENT
+        && getRemainingNanos() <= request.getServiceNanos()) {
+      // No attempt is open. The service time, which may be hours, is for one that runs.
+      failRequest();
     } else {
       scheduleTimer(Math.max(backoffNanos, response.retryAfterNanos()));
       backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);

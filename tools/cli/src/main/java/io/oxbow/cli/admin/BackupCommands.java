@@ -5,13 +5,9 @@ import io.oxbow.api.WriteReply;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
-import io.oxbow.client.ClientOptions;
-import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
-import io.oxbow.client.View;
 import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.commit.archive.UndoneCsns;
-import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Histories;
 import io.oxbow.fleet.CatalogAdmin;
 import io.oxbow.fleet.GroupFounder;
@@ -170,12 +166,8 @@ final class BackupCommands {
     @Override
     public void run() {
       String target = directory.toAbsolutePath().toString();
-      ClientOptions options = connection.createSingleNodeOptions();
-      // A backup starts with a latest read too, and would repeat its refusal for the copy's
-      // timeout.
-      var _ = new OxbowClient(options).scanPage(Catalog.SYSTEM_PARTITION, "", null, 1, View.LATEST);
       GroupCommands.runCommand(
-          options,
+          connection.createSingleNodeOptions(),
           "backup",
           baseDirectory == null
               ? Map.of("directory", target)

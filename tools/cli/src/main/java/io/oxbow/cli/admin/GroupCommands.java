@@ -160,11 +160,10 @@ final class GroupCommands {
   /** Runs one of a node's admin commands, and prints its result. */
   static void runCommand(
       ClientOptions options, String command, Map<String, ?> arguments, Output output) {
-    // The short timeout reports a node that is down; the command itself may take hours.
-    new OxbowClient(options).getStatus();
-    JsonNode result =
-        new OxbowClient(options.setRequestTimeout(COPY_TIMEOUT))
-            .runAdminCommand(command, arguments);
+    OxbowClient client = new OxbowClient(options);
+    // The short timeout reports a node that is silent; the command itself may take hours.
+    client.getStatus();
+    JsonNode result = client.runAdminCommand(command, arguments, COPY_TIMEOUT);
     String outcome =
         result.path("changed").asBoolean(true) ? " is done" : " has nothing left to do";
     output.printResult(command + outcome + (result.isEmpty() ? "." : ": " + result), result);

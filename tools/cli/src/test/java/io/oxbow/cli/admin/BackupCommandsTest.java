@@ -1,6 +1,7 @@
 package io.oxbow.cli.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -13,25 +14,73 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+@Timeout(60)
 class BackupCommandsTest {
-  @Test
-  @Timeout(60)
-  void backupFailsAtAMemberThatIsNotReady(@TempDir Path directory) throws IOException {
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private static final String NOT_READY =
+      "{\"status\": 503, \"code\": \"not_ready\", \"detail\": \"removed\", \"retry_safe\": true}";
+
+  private final StringWriter errors = new StringWriter();
+  @TempDir private Path directory;
+  private HttpServer server;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/v1/status", exchange -> sendReply(exchange, 200, "{}"));
-    server.createContext(
-        "/",
-        exchange ->
-            sendReply(
-                exchange,
-                503,
-                "{\"status\": 503, \"code\": \"not_ready\", \"detail\": \"removed\", \"retry_safe\": true}"));
     server.start();
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
+
+  @Test
+  void backupFailsAtAMemberThatIsNotReady() throws IOException {
+    server.createContext("/", exchange -> sendReply(exchange, 503, NOT_READY));
+
+    assertThat(runBackup()).isOne();
+    assertThat(errors.toString()).contains("not_ready");
+  }
+
+  @Test
+  void backupFailsAtAMemberThatRefusesOnlyTheCommand() throws IOException {
+    server.createContext("/", exchange -> sendReply(exchange, 200, "{\"records\": []}"));
+    server.createContext("/v1/admin", exchange -> sendReply(exchange, 503, NOT_READY));
+
+    assertThat(runBackup()).isOne();
+    assertThat(errors.toString()).contains("not_ready");
+  }
+
+  @Test
+  void copyAfterARefusalMayOutlastTheTimeout() throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    server.createContext("/", exchange -> sendReply(exchange, 200, "{\"records\": []}"));
+    server.createContext(
+        "/v1/admin",
+        exchange -> {
+          if (requestCount.incrementAndGet() == 1) {
+            sendReply(exchange, 503, NOT_READY);
+          } else {
+            CompletableFuture.runAsync(() -> {}, delayedExecutor(8, TimeUnit.SECONDS)).join();
+            sendReply(exchange, 200, "{\"csn\": 40}");
+          }
+        });
+
+    assertThat(runBackup()).isZero();
+    assertThat(requestCount).hasValue(2);
+  }
+
+  private int runBackup() throws IOException {
     String[] arguments = {
       "admin",
       "backup",
@@ -40,15 +89,9 @@ class BackupCommandsTest {
       "--url=http://localhost:" + server.getAddress().getPort(),
       "--token-file=" + Files.writeString(directory.resolve("token"), "token")
     };
-    StringWriter errors = new StringWriter();
     try (PrintWriter writer = new PrintWriter(errors)) {
-      assertThat(OxbowCommand.createCommandLine(arguments).setErr(writer).execute(arguments))
-          .isOne();
-    } finally {
-      server.stop(0);
+      return OxbowCommand.createCommandLine(arguments).setErr(writer).execute(arguments);
     }
-
-    assertThat(errors.toString()).contains("not_ready");
   }
 
   private static void sendReply(HttpExchange exchange, int status, String json) throws IOException {

@@ -2,6 +2,7 @@ package io.oxbow.systemtests;
 
 import static io.oxbow.systemtests.Commands.runForError;
 import static io.oxbow.systemtests.Commands.runForJson;
+import static io.oxbow.systemtests.Commands.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -18,7 +19,14 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -92,6 +100,43 @@ class RetireSiteTest {
 
       runForJson("admin revoke --principal node:site-001-c --force " + options);
       runForJson("admin retire-site site-002 " + options);
+    } finally {
+      runForJson("cluster stop --dir %s", cluster);
+    }
+  }
+
+  /** Each expiry requests further rounds, so the replica set always has a pending seal. */
+  @Test
+  void expiriesOfAPeerSiteDoNotBlockTheRetirement() {
+    Path cluster = directory.resolve("cluster");
+    runForJson(
+        "cluster start --dir %s --sites 2 --peers site-001,site-002 --base-port 0 --jvm-option hq=%s --jvm-option sites=%s",
+        cluster, TestClusters.QUICK_START_OPTION, TestClusters.QUICK_START_OPTION);
+    try (ScheduledExecutorService scanner = Executors.newSingleThreadScheduledExecutor()) {
+      String options = " --node site-001-a --dir " + cluster;
+      runForJson("write receive_stock partition=global sku=A quantity=1000000" + options);
+      ScheduledFuture<?> reservations =
+          scanner.scheduleWithFixedDelay(
+              () ->
+                  runForJson(
+                      "write reserve_stock partition=global sku=A quantity=1 reservation_id=%s expires_at=%s"
+                          + options,
+                      UUID.randomUUID(),
+                      Instant.now().plusSeconds(2)),
+              0,
+              100,
+              TimeUnit.MILLISECONDS);
+      waitUntil(
+          "an expiry awaits a seal",
+          () ->
+              runForJson("admin status --node hq-1 --dir %s", cluster)
+                  .findPath("has_scheduled_calls")
+                  .asBoolean());
+
+      JsonNode result = runForJson("admin retire-site site-002 --dir %s", cluster);
+
+      assertThat(result.path("retired").asText()).isEqualTo("site-002");
+      assertThat(reservations.state()).isEqualTo(Future.State.RUNNING);
     } finally {
       runForJson("cluster stop --dir %s", cluster);
     }

@@ -146,13 +146,22 @@ final class RetireSiteCommand implements Runnable {
             SEAL_TIMEOUT,
             () -> {
               StatusReply status = client.getStatus();
-              return status.csn() >= csn && findPendingSeal(status).isMissingNode();
+              return status.csn() >= csn && isSealedPastCatalog(status);
             });
     if (!isSealed) {
       throw new CommandException(
           "%s is now read-only, but its replica set is not sealed: %s; repeat this command, or restore its rights with `oxbow admin apply-topology`"
               .formatted(siteName, findPendingSeal(client.getStatus())));
     }
+  }
+
+  /**
+   * Ignores the rounds that only scheduled calls await, since a peer site may keep adding calls.
+   */
+  private boolean isSealedPastCatalog(StatusReply status) {
+    JsonNode seal = findPendingSeal(status);
+    return seal.isMissingNode()
+        || seal.required("sealed_csn").asLong() >= seal.required("requested_csn").asLong();
   }
 
   private JsonNode findPendingSeal(StatusReply status) {

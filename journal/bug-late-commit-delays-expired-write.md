@@ -1,12 +1,12 @@
 # A recovery ran an expired write after another site's write that had seen it
 
-**Open.** Release 0.4.0 has this bug too.
-
-- **Found by** an independent tester (a model) of recoveries, on real processes: 3 of 3 runs.
+- **Found by** an independent tester (a model) of recoveries, on real processes: 3 of 3 runs, and with release 0.4.0 too.
 - **Symptom.** Node c returned with a backlog and an upload of 32 kbit/s. Meanwhile its peer committed a reservation of 6 of 10 units, and another site saw that and got 4. The rest of the backlog committed later.
   The reservations' verdicts expired. After a restore and a recovery with no node missing, the second reservation took 10, and the first got `insufficient_stock`.
-- **Likely cause**, from the code and not confirmed. `CsnEstimates.addCommit` makes a known CSN a lower bound for every later stamp of any origin. The backlog has earlier stamps than the peer's write, but committed later.
-- **Not tried.** Apply a known CSN only to the writes whose causal past includes it.
-- **Test.** `CsnEstimatesTest.lateCommitOfAPeerKeepsTheOrderOfTwoSites`, expected to fail. It is only a unit test of `CsnEstimates`, on the order of node c's log as inferred from the scenario: it shows the wrong estimate, not the wrong recovery.
-- **Attempts at a simulator test.** With all nodes reporting, the simulator kept the order, also when a backlog of 40 writes at 4,000 bytes/s committed after both writes. In no run did the backlog commit partly before and partly after them, as it did on real processes.
-  A recovery runs the copy with the lowest estimate, so node c's estimate alone does not explain the symptom. Why its peers' copies did not run first is unknown; check a fix on real processes.
+- **Cause.** A build that logged each [estimate](bug-expired-writes-run-too-early.md) showed it. The reservation had committed at CSN 133, and all three nodes estimated 139, the CSN of the backlog's last write.
+  That is harmless at node c, since the lowest estimate runs. But c had copied its single-disk writes to both peers, and a report reads such a copy before the live log. So even the accepting node took the backlog for writes that it had seen.
+- **Fix.** A copied entry bounds no write of the node's own log, unless a copy has entries of that write's origin. Such an origin is another node's, whose estimates must not fall below the accepting node's.
+  A copy is recognised by its log position, so stored data needs no change.
+- **Cost.** A report keeps a second map of up to 65,536 stamps. The estimate can still be too high if the accepting node's disk is replaced, and each other node got the backlog before the write. That also holds for a node that accepted writes while it copied a peer's log to its new disk.
+- **Why the checks missed it.** The seeds compare no order between sessions once verdicts have expired. In the directed attempts only one peer got the copy, so the other's estimate ran.
+- **Test.** `ExpiredOrderTest.lateCommitOfAPeerKeepsTheOrderOfTwoSites`, `CsnEstimatesTest`.

@@ -9,11 +9,16 @@ import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.runtime.Channel;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.WriteResult;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -126,6 +131,54 @@ final class ExpiredOrderTest extends RecoveryTestBase {
     expireVerdicts(OTHER_NODE, reservation);
 
     assertReservationIsRecovered();
+  }
+
+  /**
+   * Node c's write has an earlier stamp than the receipt, but commits after the other site has seen
+   * that. Both of its peers get a copy of it, which their reports read before their own logs.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateCommitOfAPeerKeepsTheOrderOfTwoSites(boolean truncatesLog) {
+    network.isolate(List.of(NODE_C));
+    fleet.simulation.runFor(10_000);
+    fleet.submitWrite(NODE_C, createReceipt("backlog", 1, 1), 0);
+    commitFillers("before", 3);
+    fleet.commitWrite(NODE_A, RECEIPT);
+    fleet.waitUntil(() -> fleet.readStock(OTHER_NODE, ReadView.COMMITTED) == 600);
+    WriteRequest reservation = createReservation("b", 1, 600);
+    fleet.commitWrite(OTHER_NODE, reservation);
+    // Without an acknowledgement, node c sends its copy to the other peer too.
+    network.interceptMessages(
+        Channel.RECOVERY,
+        (message, send) -> {
+          if (!isChunkAcknowledgement(message)) {
+            send.accept(message);
+          }
+        });
+    network.healAll();
+    fleet.simulation.runFor(45_000);
+    network.interceptMessages(Channel.RECOVERY, (message, send) -> send.accept(message));
+    fleet.commitWrite(NODE_A, createReservation("rest", 1, 1));
+    commitFillers("after", truncatesLog ? 200 : 0);
+    expireVerdicts(NODE_A, RECEIPT);
+    expireVerdicts(OTHER_NODE, reservation);
+
+    assertReservationIsRecovered();
+  }
+
+  private void commitFillers(String session, int writeCount) {
+    for (int sequence = 1; sequence <= writeCount; sequence++) {
+      fleet.commitWrite(NODE_A, WriteRequest.createCall(session, sequence, "noop", Map.of()));
+    }
+  }
+
+  private static boolean isChunkAcknowledgement(byte[] message) {
+    try {
+      return Envelope.parseFrom(message).getRecovery().hasChunkAcknowledged();
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError(e);
+    }
   }
 
   /** Acknowledges the session's verdicts through {@code last}, and waits until they are gone. */

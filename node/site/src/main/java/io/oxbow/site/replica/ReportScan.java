@@ -203,7 +203,7 @@ public final class ReportScan implements AutoCloseable {
     Verdict verdict = stored == null ? null : stored.run().findVerdict(write.getSequence());
     if (stored != null && verdict != null) {
       if (isCommitted) {
-        estimates.addCommit(stamp, verdict.csn());
+        estimates.addCommit(stamp, verdict.csn(), records.isCopy());
       }
       if (isCommitted && missedAuthorizations.isOmitted(write, verdict.csn())) {
         missedAuthorizations.addWrite(stamp, write);
@@ -250,7 +250,7 @@ public final class ReportScan implements AutoCloseable {
           .setVerdict(ReportCodec.encodeVerdict(listed))
           .setReusesSequence(listed != null && listed.hasReason("sequence_reused"))
           .setWasRejected(listed == null && write.getPredictedOutcome() == Outcome.CONFLICT)
-          .setOrderCsn(estimates.estimateCsn(stamp, write, listed))
+          .setOrderCsn(estimates.estimateCsn(stamp, write, listed, records.isCopy()))
           .setRunVersion(Long.MAX_VALUE);
     } else {
       VersionVector uploaded = scope.uploadedVector();

@@ -5,6 +5,7 @@ import io.oxbow.storage.Disk;
 import io.oxbow.storage.LogPrefixReader;
 import io.oxbow.storage.SegmentLog;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,21 +19,45 @@ public final class RetainedScan implements AutoCloseable {
   private final ArrayDeque<RetainedWrites.Batch> batches = new ArrayDeque<>();
   private final SegmentLog.Cursor tailCursor;
   private final long tailEndPosition;
+
+  /** Where the batch ends with which this node's own log began. */
+  private final long firstOwnBatchEndPosition;
+
   private @Nullable LogPrefixReader batchReader;
   private long batchEndPosition;
   private long batchCsn;
   private long damagedCsn;
+  private boolean isCopy;
 
   /** Reads the batches whose CSNs pass {@code isSelected}. */
   public RetainedScan(Disk disk, SiteStorage storage, LongPredicate isSelected) {
     this.disk = disk;
     retained = storage.getRetainedWrites();
-    retained.pinBatches().stream()
-        .filter(batch -> isSelected.test(batch.csn()))
-        .forEach(batches::add);
+    List<RetainedWrites.Batch> pinned = retained.pinBatches();
+    pinned.stream().filter(batch -> isSelected.test(batch.csn())).forEach(batches::add);
     SegmentLog tail = storage.getTailSegments();
     tailCursor = tail.scan(tail.getStartPosition());
     tailEndPosition = tail.getEndPosition();
+    firstOwnBatchEndPosition =
+        pinned.stream()
+            .mapToLong(this::readStartPosition)
+            .filter(position -> position > 0)
+            .findFirst()
+            .orElse(tail.getStartPosition());
+  }
+
+  private long readStartPosition(RetainedWrites.Batch batch) {
+    try (LogPrefixReader reader = new LogPrefixReader(disk, batch.getPath())) {
+      return reader.getPosition();
+    }
+  }
+
+  /**
+   * Returns whether the last record was copied from a peer. Each copied batch starts at position 0,
+   * whereas the batches and segments of the own log are consecutive.
+   */
+  public boolean isCopy() {
+    return isCopy;
   }
 
   /** Returns the CSN of the last record's batch, or {@code Long.MAX_VALUE} in the live segments. */
@@ -53,6 +78,7 @@ public final class RetainedScan implements AutoCloseable {
         batchReader = new LogPrefixReader(disk, batch.getPath());
         batchEndPosition = batchReader.getPosition() + batch.sizeBytes();
         batchCsn = batch.csn();
+        isCopy = batchReader.getPosition() == 0 && batchEndPosition != firstOwnBatchEndPosition;
       }
       byte[] record = batchReader.readNext();
       if (record != null) {
@@ -63,6 +89,7 @@ public final class RetainedScan implements AutoCloseable {
       batchReader = null;
     }
     batchCsn = Long.MAX_VALUE;
+    isCopy = false;
     return tailCursor.getPosition() < tailEndPosition ? tailCursor.readNext() : null;
   }
 

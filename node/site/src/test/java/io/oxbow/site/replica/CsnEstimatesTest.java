@@ -7,50 +7,55 @@ import io.oxbow.engine.Role;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteRequest;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class CsnEstimatesTest {
-  private static final long MAX_CSN = 200;
   private static final long BACKLOG_ORIGIN_ID = 3;
+  private static final long OWN_ORIGIN_ID = 1;
+  private static final Stamp BACKLOG_STAMP = new Stamp(40, BACKLOG_ORIGIN_ID, 0);
+  private static final long BACKLOG_CSN = 140;
+  private static final long ACCEPTED_CSN = 129;
+
+  private final CsnEstimates estimates = new CsnEstimates(200);
 
   @Test
-  void earlierCommitOfAPeerKeepsTheOrderOfTwoSites() {
-    assertThat(estimateFirstWrite(120)).isLessThan(estimateSecondWrite());
+  void peersCopyDoesNotDelayAWriteOfTheOwnLog() {
+    estimates.addCommit(BACKLOG_STAMP, BACKLOG_CSN, /* isCopy= */ true);
+
+    assertThat(estimateCsn(OWN_ORIGIN_ID, /* isCopy= */ false)).isEqualTo(ACCEPTED_CSN);
   }
 
   @Test
-  void lateCommitOfAPeerKeepsTheOrderOfTwoSites() {
-    long firstCsn = estimateFirstWrite(140);
-    long secondCsn = estimateSecondWrite();
+  void writeFollowsAnEarlierEntryOfTheOwnLog() {
+    estimates.addCommit(BACKLOG_STAMP, BACKLOG_CSN, /* isCopy= */ true);
+    estimates.addCommit(BACKLOG_STAMP, BACKLOG_CSN, /* isCopy= */ false);
 
-    ExpectedFailure.expectFailure(
-        "late-commit-delays-expired-write", () -> assertThat(firstCsn).isLessThan(secondCsn));
+    assertThat(estimateCsn(OWN_ORIGIN_ID, /* isCopy= */ false)).isEqualTo(BACKLOG_CSN);
   }
 
-  /**
-   * Scans the log of the node with the backlog: its own write, which committed at {@code
-   * backlogCsn}, and then its peer's expired write, which has a later stamp and committed at 130.
-   */
-  private static long estimateFirstWrite(long backlogCsn) {
-    CsnEstimates estimates = new CsnEstimates(MAX_CSN);
-    estimates.addCommit(new Stamp(40, BACKLOG_ORIGIN_ID, 0), backlogCsn);
-    return estimates.estimateCsn(new Stamp(55, 1, 0), createWrite("site-001", 129), null);
+  /** The own log lacks the origin's earlier entry, which had committed before it could arrive. */
+  @Test
+  void writeFollowsACopiedEntryOfItsOrigin() {
+    estimates.addCommit(BACKLOG_STAMP, BACKLOG_CSN, /* isCopy= */ true);
+
+    assertThat(estimateCsn(BACKLOG_ORIGIN_ID, /* isCopy= */ false)).isEqualTo(BACKLOG_CSN);
   }
 
-  /** The other site accepted its expired write after it had seen the commit at 130. */
-  private static long estimateSecondWrite() {
-    return new CsnEstimates(MAX_CSN)
-        .estimateCsn(new Stamp(1, 4, 0), createWrite("site-002", 130), null);
+  @Test
+  void copiedWriteFollowsAnEarlierCopiedEntry() {
+    estimates.addCommit(BACKLOG_STAMP, BACKLOG_CSN, /* isCopy= */ true);
+
+    assertThat(estimateCsn(2, /* isCopy= */ true)).isEqualTo(BACKLOG_CSN);
   }
 
-  private static Write createWrite(String site, long acceptedCsn) {
-    WriteRequest request = WriteRequest.createCall(site, 1, "noop", Map.of());
-    return Write.create(
-        request.withCsns(acceptedCsn, 0),
-        new Caller("scanner", "scanner-1", Role.SCANNER, "a"),
-        site,
-        1);
+  private long estimateCsn(long originId, boolean isCopy) {
+    Write write =
+        Write.create(
+            WriteRequest.createCall("s", 1, "noop", Map.of()).withCsns(ACCEPTED_CSN, 0),
+            new Caller("scanner", "scanner-1", Role.SCANNER, "a"),
+            "site-001",
+            1);
+    return estimates.estimateCsn(new Stamp(55, originId, 0), write, null, isCopy);
   }
 }

@@ -10,7 +10,6 @@ import io.oxbow.engine.Role;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.value.Values;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
@@ -119,11 +118,8 @@ class CountTest {
     second.deferCall("receive_stock", "'sku':'A','quantity':4");
     assertThat(store.commitWrites(second)).containsExactly("APPLIED");
 
-    var verdicts = store.commitWrites(cut);
-
-    ExpectedFailure.expectFailure(
-        "fifth-site-rejects-counts",
-        () -> assertThat(verdicts).containsExactly("APPLIED concurrent_count@site"));
+    assertThat(store.commitWrites(cut)).containsExactly("APPLIED concurrent_count@site");
+    assertThat(store.getRecord("site", "stock/A")).containsEntry("available", 13L);
   }
 
   @Test

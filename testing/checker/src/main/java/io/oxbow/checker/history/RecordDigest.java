@@ -22,11 +22,18 @@ public final class RecordDigest {
           "holder_principal",
           "holder_site");
 
+  /** The records with the entries that no longer fit into {@code deferred_writes}. */
+  private static final String OPAQUE_KEY_PREFIX = "defer~";
+
   private long recordCount;
   private long digest;
   private long opaqueDigest;
 
   public void addRecord(String key, Map<String, Object> value) {
+    if (isOpaqueRecord(key)) {
+      opaqueDigest += hashEntry(key, value);
+      return;
+    }
     recordCount++;
     digest += hashEntry(key, removeOpaqueFields(value));
     for (String field : OPAQUE_FIELDS) {
@@ -34,6 +41,11 @@ public final class RecordDigest {
         opaqueDigest += hashEntry(List.of(key, field), value.get(field));
       }
     }
+  }
+
+  /** Returns whether the model lacks the record, which only replicas can be compared by. */
+  public static boolean isOpaqueRecord(String key) {
+    return key.startsWith(OPAQUE_KEY_PREFIX);
   }
 
   /** Returns the fields of a record that the digest covers and the model reproduces. */

@@ -222,9 +222,18 @@ public final class FinalAudit {
       records.forEach(record -> digest.addRecord(record.key(), record.value()));
       if (isRecordedInFull) {
         records.forEach(record -> goods.addRecord(record.key(), record.value()));
+        List<ReadRecord> modelled =
+            records.stream().filter(record -> !RecordDigest.isOpaqueRecord(record.key())).toList();
         driver.recordEvent(
             new Read(
-                node.name(), false, partition, "", Extent.PAGE, csn, records, SessionContext.NONE));
+                node.name(),
+                false,
+                partition,
+                "",
+                Extent.PAGE,
+                csn,
+                modelled,
+                SessionContext.NONE));
       }
       after = page.getText("next");
     } while (!after.isEmpty());

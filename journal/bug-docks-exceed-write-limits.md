@@ -1,11 +1,16 @@
 # Two large changes of docks no longer fit one write
 
-This bug is open.
+This bug is partly open.
 
 - **Found by** a review (by a model) of the promises. Release 0.2.0 took both writes.
-- **Symptom.** `set_docks` refuses 501 to 1,000 docks. Deleting about 1,000 bookings of one dock's day in one write gets `limit_exceeded`. Neither changes anything.
-- **Cause.** One execution may access 1,024 records. A [search across midnight](bug-freight-limits-disagree.md) reads two for each dock, so a longer list would break `book_next_slot`.
-  A rule cannot read all deleted bookings to [free their slots at once](import-limits.md#deleting-many-bookings-of-one-day), so it rewrites the day for each, which exceeds the 32 MiB of a write's rules.
-- **Left to try.** No fix was built. The limits decide verdicts, so higher ones need a new command version. Within them, a dock's day could repeat the next day's entries, so that a search reads one record for each dock.
-  That changes every stored day, and would make a deletion costlier.
-- **Tests.** `SearchTest.partitionCanListAThousandDocks` and `LargeDockDayTest.bookingsOfAFullDayCanBeDeletedInOneWrite`, which are expected to fail.
+- **Symptom.** `set_docks` refused 501 to 1,000 docks. Deleting about 1,000 bookings of one dock's day in one write got `limit_exceeded`. Neither changed anything.
+- **Cause.** A [search across midnight](bug-freight-limits-disagree.md) reads two records for each dock, and an execution could use 1,024. Finding a used record, and the earliest slot, also took quadratic steps.
+  A rule rewrites the day for each deleted booking, and every rewrite counted towards the 32 MiB of a write's rules, although only the last is kept.
+- **Fix.** A program of format 5 can use 2,048 records, finds them by hash beyond 32, and as a rule is charged only for a record's last value. Earlier programs keep their verdicts.
+  `book_next_slot` finds the earliest start in groups. A cheaper filter cut the steps of 1,000 deletions with 36-byte ids from 19.0 to 13.8 million, and all 1,440 of a day take 28.5 of the 32 million.
+- **What is open.** Those steps still grow with the product of deletions and the day's bytes. With 128-byte ids, 1,000 deletions commit and 1,440 do not. Two writes do it.
+- **Rejected.** The first deletion could drop every entry whose booking is absent. A rule cannot tell those from entries whose booking does not exist yet, which must block their slots.
+- **Cost.** Program format 5.
+- **Why the checks missed it.** They had few docks, and deleted few bookings.
+- **Tests.** `SearchTest.everyDockListCanBeSearchedAcrossMidnight`, `ProcedureTest.programOfAnEarlierFormatKeepsItsLimitOfRecords` and `LargeDockDayTest.bookingsOfAFullDayCanBeDeletedInOneWrite`.
+  `bookingsOfAFullDayWithTheLongestIdsCanBeDeletedInOneWrite` is expected to fail.

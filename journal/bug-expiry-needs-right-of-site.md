@@ -1,11 +1,13 @@
-# A reservation does not expire once its site is retired or has lost the right
-
-This bug is open.
+# A reservation did not expire once its site was retired or had lost the right
 
 - **Found by** a review (by a model), as the rest of [a fix](bug-reservation-never-expires.md). Release 0.2.0 behaved alike.
-- **Symptom.** The expiry is listed as `scheduled_call_rejected`. The units stay reserved until a supervisor at headquarters releases them.
-- **Cause.** A scheduled call runs with the present rights of the site that scheduled it.
+- **Symptom.** The expiry was listed as `scheduled_call_rejected`. The units stayed reserved until a supervisor at headquarters released them.
+- **Cause.** A scheduled call ran with the present rights of the site that scheduled it.
+- **Fix.** The two expiry procedures have `run_with_former_rights`. The catalog already keeps a site's removed rights, also after its retirement, so the call gets those.
+  Its record lists the ones that the scheduling write lacked too, which stay denied. Only a program of format 5 has the option, so logged commands keep their effects, and no command version is needed.
 - **Rejected.** With the rights of headquarters, a site could import an order whose lines name any partition, and so add stock where it may not write.
-- **Left to try.** No fix was built. The call could store the partitions that its site could write when it was scheduled, and a procedure with `run_after_revocation` could run with those, except for one that another site now owns.
-  That changes the call's record and its execution, so it needs a new command version.
-- **Test.** `ScheduledCallTest.holdExpiresAfterItsSiteIsRetiredOrLosesTheRight`, which is expected to fail. It also checks the release.
+  The CSN of the scheduling write would be shorter than a list, but a recovery repeats a removal at another CSN.
+- **What stays.** A partition that another replica set now owns is not written, since its owner is promised that nobody else changes its predictions. That expiry is listed as before.
+- **Cost.** Program format 5 and link protocol 6. A call that an earlier pack scheduled has no list, and gets all former rights of its site. Expiries that were already rejected do not run again.
+- **Why the checks missed it.** It was the documented behaviour.
+- **Tests.** `ScheduledCallTest.holdExpiresAfterItsSiteIsRetiredOrLosesTheRight`, `holdOfACutSiteThatLostTheRightWaitsForItsPick` and `ExpiryRightsTest`.

@@ -10,7 +10,7 @@ pending timer does not match, and so the rule removed `expires_at`.
 **Fix.** The two expiry procedures have `run_after_revocation`; other calls are rejected as before. `reservation_rule` keeps `expires_at` and schedules the expiry of the new holding.
 
 Running the expiry with the rights of headquarters would also cover a retired or moved site. But an imported order can name any partition in its lines, so a site could then add stock where it may not write.
-That expiry is still rejected and listed, which is [an open bug](bug-expiry-needs-right-of-site.md).
+That expiry has [its own fix](bug-expiry-needs-right-of-site.md).
 
 **Cost.** One scheduled call for each imported reservation that expires. Reservations whose expiry 0.2.0 rejected or removed must be released by hand.
 

@@ -11,10 +11,4 @@ A review (by a model) found the manual's promises about imports narrower than th
 | 262,144 index entries in a write | It stays, since larger writes [ended all members](bug-index-entries-exhaust-members.md). No chunk of `oxbow import` reaches it |
 | 1,024 expiring reservations in a write | It stays. Release 0.2.0 took more, but they [never expired](bug-reservation-never-expires.md). No chunk of `oxbow import` reaches it |
 | An import that an earlier release began and converted differently is refused | It stays: [resuming it](bug-import-restarts-after-upgrade.md) would read one file by two sets of rules, and starting again repeats its calls |
-| Deleting most bookings of a very full day in one write | It is [an open bug](bug-docks-exceed-write-limits.md). See below |
-
-## Deleting many bookings of one day
-
-Release 0.2.0 left a deleted booking's slot blocked. Freeing it rewrites the day's record for each booking, and the rules of one write may handle 32 MiB. Deleting all 800 bookings of a day with 36-byte ids
-committed. Deleting 1,000 of a day with 1,000 or 1,440 got `limit_exceeded`, which changes nothing; smaller writes or `cancel_booking` do it. No fix was built. To rewrite the day once, one execution would have to read all of its bookings,
-which are more than 1,024. Counting only the last rewrite would leave the steps, which also grow with the product of deletions and entries.
+| Deleting most bookings of a very full day in one write | [Removed, except with long ids](bug-docks-exceed-write-limits.md) |

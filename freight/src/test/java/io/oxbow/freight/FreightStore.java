@@ -17,6 +17,7 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.RetryObservations;
 import io.oxbow.engine.Role;
+import io.oxbow.engine.ScheduledCalls;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.SplitRecords;
 import io.oxbow.engine.Write;
@@ -28,6 +29,7 @@ import io.oxbow.engine.value.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
@@ -204,6 +206,25 @@ final class FreightStore {
       return elements.stream().map(FreightStore::quoteStrings).toList();
     }
     return value instanceof String text ? "'" + text + "'" : value;
+  }
+
+  /** Runs the scheduled calls, due or not, until none is left. Returns their runs' verdicts. */
+  List<String> runScheduledCalls() {
+    Caller scheduler = new Caller("scheduler", "scheduler", Role.SCANNER, Catalog.HEADQUARTERS);
+    List<String> verdicts = new ArrayList<>();
+    while (true) {
+      Optional<RecordKey> call =
+          records.keySet().stream()
+              .filter(key -> key.getPartition().equals(ScheduledCalls.PARTITION))
+              .findFirst();
+      if (call.isEmpty()) {
+        return verdicts;
+      }
+      WriteRequest run =
+          ScheduledCalls.createRunRequest("schedule", SEQUENCE.incrementAndGet(), call.get());
+      verdicts.add(
+          formatVerdict(applyWrite(Write.create(run, scheduler, Catalog.HEADQUARTERS, 0))));
+    }
   }
 
   /** Returns the contested keys of the last write. */

@@ -77,19 +77,29 @@ class LargeDockDayTest {
         .isEqualTo("APPLIED");
   }
 
-  @Test
-  void bookingsOfAFullDayCanBeDeletedInOneWrite() throws Exception {
-    List<Entry> entries = createDay("a", 1000, 36, 0);
-    entries.forEach(this::storeBooking);
-    assertThat(importDay(store, entries)).isEqualTo("APPLIED");
-    Map<String, Object> deletions = new HashMap<>();
-    entries.forEach(entry -> deletions.put("booking/" + entry.id(), null));
+  @ParameterizedTest
+  @CsvSource({"1000,36", "1440,36", "1000,128"})
+  void bookingsOfAFullDayCanBeDeletedInOneWrite(int bookingCount, int idLength) throws Exception {
+    assertThat(deleteBookingsOfADay(bookingCount, idLength)).isEqualTo("APPLIED");
+    assertThat(store.getRecord("site", KEY)).isNull();
+  }
 
-    String verdict = FreightStore.formatVerdict(store.importRecords("site", deletions, false));
+  @Test
+  void bookingsOfAFullDayWithTheLongestIdsCanBeDeletedInOneWrite() throws Exception {
+    String verdict = deleteBookingsOfADay(1440, 128);
 
     assertThat(verdict).isIn("APPLIED", "limit_exceeded");
     ExpectedFailure.expectFailure(
         "docks-exceed-write-limits", () -> assertThat(verdict).isEqualTo("APPLIED"));
+  }
+
+  private String deleteBookingsOfADay(int bookingCount, int idLength) throws Exception {
+    List<Entry> entries = createDay("a", bookingCount, idLength, 0);
+    entries.forEach(this::storeBooking);
+    assertThat(importDay(store, entries)).isEqualTo("APPLIED");
+    Map<String, Object> deletions = new HashMap<>();
+    entries.forEach(entry -> deletions.put("booking/" + entry.id(), null));
+    return FreightStore.formatVerdict(store.importRecords("site", deletions, false));
   }
 
   @Test

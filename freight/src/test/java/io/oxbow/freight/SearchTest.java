@@ -1,18 +1,19 @@
 package io.oxbow.freight;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.WriteRefusedException;
-import io.oxbow.testkit.ExpectedFailure;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The procedures that find what they grant, and the attributes of records. */
 final class SearchTest {
@@ -135,34 +136,34 @@ final class SearchTest {
     store.assertVerdict("set_attributes", "'key': 'booking/absent'" + attributes, "unknown_record");
   }
 
-  @Test
-  void everyDockListCanBeSearchedAcrossMidnight() throws Exception {
+  /** Docks from {@code firstFreeIndex} on are free. Each other is free a second before the last. */
+  @ParameterizedTest
+  @CsvSource({"4,0", "128,0", "128,500", "128,991", "128,999"})
+  void everyDockListCanBeSearchedAcrossMidnight(int nameLength, int firstFreeIndex)
+      throws Exception {
     FreightStore supervisor = store.connectCaller("site", Role.SUPERVISOR);
-    String docks =
-        IntStream.range(0, 500)
-            .mapToObj(index -> "'D" + index + "'")
-            .collect(Collectors.joining(","));
+    List<String> names =
+        IntStream.range(0, 1000).mapToObj(("D%0" + (nameLength - 1) + "d")::formatted).toList();
+    String docks = names.stream().collect(Collectors.joining("','", "'", "'"));
     assertThatThrownBy(() -> supervisor.execute("set_docks", "'docks':['extra'," + docks + "]"))
         .hasMessageContaining("args.docks");
     supervisor.assertApplied("set_docks", "'docks':[" + docks + "]");
-    store.assertApplied(
+    for (int index = 0; index < firstFreeIndex; index++) {
+      store.assertApplied(
+          "book_dock",
+          "'booking_id':'b%d','dock':'%s','start':'2027-03-01T23:00:00Z','end':'%s'"
+              .formatted(
+                  index,
+                  names.get(index),
+                  Instant.parse("2027-03-02T01:00:00Z").minusSeconds(index)));
+    }
+
+    store.assertResult(
         "book_next_slot",
-        "'booking_id':'b','minutes':30,'earliest_start':'2027-03-01T23:45:00Z','latest_end':'2027-03-02T06:00:00Z'");
-  }
-
-  @Test
-  void partitionCanListAThousandDocks() {
-    FreightStore supervisor = store.connectCaller("site", Role.SUPERVISOR);
-    String docks =
-        IntStream.range(0, 1000)
-            .mapToObj(index -> "'D" + index + "'")
-            .collect(Collectors.joining(",", "'docks':[", "]"));
-
-    ExpectedFailure.expectFailure(
-        "docks-exceed-write-limits",
-        () ->
-            assertThatCode(() -> supervisor.assertApplied("set_docks", docks))
-                .doesNotThrowAnyException());
+        "'booking_id':'b','minutes':30,'earliest_start':'2027-03-01T23:45:00Z','latest_end':'2027-03-02T06:00:00Z'",
+        Outcome.APPLIED,
+        "{'dock':'%s','start':'2027-03-01T23:45:00Z','end':'2027-03-02T00:15:00Z'}"
+            .formatted(names.get(firstFreeIndex)));
   }
 
   private void createPallet(String id, String sku, String receivedAt) throws WriteRefusedException {

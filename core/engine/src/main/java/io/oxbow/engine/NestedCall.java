@@ -6,13 +6,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * A call that a built-in procedure runs as part of its own write.
  *
- * @param write the call, with the id of the enclosing write and the rights of its own site
+ * @param write the call, with the id of the enclosing write
+ * @param rights the site whose rights the call has, or null for those of headquarters
  * @param overridesOwners whether a call of headquarters may write partitions that have an owner
  * @param isScheduled whether it may be of a procedure with the role {@code scheduler}
  * @param completion turns the call's execution into that of the enclosing write
  */
 record NestedCall(
     Write write,
+    @Nullable SiteRecord rights,
     boolean overridesOwners,
     boolean isScheduled,
     UnaryOperator<Execution> completion) {

@@ -39,6 +39,7 @@ final class OverrideOwner extends BuiltInProcedure {
         ? null
         : new NestedCall(
             call,
+            /* rights= */ null,
             /* overridesOwners= */ true,
             /* isScheduled= */ false,
             each -> addCauses(catalog, principal, each));

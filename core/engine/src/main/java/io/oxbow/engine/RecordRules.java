@@ -26,6 +26,9 @@ final class RecordRules implements RecordReader {
   /** A rule sees an inline write as a call of this procedure. */
   private static final String IMPORT_PROCEDURE = "put_records";
 
+  /** Logged writes, whose rules have an earlier program format, must keep their verdicts. */
+  private static final int MIN_REFUNDING_FORMAT_VERSION = 5;
+
   private final Catalog catalog;
   private final Write write;
   private final RecordReader reader;
@@ -87,6 +90,9 @@ final class RecordRules implements RecordReader {
         if (transaction.getFrame().getTotalCostSteps() > maxCostSteps) {
           throw AbortException.createLimitExceeded(
               "the record rules' step count", ExecutionLimits.MAX_RULE_STEPS);
+        }
+        if (rule.procedure().getFormatVersion() >= MIN_REFUNDING_FORMAT_VERSION) {
+          refundReplacedEffects(ruleExecution);
         }
         addEffects(ruleExecution);
       }
@@ -176,8 +182,22 @@ final class RecordRules implements RecordReader {
     }
   }
 
+  /** The limit of bytes bounds the memory, which a replaced value no longer takes. */
+  private void refundReplacedEffects(Execution execution) {
+    for (int index = 0; index < execution.getEffectCount(); index++) {
+      RecordKey key = execution.getEffectKey(index);
+      if (effects.containsKey(key)) {
+        byteCount -= countBytes(key, effects.get(key));
+      }
+    }
+  }
+
+  private static int countBytes(RecordKey key, byte @Nullable [] value) {
+    return key.getEncoded().length + (value == null ? 0 : value.length);
+  }
+
   private byte @Nullable [] chargeRecord(RecordKey key, byte @Nullable [] value) {
-    byteCount += key.getEncoded().length + (value == null ? 0 : value.length);
+    byteCount += countBytes(key, value);
     if (byteCount > ExecutionLimits.MAX_RULE_BYTES) {
       throw AbortException.createLimitExceeded(
           "the record rules' byte count", ExecutionLimits.MAX_RULE_BYTES);

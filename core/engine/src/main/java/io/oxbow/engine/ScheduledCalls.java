@@ -7,12 +7,14 @@ import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,9 @@ public final class ScheduledCalls {
 
   /** The built-in procedure that runs a due call. No client can call it. */
   static final String RUN_PROCEDURE = "_run_scheduled";
+
+  /** The field of a call's record for {@link #listDeniedPartitions}; absent if there are none. */
+  private static final String DENIED_PARTITIONS = "denied_partitions";
 
   private static final HexFormat HEX = HexFormat.of();
 
@@ -93,10 +98,14 @@ public final class ScheduledCalls {
 
   /**
    * Returns {@code execution} with the records of {@code requests}, and the seals that they need.
+   *
+   * @param rights those with which {@code write} ran, or null for those of headquarters
    */
   static Execution addCalls(
+      Catalog catalog,
       Execution execution,
       Write write,
+      @Nullable SiteRecord rights,
       boolean overridesOwners,
       List<Request> requests,
       RecordReader reader) {
@@ -117,22 +126,50 @@ public final class ScheduledCalls {
                   HEX.toHexDigits(deadline.threshold()),
                   HEX.toHexDigits(write.computeIdHash()),
                   index);
+      List<String> deniedPartitions = listDeniedPartitions(catalog, rights, request);
       extended =
           extended.withEffectIfAbsent(
-              RecordKey.of(PARTITION, key), encodeCall(write, overridesOwners, request));
+              RecordKey.of(PARTITION, key),
+              encodeCall(write, overridesOwners, deniedPartitions, request));
     }
     return extended;
   }
 
-  private static byte[] encodeCall(Write write, boolean overridesOwners, Request request) {
-    return MapValues.joinMap(
-        Map.of(
-            "procedure", Values.fromJava(request.procedure()),
-            "args", request.args(),
-            "site", Values.fromJava(write.getSite()),
-            "principal", Values.fromJava(write.getSessionKey().getPrincipal()),
-            "role", Values.fromJava(write.getRole().name()),
-            "overrides_owners", Values.fromJava(overridesOwners)));
+  /**
+   * Returns the former write rights of its site that a call must not use, because the write that
+   * scheduled it lacked them too.
+   */
+  private static List<String> listDeniedPartitions(
+      Catalog catalog, @Nullable SiteRecord rights, Request request) {
+    if (rights == null || !runsWithFormerRights(catalog, request.procedure())) {
+      return List.of();
+    }
+    return rights.history().removedWritablePartitions().keySet().stream()
+        .filter(partition -> !rights.writablePartitions().contains(partition))
+        .sorted()
+        .toList();
+  }
+
+  private static boolean runsWithFormerRights(Catalog catalog, String procedure) {
+    ProcedureRecord record = catalog.getProcedure(procedure, WriteRequest.LATEST_VERSION);
+    return record != null && record.procedure().runsWithFormerRights();
+  }
+
+  private static byte[] encodeCall(
+      Write write, boolean overridesOwners, List<String> deniedPartitions, Request request) {
+    Map<String, byte[]> fields =
+        new HashMap<>(
+            Map.of(
+                "procedure", Values.fromJava(request.procedure()),
+                "args", request.args(),
+                "site", Values.fromJava(write.getSite()),
+                "principal", Values.fromJava(write.getSessionKey().getPrincipal()),
+                "role", Values.fromJava(write.getRole().name()),
+                "overrides_owners", Values.fromJava(overridesOwners)));
+    if (!deniedPartitions.isEmpty()) {
+      fields.put(DENIED_PARTITIONS, Values.fromJava(deniedPartitions));
+    }
+    return MapValues.joinMap(fields);
   }
 
   /** Runs one call with the identity and the rights of the write that scheduled it. */
@@ -172,13 +209,19 @@ public final class ScheduledCalls {
               caller,
               call.getField("procedure").getString(),
               args);
-      if (nested == null
-          || isRetired(catalog, site)
-          || isStoppedByRevocation(catalog, caller, nested)) {
+      if (nested == null || isStoppedByRevocation(catalog, caller, nested)) {
+        return null;
+      }
+      SiteRecord rights =
+          runsWithFormerRights(catalog, nested.getProcedure())
+              ? findFormerRights(catalog, nested, call)
+              : catalog.getSite(site);
+      if (rights == null && !site.equals(Catalog.HEADQUARTERS)) {
         return null;
       }
       return new NestedCall(
           nested,
+          rights,
           call.getField("overrides_owners").getBoolean(),
           /* isScheduled= */ true,
           execution -> completeCall(catalog, write, call, execution));
@@ -235,8 +278,25 @@ public final class ScheduledCalls {
           && (record == null || !record.procedure().runsAfterRevocation());
     }
 
-    private static boolean isRetired(Catalog catalog, String site) {
-      return !site.equals(Catalog.HEADQUARTERS) && catalog.getSite(site) == null;
+    /**
+     * Returns the site of {@code nested}, retired or not, with the write rights that it has lost
+     * since {@code call} was scheduled, except for partitions that another replica set now owns.
+     */
+    private static @Nullable SiteRecord findFormerRights(
+        Catalog catalog, Write nested, ValueNode call) {
+      SiteRecord site = catalog.getAcceptingOrRetiredSite(nested);
+      if (site == null) {
+        return null;
+      }
+      Set<String> partitions = new HashSet<>(site.history().removedWritablePartitions().keySet());
+      SiteRecord.decodeNames(call.getField(DENIED_PARTITIONS)).forEach(partitions::remove);
+      partitions.addAll(site.writablePartitions().getNames());
+      partitions.removeIf(
+          partition -> {
+            String owner = catalog.getOwners().findOwner(partition);
+            return owner != null && !owner.equals(site.replicaSet());
+          });
+      return site.withWritablePartitions(new PartitionSet(partitions));
     }
 
     /**

@@ -75,6 +75,11 @@ public record SiteRecord(
         name, replicaSet, newSubscriptions, writablePartitions, ownedPartitions, nodes, history);
   }
 
+  SiteRecord withWritablePartitions(PartitionSet newPartitions) {
+    return new SiteRecord(
+        name, replicaSet, subscriptions, newPartitions, ownedPartitions, nodes, history);
+  }
+
   SiteRecord withoutOwnedPartitions() {
     return new SiteRecord(
         name, replicaSet, subscriptions, writablePartitions, PartitionSet.EMPTY, nodes, history);

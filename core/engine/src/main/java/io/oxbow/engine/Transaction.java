@@ -14,7 +14,9 @@ import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.RecordHead;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,12 @@ final class Transaction implements RecordAccess {
   /** A counter's length affects the cost, so a traced execution must be far from every limit. */
   private static final int MAX_TRACED_STEPS = 10_000;
 
+  /** Programs of an earlier format keep their limit of records and the cost of finding one. */
+  private static final int MIN_HASHING_FORMAT_VERSION = 5;
+
+  /** Beyond this many entries, a later program finds them by hash, at the cost of this many. */
+  private static final int MAX_SEARCHED_ENTRIES = 32;
+
   private static final int NO_PARTITION = -1;
   private static final RecordKey PLACEHOLDER_KEY = RecordKey.of("", "");
 
@@ -59,6 +67,11 @@ final class Transaction implements RecordAccess {
   private final RangeReads rangeReads;
   private Entry[] entries = {};
   private int entryCount;
+
+  /** A prefix of the entries, which {@link #findHashedEntry} extends. */
+  private final Map<RecordKey, Entry> entriesByKey = new HashMap<>();
+
+  private boolean hashesEntries;
   private int writtenCount;
   private int rangeReadCount;
   private final List<RecordKey> rangePartitions = new ArrayList<>();
@@ -97,6 +110,11 @@ final class Transaction implements RecordAccess {
     return frame;
   }
 
+  /** Returns the site whose rights apply, or null for headquarters. */
+  @Nullable SiteRecord getRights() {
+    return site;
+  }
+
   void reset(
       Catalog currentCatalog, @Nullable SiteRecord acceptingSite, RecordReader recordReader) {
     catalog = currentCatalog;
@@ -117,6 +135,8 @@ final class Transaction implements RecordAccess {
     counterRow = null;
     counterRange = null;
     entryCount = 0;
+    entriesByKey.clear();
+    hashesEntries = false;
     writtenCount = 0;
     rangeReadCount = 0;
     rangePartitions.clear();
@@ -127,6 +147,7 @@ final class Transaction implements RecordAccess {
 
   /** Runs the body of {@code procedure}, whose arguments are bound. */
   Execution runProcedure(Procedure procedure) {
+    hashesEntries = procedure.getFormatVersion() >= MIN_HASHING_FORMAT_VERSION;
     Completion completion = procedure.run(frame);
     frame.checkColdCost();
     return switch (completion) {
@@ -278,7 +299,9 @@ final class Transaction implements RecordAccess {
     if (entry == null) {
       entry = addEntry(partition, key);
     }
-    writtenCount += entry.isWritten ? 0 : 1;
+    if (!entry.isWritten && ++writtenCount > ExecutionLimits.MAX_RECORDS) {
+      throw AbortException.createLimitExceeded("written record count", ExecutionLimits.MAX_RECORDS);
+    }
     entry.isWritten = true;
     entry.isOnlyObserved = false;
     entry.value = value;
@@ -299,6 +322,7 @@ final class Transaction implements RecordAccess {
       }
     }
     entryCount = 0;
+    entriesByKey.clear();
     return keys;
   }
 
@@ -411,6 +435,9 @@ final class Transaction implements RecordAccess {
   }
 
   private @Nullable Entry findEntry(int partition, int key) {
+    if (hashesEntries && entryCount > MAX_SEARCHED_ENTRIES) {
+      return findHashedEntry(createRecordKey(partition, key));
+    }
     frame.chargeSteps(entryCount);
     for (int index = 0; index < entryCount; index++) {
       Entry entry = entries[index];
@@ -422,12 +449,24 @@ final class Transaction implements RecordAccess {
     return null;
   }
 
+  private @Nullable Entry findHashedEntry(RecordKey key) {
+    frame.chargeSteps(MAX_SEARCHED_ENTRIES);
+    for (int index = entriesByKey.size(); index < entryCount; index++) {
+      entriesByKey.put(entries[index].recordKey, entries[index]);
+    }
+    return entriesByKey.get(key);
+  }
+
   private Entry addEntry(int partition, int key) {
     RecordKey recordKey = createRecordKey(partition, key);
     if (partition != heldPartition && !reader.holdsPartition(recordKey)) {
       throw new DeferredException();
     }
     heldPartition = partition;
+    int maxCount = hashesEntries ? ExecutionLimits.MAX_USED_RECORDS : ExecutionLimits.MAX_RECORDS;
+    if (entryCount == maxCount) {
+      throw AbortException.createLimitExceeded("record count", maxCount);
+    }
     if (entryCount == entries.length) {
       growEntries();
     }
@@ -441,10 +480,7 @@ final class Transaction implements RecordAccess {
   }
 
   private void growEntries() {
-    if (entryCount == ExecutionLimits.MAX_RECORDS) {
-      throw AbortException.createLimitExceeded("record count", ExecutionLimits.MAX_RECORDS);
-    }
-    entries = Arrays.copyOf(entries, Math.clamp(entryCount * 2L, 8, ExecutionLimits.MAX_RECORDS));
+    entries = Arrays.copyOf(entries, Math.max(entryCount * 2, 8));
     for (int index = entryCount; index < entries.length; index++) {
       entries[index] = new Entry();
     }

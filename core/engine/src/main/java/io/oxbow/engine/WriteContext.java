@@ -95,14 +95,17 @@ final class WriteContext implements WriteAccess {
   }
 
   /** Adds the calls that the write scheduled to {@code execution}, unless it is a conflict. */
-  Execution addScheduledCalls(Execution execution, RecordReader reader) {
+  Execution addScheduledCalls(
+      Execution execution, @Nullable SiteRecord rights, RecordReader reader) {
     return scheduledCalls.isEmpty()
             || execution.getOutcome() == Outcome.CONFLICT
             || execution.getOutcome() == Outcome.DEFERRED
         ? execution
         : ScheduledCalls.addCalls(
+            catalog,
             execution,
             getWrite(),
+            rights,
             nestedCall != null && nestedCall.overridesOwners(),
             scheduledCalls,
             reader);

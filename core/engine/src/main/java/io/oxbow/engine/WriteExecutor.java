@@ -162,7 +162,9 @@ public final class WriteExecutor {
   /** Only the commit group holds the scheduled calls. */
   private Execution completeExecution(Execution execution) {
     return context.completeExecution(
-        isCommitGroup ? context.addScheduledCalls(execution, rows) : execution);
+        isCommitGroup
+            ? context.addScheduledCalls(execution, transaction.getRights(), rows)
+            : execution);
   }
 
   private Execution tryDispatch(Catalog catalog, Write write, RecordReader reader) {
@@ -292,7 +294,7 @@ public final class WriteExecutor {
 
   private Execution runNestedCall(Catalog catalog, NestedCall call, RecordReader reader) {
     context.beginNestedCall(catalog, call);
-    transaction.reset(catalog, catalog.getAcceptingSite(call.write()), reader);
+    transaction.reset(catalog, call.rights(), reader);
     if (call.overridesOwners()) {
       transaction.overrideOwners();
     }

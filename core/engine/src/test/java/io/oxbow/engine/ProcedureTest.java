@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.MalformedDataException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -157,6 +160,40 @@ class ProcedureTest {
     assertThat(store.records).isEmpty();
     assertThat(store.commitInline("{`update`:" + put.replace("text", "1") + "}").getEffectCount())
         .isOne();
+  }
+
+  @Test
+  void programOfAnEarlierFormatKeepsItsLimitOfRecords() throws Exception {
+    String reads = "{`check`:`" + listDays(2025) + ".all(day, read('p', day) == null)`}";
+    WriteRequest request = WriteValidator.compile(TestStore.createInline(reads));
+    Map<String, Object> program = Values.toJavaMap(request.program());
+    program.put("format", 4);
+    Write logged =
+        store.accept(request.withProgram(Values.fromJava(program)), TestStore.ADMIN, "hq");
+
+    assertThat(store.commitInline(reads).getOutcome()).isEqualTo(Outcome.APPLIED);
+    assertRejected(store.commit(logged), "limit_exceeded");
+    assertThat(store.commitInline(reads).getOutcome()).isEqualTo(Outcome.APPLIED);
+  }
+
+  @Test
+  void writeOfManyRecordsReadsItsOwnChanges() throws Exception {
+    String loop =
+        "{`for`:`day`,`in`:`%s`,`do`:[{`put`:{`partition`:`'p'`,`key`:`day`,`value`:{`n`:`get_field(read('p', day), 'n', 0) + 1`}}}]}";
+    String twice = "{`update`:[" + loop + "," + loop + "]}";
+    for (int round = 1; round <= 2; round++) {
+      assertThat(store.commitInline(twice.replace("%s", listDays(2022))).getEffectCount())
+          .isEqualTo(731);
+      for (String day : List.of("2020-01-01", "2020-02-02", "2021-12-31")) {
+        assertThat(store.getRecord("p", day)).isEqualTo("{`n`:" + 2 * round + "}");
+      }
+    }
+    assertLimitExceeded("written record count", twice.replace("%s", listDays(2023)));
+  }
+
+  /** Returns the expression of the days from 2020 until {@code endYear}. */
+  private static String listDays(int endYear) {
+    return "utc_days('2020-01-01T00:00:00Z', '" + endYear + "-01-01T00:00:00Z')";
   }
 
   @Test

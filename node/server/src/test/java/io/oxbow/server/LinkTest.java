@@ -130,7 +130,7 @@ final class LinkTest extends FleetTestBase {
 
         tunnel.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(US_ASCII));
         assertThat(request.read()).as("first byte of the handshake's length").isZero();
-        tunnel.getOutputStream().write(new byte[] {0, 0, 0, 2, 5, 0, 0, 0, 0, 9, 7});
+        tunnel.getOutputStream().write(new byte[] {0, 0, 0, 2, 6, 0, 0, 0, 0, 9, 7});
 
         Link link = connected.expectOpen();
         TestFleet.waitUntil(() -> link.getPartialMessageBytes() == 5);
@@ -172,7 +172,7 @@ final class LinkTest extends FleetTestBase {
         tunnel.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(US_ASCII));
         Thread.sleep(stepMillis);
         assertThat(hasOpened).as("closed during the set-up").isNotDone();
-        tunnel.getOutputStream().write(new byte[] {0, 0, 0, 2, 5, 0});
+        tunnel.getOutputStream().write(new byte[] {0, 0, 0, 2, 6, 0});
 
         assertThat(hasOpened.get()).isTrue();
       }
@@ -183,13 +183,13 @@ final class LinkTest extends FleetTestBase {
   void refusesBadHandshakesWithAReason() throws Exception {
     startCommitNode(null);
 
-    assertThat(sendHello(4, "test", 5, SITE_NODE, COMMIT_NODE)).contains("version 4, expected 5");
-    assertThat(sendHello(5, "other", 5, SITE_NODE, COMMIT_NODE)).contains("cluster id is other");
-    assertThat(sendHello(5, "test", 99, SITE_NODE, COMMIT_NODE)).contains("unknown channel");
-    assertThat(sendHello(5, "test", 3, SITE_NODE, COMMIT_NODE)).contains("does not serve");
-    assertThat(sendHello(5, "test", 1, SITE_NODE, COMMIT_NODE)).contains("may not use channel");
-    assertThat(sendHello(5, "test", 5, "nobody", COMMIT_NODE)).contains("not in the topology");
-    assertThat(sendHello(5, "test", 5, SITE_NODE, "hq-2")).contains("not hq-2");
+    assertThat(sendHello(5, "test", 5, SITE_NODE, COMMIT_NODE)).contains("version 5, expected 6");
+    assertThat(sendHello(6, "other", 5, SITE_NODE, COMMIT_NODE)).contains("cluster id is other");
+    assertThat(sendHello(6, "test", 99, SITE_NODE, COMMIT_NODE)).contains("unknown channel");
+    assertThat(sendHello(6, "test", 3, SITE_NODE, COMMIT_NODE)).contains("does not serve");
+    assertThat(sendHello(6, "test", 1, SITE_NODE, COMMIT_NODE)).contains("may not use channel");
+    assertThat(sendHello(6, "test", 5, "nobody", COMMIT_NODE)).contains("not in the topology");
+    assertThat(sendHello(6, "test", 5, SITE_NODE, "hq-2")).contains("not hq-2");
     try (Socket socket = openNodeSocket()) {
       socket.getOutputStream().write("GET ".getBytes(US_ASCII));
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
@@ -206,7 +206,7 @@ final class LinkTest extends FleetTestBase {
     new Topology("test", nodes, fleet.topology.sites())
         .write(fleet.directory.resolve("topology.json"));
 
-    TestFleet.waitUntil(() -> sendHello(5, "test", 1, "hq-2", COMMIT_NODE).isEmpty());
+    TestFleet.waitUntil(() -> sendHello(6, "test", 1, "hq-2", COMMIT_NODE).isEmpty());
     assertThat(accepted.expectOpen().getPeerName()).isEqualTo("hq-2");
   }
 

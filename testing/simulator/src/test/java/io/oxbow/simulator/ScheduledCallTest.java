@@ -117,20 +117,26 @@ class ScheduledCallTest extends FreightFleetTestBase {
   void holdExpiresAfterItsSiteIsRetiredOrLosesTheRight(boolean isRetired) {
     reserveStock(5000);
     runFor(1000);
-    Map<String, Object> site = new HashMap<>(fleet.cluster.describeSite(SITE, false, List.of()));
-    site.put("writable_partitions", List.of(SITE));
-    WriteStatus change =
-        isRetired
-            ? submitCall("hq-1", "remove_site", Map.of("site", SITE))
-            : submitCall("hq-1", "put_site", site);
-    assertThat(change.outcome()).isEqualTo(Outcome.APPLIED);
+    removeRight(isRetired);
     assertThat(readAvailableStock()).isEqualTo(7);
     runFor(30_000);
-    long available = readAvailableStock();
 
-    expectFailure("expiry-needs-right-of-site", () -> assertThat(available).isEqualTo(10));
-    submitCall("hq-1", "release_stock", RESERVATION);
     assertThat(readAvailableStock()).isEqualTo(10);
+    assertThat(readRecord("global", "reservation/r")).isNull();
+  }
+
+  @Test
+  void holdOfACutSiteThatLostTheRightWaitsForItsPick() {
+    cutSite();
+    reserveStock(3000);
+    removeRight(/* isRetired= */ false);
+    runFor(10_000);
+    submitCall(NODE_A, "pick_stock", RESERVATION + ",'quantity':1");
+    healSite();
+    runFor(30_000);
+
+    assertThat(readAvailableStock()).isEqualTo(9);
+    assertThat(readRecord("global", "reservation/r")).isNull();
   }
 
   @Test
@@ -240,6 +246,17 @@ class ScheduledCallTest extends FreightFleetTestBase {
     runFor(5000);
     assertThat(readAvailableStock()).isEqualTo(8);
     assertThat(listExceptionCodes()).containsExactly("scheduled_call_rejected");
+  }
+
+  /** Retires the site, or removes its right to write the partition of the reservation. */
+  private void removeRight(boolean isRetired) {
+    Map<String, Object> site = new HashMap<>(fleet.cluster.describeSite(SITE, false, List.of()));
+    site.put("writable_partitions", List.of(SITE));
+    WriteStatus change =
+        isRetired
+            ? submitCall("hq-1", "remove_site", Map.of("site", SITE))
+            : submitCall("hq-1", "put_site", site);
+    assertThat(change.outcome()).isEqualTo(Outcome.APPLIED);
   }
 
   /** Leaves the node stopped. */

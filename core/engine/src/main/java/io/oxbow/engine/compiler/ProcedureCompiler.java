@@ -69,6 +69,7 @@ public final class ProcedureCompiler {
         "observe",
         Procedure.OBSERVE_WHEN_DEFERRED,
         Procedure.RUN_AFTER_REVOCATION,
+        Procedure.RUN_WITH_FORMER_RIGHTS,
         Procedure.REFUSE_RETRY,
         "check",
         "update",
@@ -77,6 +78,7 @@ public final class ProcedureCompiler {
     Procedure.parseRole(definition);
     Procedure.parseFlag(definition, Procedure.OBSERVE_WHEN_DEFERRED);
     Procedure.parseFlag(definition, Procedure.RUN_AFTER_REVOCATION);
+    Procedure.parseFlag(definition, Procedure.RUN_WITH_FORMER_RIGHTS);
     Procedure.parseUnretryableCodes(definition);
     RuleScope.parse(definition);
     return new ProcedureCompiler(definition).compileProgram();
@@ -141,6 +143,7 @@ public final class ProcedureCompiler {
             "rule",
             Procedure.OBSERVE_WHEN_DEFERRED,
             Procedure.RUN_AFTER_REVOCATION,
+            Procedure.RUN_WITH_FORMER_RIGHTS,
             Procedure.REFUSE_RETRY)) {
       fields.compute(name, (_, _) -> definition.getField(name).value());
     }

@@ -13,8 +13,11 @@ public final class ExecutionLimits {
 
   public static final int MAX_WRITTEN_BYTES = 4 << 20;
 
-  /** The number of distinct records that are read or written. */
+  /** The number of distinct records that are written; before program format 5, also read. */
   public static final int MAX_RECORDS = 1024;
+
+  /** The number of distinct records that are read or written, from program format 5 on. */
+  public static final int MAX_USED_RECORDS = 2048;
 
   /** The number of calls of {@code scan} and {@code lookup}. */
   public static final int MAX_RANGE_READS = 64;
@@ -38,7 +41,7 @@ public final class ExecutionLimits {
   /** Applies to the record rules of one write together, with allocated bytes counted as steps. */
   public static final int MAX_RULE_STEPS = 8 * MAX_STEPS;
 
-  /** The records that the rules of one write read and write. */
+  /** The records that the rules of one write read, and the last value of those that they write. */
   public static final int MAX_RULE_BYTES = 32 << 20;
 
   /** Applies to the index expressions of one write together. */

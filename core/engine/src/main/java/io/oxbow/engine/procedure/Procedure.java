@@ -19,12 +19,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A runnable procedure, linked from its <em>program</em>: the canonical map {@code {format,
  * parameters, variable_count, preconditions, body, role?, rule?, contested?,
- * observe_when_deferred?, run_after_revocation?, refuse_retry?}}. The parameters take the first
- * slots, and the result or reason takes the next one. Immutable and thread-safe.
+ * observe_when_deferred?, run_after_revocation?, run_with_former_rights?, refuse_retry?}}. The
+ * parameters take the first slots, and the result or reason takes the next one. Immutable and
+ * thread-safe.
  */
 public final class Procedure {
   /** Covers the operators, their semantics and their metering, all of which decide verdicts. */
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = 5;
 
   public static final int MAX_PROGRAM_BYTES = 256 << 10;
   public static final int MAX_VARIABLES = 4096;
@@ -37,6 +38,9 @@ public final class Procedure {
 
   /** The same for {@link #runsAfterRevocation}. */
   public static final String RUN_AFTER_REVOCATION = "run_after_revocation";
+
+  /** The same for {@link #runsWithFormerRights}. */
+  public static final String RUN_WITH_FORMER_RIGHTS = "run_with_former_rights";
 
   /** The same for {@link #refusesRetry}. */
   public static final String REFUSE_RETRY = "refuse_retry";
@@ -51,6 +55,7 @@ public final class Procedure {
   private final int formatVersion;
   private final boolean observesWhenDeferred;
   private final boolean runsAfterRevocation;
+  private final boolean runsWithFormerRights;
   private final List<String> unretryableCodes;
   private final String role;
   private final boolean isOnlyScheduled;
@@ -77,6 +82,7 @@ public final class Procedure {
     formatVersion = (int) program.getField("format").getLong(1, FORMAT_VERSION);
     observesWhenDeferred = parseFlag(program, OBSERVE_WHEN_DEFERRED);
     runsAfterRevocation = parseFlag(program, RUN_AFTER_REVOCATION);
+    runsWithFormerRights = parseFlag(program, RUN_WITH_FORMER_RIGHTS);
     unretryableCodes = parseUnretryableCodes(program);
     role = parseRole(program);
     isOnlyScheduled = role.equals("SCHEDULER");
@@ -174,6 +180,11 @@ public final class Procedure {
   /** Returns whether a scheduled call runs although its principal has been revoked since. */
   public boolean runsAfterRevocation() {
     return runsAfterRevocation;
+  }
+
+  /** Returns whether a scheduled call keeps the write rights that its site has lost since. */
+  public boolean runsWithFormerRights() {
+    return runsWithFormerRights;
   }
 
   /** Returns the name of the required role's constant. */

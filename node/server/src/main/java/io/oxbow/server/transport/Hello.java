@@ -11,7 +11,7 @@ import io.oxbow.runtime.MalformedDataException;
  */
 public record Hello(String clusterId, Channel channel, String sourceName, String targetName) {
   /** The version of the framing and of every channel's messages. */
-  static final int PROTOCOL_VERSION = 5;
+  static final int PROTOCOL_VERSION = 6;
 
   /** The limit on a message until the handshake has succeeded. */
   static final int MAX_BYTES = 4096;

@@ -2,11 +2,14 @@ package io.oxbow.commit;
 
 import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Histories;
 import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
+import io.oxbow.service.CommittedReads;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.DiskFile;
@@ -108,6 +111,7 @@ public final class Backups {
     if (replay != null) {
       replay.replayOnto(disk, readPosition(disk));
     }
+    checkNoMemberIsRevoked(disk, members);
     PendingRestore restore =
         createPendingRestore(readPosition(disk), members, randomBits, generation);
     restore.write(disk);
@@ -121,6 +125,26 @@ public final class Backups {
     if (disk.exists(INCOMPLETE_RESTORE_FILE)) {
       throw new UnusableDirectoryException(
           "a restore into the data directory did not complete; empty it and restore again");
+    }
+  }
+
+  /** The founding needs a link to every member, and only a founded group can reinstate one. */
+  private static void checkNoMemberIsRevoked(Disk disk, List<String> members) {
+    try (CommittedStore store = CommitState.openStore(disk, CommitSettings.DEFAULTS.pipeline());
+        StateView view = store.openView()) {
+      Catalog catalog = CommittedReads.loadCatalog(view);
+      List<String> revoked =
+          members.stream()
+              .filter(member -> catalog.isPrincipalRevoked(Catalog.NODE_PRINCIPAL_PREFIX + member))
+              .toList();
+      if (!revoked.isEmpty()) {
+        throw new UnusableDirectoryException(
+            ("the commit nodes %s are revoked at the fork point, so the group could not start; give"
+                    + " them new names in the topology file, add 1 to its revision, run `oxbow"
+                    + " admin create-keys`, copy the files to the machines, empty the data"
+                    + " directory and restore again")
+                .formatted(revoked));
+      }
     }
   }
 

@@ -176,7 +176,8 @@ final class Components implements AutoCloseable {
     new RetainedCopier(environment, copyParts, catchUp, 3 * settings.siteDiskReserveBytes())
         .start();
     singleDiskCopier =
-        new SingleDiskCopier(environment, copyParts, settings.siteFailureTimeoutMillis());
+        new SingleDiskCopier(
+            environment, copyParts, this::hasLogsToSalvage, settings.siteFailureTimeoutMillis());
     singleDiskCopier.start();
     uplink =
         new Uplink(
@@ -208,13 +209,17 @@ final class Components implements AutoCloseable {
             environment,
             disk,
             storeLoop,
-            new TailSalvage.Parts(replica, queries, readiness::isReady, requestRound),
+            new TailSalvage.Parts(replica, queries, readiness::canImportSalvage, requestRound),
             settings.siteBlockBytes());
     DigestAuditor.Subject subject =
         new DigestAuditor.Subject(
             identity.nodeName(), this::readState, view -> view.getPosition().getPartitionsList());
     new DigestAuditor(environment, settings.digest(), subject, identity.commitNodeNames())
         .scheduleComparison();
+  }
+
+  private boolean hasLogsToSalvage() {
+    return salvage.getPendingLogCount() > 0;
   }
 
   long getScratchBytes() {

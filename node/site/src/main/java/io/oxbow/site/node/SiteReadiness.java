@@ -37,6 +37,11 @@ final class SiteReadiness {
     return findNotReadyReason() == null;
   }
 
+  /** A removed node is never ready and has no peer to catch up from, but still uploads. */
+  boolean canImportSalvage() {
+    return isReady() || (membership.isRemoved() && !membership.isRetired());
+  }
+
   /** Returns why the node serves no clients, or null if it is ready. */
   @Nullable String findNotReadyReason() {
     String exclusion = membership.findExclusion();

@@ -13,6 +13,7 @@ import io.oxbow.site.peer.PeerState;
 import io.oxbow.site.replica.Replica;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ public final class SingleDiskCopier implements MessageLink.Handler {
 
   private final Environment environment;
   private final RetainedCopier.Parts parts;
+  private final BooleanSupplier hasLogsToSalvage;
   private final long maxSampleCount;
 
   /** The first precedes any failure of a peer that has not been detected yet. */
@@ -42,14 +44,18 @@ public final class SingleDiskCopier implements MessageLink.Handler {
   /** The only node that has taken a full copy. A second follows, so that two disks have it. */
   private @Nullable String firstReceiver;
 
-  /** The CSN at which this node was removed from its site and had an empty tail, or 0. */
+  /** The CSN at which this node was removed from its site and had no write to upload, or 0. */
   private long drainedCsn;
 
   /** Blocks on the disk. */
   public SingleDiskCopier(
-      Environment environment, RetainedCopier.Parts parts, long failureTimeoutMillis) {
+      Environment environment,
+      RetainedCopier.Parts parts,
+      BooleanSupplier hasLogsToSalvage,
+      long failureTimeoutMillis) {
     this.environment = environment;
     this.parts = parts;
+    this.hasLogsToSalvage = hasLogsToSalvage;
     maxSampleCount = 2 + 2 * failureTimeoutMillis / TICK_MILLIS;
     range = SingleDiskRange.read(parts.disk());
     sender = createSender();
@@ -59,10 +65,12 @@ public final class SingleDiskCopier implements MessageLink.Handler {
     scheduleTick();
   }
 
-  /** Returns whether a recovery may need writes that only this node retains. */
+  /**
+   * Returns whether a recovery may need writes that only this node retains. It is false only after
+   * the copy that follows a removal, since a node may not have learned of its removal yet.
+   */
   public boolean hasUncopiedWrites() {
-    return !range.firstTimestamps().isEmpty()
-        || (parts.membership().isRemoved() && drainedCsn == 0);
+    return drainedCsn == 0 || !range.firstTimestamps().isEmpty();
   }
 
   private void scheduleTick() {
@@ -99,7 +107,9 @@ public final class SingleDiskCopier implements MessageLink.Handler {
         Sample first = samples.getFirst();
         storeRange(range.withOrigin(replica.getOriginId(), first.timestamp() + 1, first.csn()));
       }
-      drainedCsn = replica.getTail().getWriteCount() == 0 ? replica.getCsn() : 0;
+      boolean isDrained =
+          replica.getTail().getWriteCount() == 0 && !hasLogsToSalvage.getAsBoolean();
+      drainedCsn = isDrained ? replica.getCsn() : 0;
     } else {
       List<PeerState> peers = parts.sitePeers();
       startCopy(

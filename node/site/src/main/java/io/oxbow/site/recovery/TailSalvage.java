@@ -61,7 +61,7 @@ public final class TailSalvage {
 
   /** What an import needs from the node. */
   public record Parts(
-      Replica replica, QueryLink queries, BooleanSupplier isReady, Runnable requestRound) {}
+      Replica replica, QueryLink queries, BooleanSupplier canImport, Runnable requestRound) {}
 
   public TailSalvage(
       Environment environment, Disk disk, EventLoop storeLoop, Parts parts, int stepBytes) {
@@ -98,7 +98,7 @@ public final class TailSalvage {
   }
 
   private void waitForCsn(long csn) {
-    if (parts.isReady().getAsBoolean() && replica.getCsn() >= csn) {
+    if (parts.canImport().getAsBoolean() && replica.getCsn() >= csn) {
       mainLoop.execute(this::importNextLog);
     } else {
       mainLoop.schedule(POLL_MILLIS, () -> waitForCsn(csn));

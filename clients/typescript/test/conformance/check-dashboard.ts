@@ -84,6 +84,21 @@ await page.getByText("Page 1 · 2,998 exceptions in 20 groups").waitFor();
 await findButton("Retry", cards.nth(1)).click();
 await cards.nth(1).getByText("rejected again").waitFor();
 
+// A retry shows what it was granted. The replies are replaced, so that the counts stay.
+const retryReplies = [
+  { status: "tentative", outcome: "merged", result: { quantity: 2 } },
+  { status: "committed", outcome: "applied", result: { dock: "D2" } },
+];
+for (const [index, json] of retryReplies.entries()) {
+  await page.route(/\/retry(\?|$)/, (route) => route.fulfill({ json }), { times: 1 });
+  const card = cards.nth(index + 2);
+  await findButton("Retry", card).click();
+  const status = await card.locator(".action-status", { hasText: /^(?!Working)./ }).innerText();
+  assert.ok(status.includes(JSON.stringify(json.result)), status);
+  assert.equal(status.includes("alternative"), json.outcome === "merged", status);
+  assert.equal(status.includes("headquarters"), json.status === "tentative", status);
+}
+
 await findButton("Show all").click();
 await page.getByText("Page 1 · 2,979 exceptions", { exact: true }).waitFor();
 await cards.nth(1).getByText("Details").click();

@@ -140,8 +140,10 @@ export class ActionBar {
     this.#isRetried = true;
     this.#context.clearNote(note);
     // A deferred retry resolves its exception only once it has run.
-    if (write.outcome !== "deferred") this.#toggleEntries(parseDigest(digest));
-    if (write.status === "tentative") return "Sent again. It is listed again if headquarters rejects it.";
-    return write.outcome === "merged" ? `Done with an alternative: ${JSON.stringify(write.result)}.` : "Done as requested.";
+    if (write.outcome === "deferred") return "Sent again. It is listed again if headquarters rejects it.";
+    this.#toggleEntries(parseDigest(digest));
+    const outcome = write.outcome === "merged" ? "Done with an alternative" : "Done as requested";
+    const result = write.result == null ? "" : `: ${JSON.stringify(write.result)}`;
+    return `${outcome}${result}.${write.status === "tentative" ? " It is listed again if headquarters decides otherwise." : ""}`;
   }
 }

@@ -302,6 +302,25 @@ class CommandLineTest {
     }
   }
 
+  /** Without the field, the file gives the call that release 0.5.0 made with it. */
+  @Test
+  void importedCallKeepsTheArgumentThatNamesItsPartition() throws Exception {
+    String load = "import %s --procedure create_pallet --partition %s --dir %s";
+    String row = "{\"pallet_id\":\"%s\",\"location\":\"yard\"%s}\n";
+    String field = ",\"sku\":\"global\"";
+    Path file = Files.writeString(files.resolve("template.jsonl"), row.formatted("T1", field));
+
+    runForJson(load, file, "{sku}", directory);
+
+    JsonNode pallet = runForJson("get global pallet/T1 --view latest --dir %s", directory);
+    assertThat(pallet.at("/value/sku").asText()).isEqualTo("global");
+    runForJson(load, Files.writeString(file, row.formatted("T2", "")), "global", directory);
+    assertThat(
+            runForError(
+                load, Files.writeString(file, row.formatted("T2", field)), "{sku}", directory))
+        .contains("has sent 1 calls");
+  }
+
   /** With the apostrophe, the file gives the calls that release 0.2.0 made without it. */
   @Test
   void importOfAnEarlierReleaseRepeatsNoCall() throws Exception {
@@ -312,7 +331,7 @@ class CommandLineTest {
     Path later = Files.writeString(files.resolve("later.csv"), rows.formatted(""));
     String read = "get global stock/upgraded --view latest --dir %s";
 
-    assertThat(runForError(load, later, directory)).contains("release 0.2.0 has sent 2 calls");
+    assertThat(runForError(load, later, directory)).contains("an earlier release has sent 2 calls");
     assertThat(runForJson(read, directory).at("/value/available").asInt()).isEqualTo(5);
     runForJson(load + " --run again", later, directory);
     assertThat(runForJson(read, directory).at("/value/available").asInt()).isEqualTo(10);

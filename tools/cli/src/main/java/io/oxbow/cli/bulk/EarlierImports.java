@@ -15,7 +15,8 @@ import java.util.Map;
 
 /**
  * Finds the import of a file that release 0.1.0 or 0.2.0 began. Those releases made other chunks of
- * some files, so such an import has another id and cannot be resumed.
+ * some files, so such an import has another id and cannot be resumed. Releases up to 0.5.0 read the
+ * calls of a JSON Lines file as 0.2.0 did.
  */
 final class EarlierImports {
   private EarlierImports() {}
@@ -28,15 +29,14 @@ final class EarlierImports {
       ImportPlan plan,
       String runName)
       throws IOException, NoSuchAlgorithmException {
-    for (Map.Entry<String, String> id :
-        computeIdsByRelease(source, hasJsonInput, plan, runName).entrySet()) {
-      long writeCount = ImportUpload.countSentWrites(client, id.getValue());
+    for (String id : computeIdsByRelease(source, hasJsonInput, plan, runName).values()) {
+      long writeCount = ImportUpload.countSentWrites(client, id);
       if (writeCount > 0) {
         throw new CommandException(
-            ("release %s has sent %d %s of this file, but converted it differently, so the import"
+            ("an earlier release has sent %d %s of this file, but converted it differently, so the import"
                     + " cannot resume; import the missing rows as a new file, or pass --run with a"
                     + " new name to send all rows again")
-                .formatted(id.getKey(), writeCount, plan.isCallPerRow() ? "calls" : "chunks"));
+                .formatted(writeCount, plan.isCallPerRow() ? "calls" : "chunks"));
       }
     }
   }

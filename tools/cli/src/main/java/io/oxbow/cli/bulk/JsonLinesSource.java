@@ -16,12 +16,20 @@ final class JsonLinesSource implements RecordSource {
 
   private final TextFile file;
   private final ImportLayout layout;
+
+  /** The fields of the partition and the key, except for those that are arguments of a call. */
   private final List<String> addressFields;
 
   JsonLinesSource(TextFile file, ImportLayout layout) {
     this.file = file;
     this.layout = layout;
-    this.addressFields = layout.listAddressFields();
+    this.addressFields =
+        layout.listAddressFields().stream()
+            .filter(
+                field ->
+                    layout.isLegacy()
+                        || layout.types().getOrDefault(field, ColumnType.SKIP) == ColumnType.SKIP)
+            .toList();
   }
 
   @Override

@@ -1,13 +1,13 @@
-# oxbow import cannot always move a booking
+# oxbow import could not move a booking
 
-This bug is partly open. It is a regression of release 0.3.0.
-
-- **Found by** an independent tester (a model) of the fixes for imports.
-- **Symptom.** A file that changes a booking's time and its day's entry is rejected with `dock_entry_missing`. The same two rows commit as one `put_records`.
+- **Found by** an independent tester (a model) of the fixes for imports. It was a regression of release 0.3.0.
+- **Symptom.** A file that changed a booking's time and its day's entry was rejected with `dock_entry_missing`. The same two rows committed as one `put_records`.
+  Release 0.5.0 fixed that only for a small edit of a whole-record export.
 - **Cause.** The import sends days and bookings in separate writes, and each alone breaks a rule.
-- **Fix.** The edited rows of a whole-record export go into one write, if they have a booking and a day and the import has filled no chunk.
-- **What is open.** A larger edit, a file of `--fields` or without versions, and `--overwrite`. Joining those changes their chunks and so their ids, and an import that an earlier release began or finished would repeat its rows.
-  `--procedure reschedule_booking` moves any number of bookings.
-- **Cost.** Such a small edit has a new id, so it runs again if an earlier release has run it. Its rows with versions are then skipped or stop it.
+- **Fix.** Before an import's first chunk, `BookingMoves` compares the file's days with the stored ones. Moved bookings that share days go into one write with those days, and the chunks then find these rows as they are.
+  The rules delete a day that a move empties, which would stop its versioned row, so that row is sent again afterwards.
+- **Rejected.** Other chunks would give the import another id, so one that an earlier release began or finished would repeat its rows. Nor does a file say where a booking was, so no order of chunks that depends on the file alone works.
+- **What stays.** Moves that share days must fit one write. An import that has already sent a chunk moves nothing, so one that an earlier release stopped needs `--run` with a new name.
+- **Cost.** An import with bookings scans those partitions' days once, and writes the moved rows twice.
 - **Why the checks missed it.** They imported only new bookings from files.
-- **Tests.** `ChunkerTest.editedBookingIsSentWithItsDay`. `bookingWithoutAVersionIsSentWithItsDay` is an expected failure.
+- **Tests.** `BookingImportTest` and `ChunkerTest.editedBookingIsSentWithItsDay`.

@@ -23,12 +23,22 @@ final class ChunkSpool implements Closeable {
       FileChannel.open(Files.createTempFile("oxbow-import-", ".tmp"), READ, WRITE, DELETE_ON_CLOSE);
   private final ChunkWriter output = new ChunkWriter(Channels.newOutputStream(file));
   private long chunkCount;
+  private boolean hasDependentChunk;
 
   ChunkSpool() throws IOException, NoSuchAlgorithmException {}
 
   void addChunk(Chunk chunk) {
     output.writeChunk(chunk);
     chunkCount++;
+    hasDependentChunk |= chunk.isDependent();
+  }
+
+  boolean hasDependentChunk() {
+    return hasDependentChunk;
+  }
+
+  boolean isEmpty() {
+    return chunkCount == 0;
   }
 
   /** Ends the writing, and returns a digest of the chunks and {@code salt}. */

@@ -18,9 +18,9 @@ final class Chunker {
   static final String PROCEDURE = "put_records";
 
   /** The freight rules refuse a booking whose {@code dock/} entry is not stored yet. */
-  private static final String DEPENDENT_KEY_PREFIX = "booking/";
+  static final String DEPENDENT_KEY_PREFIX = "booking/";
 
-  private static final String DAY_KEY_PREFIX = "dock/";
+  static final String DAY_KEY_PREFIX = "dock/";
 
   /** Small enough that a chunk does not delay the live writes behind it. */
   private static final int MAX_CHUNK_RECORDS = 1000;
@@ -96,8 +96,8 @@ final class Chunker {
   }
 
   /**
-   * A booking can move only in one write with its days. Other imports keep their chunks, and so
-   * their ids, which lets those of an earlier release resume.
+   * Release 0.5.0 sent the rows of a small edit in one write, in which a booking can move. This
+   * keeps their ids; {@link BookingMoves} covers all other imports.
    */
   private void joinEditedBookings(Group group) {
     Buffer bookings = buffers.get(group);

@@ -6,7 +6,9 @@ import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.cli.TextTable;
+import io.oxbow.client.ClientOptions;
 import io.oxbow.client.OxbowClient;
+import io.oxbow.client.View;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -205,15 +207,33 @@ public final class ImportCommand implements Callable<Integer> {
                 || types.containsValue(ColumnType.JSON);
         EarlierImports.checkNoneBegun(
             client, createSource(layout.toLegacy()), hasJsonInput, plan, runName);
+        if (spool.hasDependentChunk()) {
+          moveBookings(client, plan, spool, importId, report);
+        }
       }
-      ImportUpload.uploadChunks(
-          () -> connection.createOptions().setFailoverTimeout(Duration.ofSeconds(10)),
-          plan,
-          spool,
-          importId,
-          report);
+      ImportUpload.uploadChunks(this::createUploadOptions, plan, spool, importId, report);
       report.printSummary();
       return report.hasRejections() ? ExitCode.SOFTWARE : ExitCode.OK;
     }
+  }
+
+  /** Runs only before an import's first chunk, so that a repeated import moves nothing again. */
+  private void moveBookings(
+      OxbowClient client, ImportPlan plan, ChunkSpool spool, String importId, ImportReport report)
+      throws IOException, NoSuchAlgorithmException {
+    try (ChunkSpool moves = new ChunkSpool()) {
+      new BookingMoves(
+              (partitionName, prefix) -> client.scanRecords(partitionName, prefix, View.TENTATIVE),
+              allowsUnknownPartition)
+          .createChunks(spool, moves::addChunk);
+      if (!moves.isEmpty()) {
+        ImportUpload.uploadChunks(
+            this::createUploadOptions, plan, moves, moves.finishWriting(importId), report);
+      }
+    }
+  }
+
+  private ClientOptions createUploadOptions() {
+    return connection.createOptions().setFailoverTimeout(Duration.ofSeconds(10));
   }
 }

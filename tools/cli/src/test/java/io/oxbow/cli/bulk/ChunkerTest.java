@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.value.Values;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,13 +25,10 @@ class ChunkerTest {
         .containsEntry("expected_digests", Map.of(BOOKING, "digest", DAY, "digest"));
   }
 
+  /** An import's id depends on its chunks, so those of an earlier release must stay. */
   @Test
-  void bookingWithoutAVersionIsSentWithItsDay() {
-    List<Chunk> chunks = createChunks(null);
-
-    assertThat(chunks.stream().mapToInt(Chunk::rowCount).sum()).isEqualTo(2);
-    ExpectedFailure.expectFailure(
-        "import-cannot-move-booking", () -> assertThat(chunks).hasSize(1));
+  void bookingWithoutAVersionFollowsItsDay() {
+    assertThat(createChunks(null)).extracting(Chunk::isDependent).containsExactly(true, false);
   }
 
   private static List<Chunk> createChunks(ExportedVersion version) {

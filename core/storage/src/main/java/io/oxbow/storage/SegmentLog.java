@@ -263,8 +263,8 @@ public final class SegmentLog implements AutoCloseable {
     return HexFormat.fromHexDigitsToLong(segmentName, 0, segmentName.indexOf('.'));
   }
 
-  /** Syncs the queued records, and leaves the last segment empty. */
-  private void sealRecords() {
+  /** Syncs the queued records, and leaves the last segment empty. It blocks. */
+  public void sealRecords() {
     changeFiles(
         () -> {
           syncQueue();

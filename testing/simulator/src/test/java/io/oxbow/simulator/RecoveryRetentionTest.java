@@ -12,7 +12,9 @@ import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RestoreRecord;
+import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.replication.Entry;
 import io.oxbow.replication.KnownRestores;
 import io.oxbow.replication.Vectors;
 import io.oxbow.replication.wire.KnownRestore.Precision;
@@ -305,17 +307,7 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
   /** Release 0.4.0 did not record the split. The session ends with the kept receipt. */
   @Test
   void splitBatchOfAnEarlierReleaseIsRecoveredAndListed(@TempDir Path archive) {
-    PendingRestore restore = authorizeSplitBatch(archive);
-    RestoreRecord record = new RestoreRecord(1, restore.historyId(), restore.forkCsn(), true);
-    KnownRestores known =
-        new KnownRestores(
-            List.of(new KnownRestores.Restore(record, Precision.ENTRY, Set.of())),
-            List.of(),
-            List.of());
-    List<String> nodes = SimulatedCluster.getNodeNames(SITE);
-    fleet.killNodes(nodes);
-    nodes.forEach(node -> new KnownRestoresFile(fleet.getDisk(node)).addRestores(known));
-    fleet.startNodes(nodes);
+    recordRestoreWithoutHashes(authorizeSplitBatch(archive), Precision.ENTRY);
 
     recoverGroup(600);
 
@@ -323,6 +315,47 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
     assertThat(listWrites())
         .filteredOn(write -> write.contains(" a "))
         .containsExactly("unknown a 1");
+  }
+
+  /**
+   * Releases 0.1.0 and 0.2.0 did not mark the executed writes of a batch that a budget interrupted,
+   * so the restore's record lacks their hashes. The fork point follows the second receipt.
+   */
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false"})
+  void keptPartOfAnUnmarkedBatchIsRecovered(
+      boolean continuesSession, boolean replacesDisks, @TempDir Path archive) {
+    startFleetWithArchive(archive, Map.of("retention", createShortRetention()));
+    List<WriteRequest> batch =
+        List.of(createReceipt("a", 1, 10), createReceipt("a", 2, 20), createReceipt("a", 3, 999));
+    List<Write> writes = new ArrayList<>();
+    for (WriteRequest request : batch) {
+      byte[] encoded =
+          Write.create(request.withVersion(1), Administrator.CALLER, SITE, 0).getEncoded();
+      encoded[0] = 2;
+      writes.add(Write.wrap(encoded));
+    }
+    fleet.killNodes(List.of(NODE_A));
+    LoggedEntries.appendEntry(fleet.getDisk(NODE_A), Entry.fromWrites(1, 1000, writes));
+    fleet.startNodes(List.of(NODE_A));
+    fleet.waitUntil(() -> fleet.readStock("hq-1", ReadView.LATEST) == 1129);
+    long forkCsn = getVerdict(batch.get(1)).csn();
+    fleet.simulation.runFor(3000);
+    PendingRestore restore = restoreGroup(new ArchiveReplay(archive, forkCsn));
+    runbook.authorizeHistory(restore);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(130);
+    recordRestoreWithoutHashes(restore, Precision.WRITE);
+    if (continuesSession) {
+      fleet.commitWrite(NODE_A, createReceipt("a", 3, 1));
+    }
+    fleet.simulation.runFor(120_000);
+    if (replacesDisks) {
+      replaceSiteDisks();
+    }
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(continuesSession ? 131 : 130);
   }
 
   /**
@@ -493,12 +526,25 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
 
   /**
    * Node b holds the receipt of 999 as tentative, and follows only after the next entry of its
-   * origin has committed. The recovery starts from a backup after the authorization.
+   * origin has committed. The recovery starts from a backup after the authorization, which is taken
+   * before or after node b has followed.
    */
   @ParameterizedTest
-  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  @CsvSource({
+    "false,false,false",
+    "false,true,false",
+    "true,false,false",
+    "true,true,false",
+    "false,false,true",
+    "false,true,true",
+    "true,false,true",
+    "true,true,true"
+  })
   void givenUpWriteDoesNotReturnFromALaggingNode(
-      boolean continuesSession, boolean hasExpired, @TempDir Path laterBackup) {
+      boolean continuesSession,
+      boolean hasExpired,
+      boolean backsUpEarly,
+      @TempDir Path laterBackup) {
     if (hasExpired) {
       startFleetWithShortRetention();
     } else {
@@ -516,15 +562,21 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
         NODE_A, continuesSession ? createReceipt("s", 3, 1) : createReceipt("a", 1, 1), 0);
     runbook.authorizeHistory(restore);
     fleet.waitUntil(() -> fleet.readStock("hq-1", ReadView.LATEST) == 101);
+    if (backsUpEarly) {
+      runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+      fleet.commitWrite("hq-1", WriteRequest.createCall("hq", 1, "noop", Map.of()));
+    }
     network.healAll();
     fleet.simulation.runFor(hasExpired ? 120_000 : 0);
     assertThat(runbook.waitForCommonStock()).isEqualTo(101);
-    runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    if (!backsUpEarly) {
+      runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    }
 
     recoverGroup(600);
 
     long stock = runbook.waitForCommonStock();
-    if (continuesSession && hasExpired) {
+    if (continuesSession && hasExpired && backsUpEarly) {
       ExpectedFailure.expectFailure(
           "lagging-node-returns-given-up-write", () -> assertThat(stock).isEqualTo(101));
     } else {
@@ -655,6 +707,17 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
     assertThat(runbook.waitForCommonStock()).isEqualTo(110);
     fleet.simulation.runFor(120_000);
     return restore;
+  }
+
+  private void recordRestoreWithoutHashes(PendingRestore restore, Precision precision) {
+    RestoreRecord record = new RestoreRecord(1, restore.historyId(), restore.forkCsn(), true);
+    KnownRestores known =
+        new KnownRestores(
+            List.of(new KnownRestores.Restore(record, precision, Set.of())), List.of(), List.of());
+    List<String> nodes = SimulatedCluster.getNodeNames(SITE);
+    fleet.killNodes(nodes);
+    nodes.forEach(node -> new KnownRestoresFile(fleet.getDisk(node)).addRestores(known));
+    fleet.startNodes(nodes);
   }
 
   private void writeLegacyAbandonedVectors() {

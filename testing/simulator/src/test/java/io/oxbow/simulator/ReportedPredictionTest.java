@@ -10,15 +10,11 @@ import io.oxbow.engine.Role;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.replication.Entry;
-import io.oxbow.runtime.ByteWriter;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.service.WriteSubmission.Attempt;
-import io.oxbow.site.log.LogDirectories;
-import io.oxbow.storage.SegmentLog;
-import io.oxbow.storage.SegmentLogOptions;
 import io.oxbow.testkit.SimulatedNode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -312,18 +308,8 @@ final class ReportedPredictionTest extends SessionTestBase {
   private void restartWithLoggedWrite(String name, Write write) {
     SimulatedNode node = cluster.getSimulation().getNode(name);
     node.kill();
-    Entry entry = Entry.fromWrites(SITE_NODES.indexOf(name) + 1L, 1000, List.of(write));
-    ByteWriter record = new ByteWriter(256);
-    record.writeByte(1);
-    record.writeLong(entry.originId());
-    record.writeVarint(entry.timestamp());
-    entry.writeBody(record);
-    try (SegmentLog log =
-        SegmentLog.open(
-            node.getDisk(), LogDirectories.TAIL_DIRECTORY, SegmentLogOptions.DEFAULTS)) {
-      log.append(record.toByteArray());
-      log.sync();
-    }
+    LoggedEntries.appendEntry(
+        node.getDisk(), Entry.fromWrites(SITE_NODES.indexOf(name) + 1L, 1000, List.of(write)));
     cluster.startNode(name);
     cluster.getSimulation().runFor(5000);
   }

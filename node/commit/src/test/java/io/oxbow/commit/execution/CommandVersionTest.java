@@ -8,12 +8,10 @@ import io.oxbow.engine.SessionMarks;
 import io.oxbow.replication.LaterCopies;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
-import io.oxbow.testkit.ExpectedFailure;
 import io.oxbow.testkit.SimulatedDisk;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,15 +44,14 @@ final class CommandVersionTest {
     }
   }
 
-  /** A backup of this state has its fork point inside the entry. */
-  @Test
-  void entryThatABudgetInterruptedInVersion2HasMarks() {
-    try (TestMember member = runEntry(2, /* memoryBytes= */ 1 << 10, Long.MAX_VALUE)) {
+  /** A site node allows for the missing marks; see {@code FollowedAuthorizations}. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void onlyNewCommandsMarkAnEntryThatABudgetInterrupted(int commandVersion) {
+    try (TestMember member = runEntry(commandVersion, /* memoryBytes= */ 1 << 10, Long.MAX_VALUE)) {
       long csn = member.state.getApplied().csn();
-      long markCount = countFirstCopies(member);
       assertThat(csn).isBetween(1L, 99L);
-      ExpectedFailure.expectFailure(
-          "interrupted-batch-of-old-backup", () -> assertThat(markCount).isEqualTo(csn));
+      assertThat(countFirstCopies(member)).isEqualTo(commandVersion < 3 ? 0 : csn);
     }
   }
 

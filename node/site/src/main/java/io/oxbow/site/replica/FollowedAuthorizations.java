@@ -23,6 +23,12 @@ import java.util.function.LongPredicate;
  * reported, and the recovery lists it as unknown. It has the owner of its {@link ReportScan}.
  */
 final class FollowedAuthorizations {
+  /**
+   * Releases 0.1.0 and 0.2.0 left no marks in an entry that they interrupted, so a restore may lack
+   * its hashes. They could execute no write of a later format version.
+   */
+  private static final int MAX_UNMARKED_WRITE_VERSION = 2;
+
   private record ForkOrigin(int generation, long originId) {}
 
   private final AbandonedEntries entries;
@@ -70,11 +76,12 @@ final class FollowedAuthorizations {
     if (restore.keptWriteHashes().contains(RecoveredExecutor.computeCopyHash(write))) {
       return true;
     }
+    boolean mayLackHash =
+        restore.precision() == Precision.ENTRY
+            || write.getFormatVersion() <= MAX_UNMARKED_WRITE_VERSION;
     boolean isUndecided =
         restore.precision() == Precision.CSN
-            || (restore.precision() == Precision.ENTRY
-                && isFirstEntry(restore, stamp)
-                && !isLastOfEntry);
+            || (mayLackHash && isFirstEntry(restore, stamp) && !isLastOfEntry);
     return isUndecided && mayPrecedeFork(write, restore.record().forkCsn());
   }
 

@@ -173,13 +173,19 @@ public final class SiteStorage implements AutoCloseable {
       return;
     }
     addKnownRestores(readKnownRestores());
+    HistoryRelease release = HistoryRelease.read(disk);
+    if (!release.followsReport()) {
+      // A peer may have given up entries that are tentative here. In the live segment, every later
+      // recovery would take them for commits whose verdicts have expired.
+      tailSegments.sealRecords();
+    }
     // The history's recovered writes are not in its committed vector.
     storeAbandonedEntries(
         readAbandonedEntries()
             .addLeftHistory(
                 store.getPosition(),
                 committed.merge(discardedVector).merge(RetainedCopy.read(disk).discardedVector()),
-                HistoryRelease.read(disk)));
+                release));
     if (!discardedVector.dominates(committed)) {
       discardedVector = discardedVector.merge(committed);
       ByteWriter output = new ByteWriter(64);

@@ -285,6 +285,39 @@ final class ArchiveTest {
     assertThat(readStock()).isEqualTo(expectedStock);
   }
 
+  /** The archive's files from before the later backup are deleted, with the authorization. */
+  @Test
+  void backupShowsAnAuthorizationThatWasPrunedFromTheArchive() throws IOException {
+    startGroup(13);
+    Path backup = writeBackup("backup", null);
+    long mistakeCsn = receiveStock(1000);
+    waitUntilArchived();
+    ArchiveReplay undo =
+        ArchiveReplay.createUndo(archive, UndoneCsns.parse(List.of(Long.toString(mistakeCsn))));
+    startRecovery(restoreGroup(backup, undo, 1), 0);
+    group.waitUntil(
+        () -> !group.getMember("hq-2").getCatalog().getRestores().awaitsAuthorization());
+    waitUntilArchived();
+    List<Path> prunedFiles;
+    try (Stream<Path> paths = Files.walk(archive)) {
+      prunedFiles = paths.filter(path -> path.toString().endsWith(".writes")).toList();
+    }
+    restartLeader();
+    receiveStock(5);
+    waitUntilArchived();
+    Path laterBackup = writeBackup("later", null);
+    receiveStock(7);
+    waitUntilArchived();
+    long expectedStock = readStock();
+    for (Path file : prunedFiles) {
+      Files.delete(file);
+    }
+
+    restoreGroup(laterBackup, 0, 2);
+
+    assertThat(readStock()).isEqualTo(expectedStock);
+  }
+
   private long receiveStock(long quantity) {
     return group
         .runAdminWrite(

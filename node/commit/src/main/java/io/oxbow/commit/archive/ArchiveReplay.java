@@ -8,7 +8,9 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.Histories;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Position;
+import io.oxbow.service.CommittedReads;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.LocalDisk;
 import io.oxbow.storage.UnusableDirectoryException;
@@ -59,7 +61,7 @@ public record ArchiveReplay(Path directory, long toCsn, @Nullable UndoneCsns und
         ends.put(history, history.findEnd(archive));
       }
       ends.values().removeIf(end -> end.csn() == 0);
-      List<Leg> legs = planLegs(ends, selectTargetCsn(archive, ends, backup), backup);
+      List<Leg> legs = planLegs(ends, selectTargetCsn(archive, ends, disk, backup), backup);
       for (Leg leg : legs) {
         if (leg.restore() != null) {
           try (CommittedStore store = CommitState.openStore(disk, PipelineSettings.DEFAULTS)) {
@@ -92,7 +94,7 @@ public record ArchiveReplay(Path directory, long toCsn, @Nullable UndoneCsns und
     }
   }
 
-  private long selectTargetCsn(Disk archive, Map<ArchivedHistory, End> ends, Position backup) {
+  private long selectTargetCsn(Disk archive, Map<ArchivedHistory, End> ends, Disk disk, Position backup) {
     long endCsn = ends.values().stream().mapToLong(End::csn).max().orElse(0);
     if (undoneCsns != null) {
       // Nothing builds on a generation that was never authorized, such as an interrupted undo.
@@ -115,11 +117,20 @@ public record ArchiveReplay(Path directory, long toCsn, @Nullable UndoneCsns und
     }
     ends.forEach(
         (history, end) -> {
-          if (end.csn() == endCsn && history.generation() > 0) {
+          if (end.csn() == endCsn && history.generation() > 0 && !holdsAuthorization(disk, history)) {
             checkNoWritesAreDropped(archive, ends, history, end);
           }
         });
     return Math.max(endCsn, backup.getCsn());
+  }
+
+  /** The archive's files that precede the backup on {@code disk} may have been deleted. */
+  private static boolean holdsAuthorization(Disk disk, ArchivedHistory history) {
+    try (CommittedStore store = CommitState.openStore(disk, PipelineSettings.DEFAULTS);
+        StateView view = store.openView()) {
+      return CommittedReads.loadCatalog(view).getRestores().listRecords().stream()
+          .anyMatch(restore -> restore.historyId() == history.historyId() && restore.authorized());
+    }
   }
 
   /** An undo stages the archived writes after its fork point in the store, and in no archive. */

@@ -7,8 +7,10 @@ import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.replication.CommittedOrigins;
+import io.oxbow.replication.wire.Envelope;
 import io.oxbow.runtime.Channel;
 import io.oxbow.service.NodeStatus;
 import io.oxbow.service.ReadView;
@@ -196,6 +198,46 @@ final class RemovedNodeRecoveryTest extends RecoveryTestBase {
     assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(117);
   }
 
+  /**
+   * Node b's new disk copies the receipt from node a, which has yet to follow the restored history,
+   * and stops before the receipt reaches its own log. That commits after the later backup.
+   */
+  @Test
+  void copyFromAnotherHistoryDoesNotStandForTheCommit(@TempDir Path laterBackup) {
+    startFleet(SETTINGS);
+    network.isolate(List.of(NODE_A));
+    runbook.authorizeHistory(restoreGroup());
+    fleet.submitWrite(NODE_A, createReceipt("a", 1, 10), 0);
+    fleet.simulation.runFor(10_000);
+    fleet.wipeNode(NODE_B);
+    fleet.startNodes(List.of(NODE_B));
+    network.interceptMessages(
+        Channel.PEER,
+        (message, send) -> {
+          if (!hasEntriesOrRelease(message)) {
+            send.accept(message);
+          }
+        });
+    network.heal(NODE_A, NODE_B);
+    fleet.waitUntil(() -> !RetainedCopy.read(fleet.getDisk(NODE_B)).isPending());
+    fleet.killNodes(List.of(NODE_B));
+    network.interceptMessages(Channel.PEER, (message, send) -> send.accept(message));
+    fleet.commitWrite("hq-1", createReceipt("hq", 1, 7));
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(107);
+    RestoreRunbook laterRunbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    network.healAll();
+    fleet.simulation.runFor(20_000);
+    fleet.startNodes(List.of(NODE_B));
+    assertThat(runbook.waitForCommonStock()).isEqualTo(117);
+    Map<String, Object> site = replaceNodes(List.of(NODE_A, NODE_C), List.of(NODE_B));
+
+    var restore = laterRunbook.restoreGroup();
+    fleet.commitWrite("hq-1", WriteRequest.createCall("after-restore", 1, "put_site", site));
+    recoverHistory(restore, 20);
+
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(117);
+  }
+
   /** Commits 400 receipts, which the quota holds once. */
   private void startFleetWithQuotaForOneCopy() {
     startFleet(
@@ -233,6 +275,15 @@ final class RemovedNodeRecoveryTest extends RecoveryTestBase {
                             fleet.getStatus(node).details().get("has_uncopied_writes"))));
     oldNodes.forEach(fleet.cluster::removeNode);
     return site;
+  }
+
+  private static boolean hasEntriesOrRelease(byte[] message) {
+    try {
+      Envelope envelope = Envelope.parseFrom(message);
+      return envelope.hasBlock() || envelope.getRecovery().hasReleasedHistoryId();
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError("a peer sent no envelope", e);
+    }
   }
 
   private void commitRemoval(String session) {

@@ -7,11 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.LIST;
 
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.storage.DamageMarker;
+import io.oxbow.storage.DamagedDataException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which committed writes a site node retains, and what a recovery reports about the others. */
 final class RetainedWriteCoverageTest extends RecoveryTestBase {
@@ -53,6 +57,39 @@ final class RetainedWriteCoverageTest extends RecoveryTestBase {
     recoverGroup(600);
 
     assertThat(runbook.waitForCommonStock()).isEqualTo(300);
+    assertThat(getStatus()).containsEntry("incomplete_nodes", List.of());
+  }
+
+  /** A repair keeps the retained writes, which the quota holds once. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairedNodesKeepEveryWriteThatFitsTheQuota(boolean wereRecovered) {
+    startFleet(
+        SettingsRecords.replaceComponents(SETTINGS, Map.of("siteRetainedWriteBytes", 96L << 10)));
+    // At a cut site, every node logs the receipts before they commit.
+    fleet.cutSite(SITE);
+    for (int sequence = 1; sequence <= 400; sequence++) {
+      fleet.submitWrite(NODE_A, createReceipt("a", sequence, 1), 0);
+    }
+    fleet.simulation.runFor(5000);
+    network.healAll();
+    runbook.waitForCommonStock();
+    fleet.simulation.runFor(5000);
+    if (wereRecovered) {
+      recoverGroup(600);
+      runbook.waitForCommonStock();
+    }
+    for (String node : NODES) {
+      fleet.killNodes(List.of(node));
+      DamageMarker.writeMarker(fleet.getDisk(node), new DamagedDataException("injected damage"));
+      fleet.cluster.getCsnMonitor().recordDiskLoss(node);
+      fleet.startNodes(List.of(node));
+      fleet.simulation.runFor(20_000);
+    }
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(500);
     assertThat(getStatus()).containsEntry("incomplete_nodes", List.of());
   }
 

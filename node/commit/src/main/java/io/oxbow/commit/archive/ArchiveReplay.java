@@ -94,7 +94,8 @@ public record ArchiveReplay(Path directory, long toCsn, @Nullable UndoneCsns und
     }
   }
 
-  private long selectTargetCsn(Disk archive, Map<ArchivedHistory, End> ends, Disk disk, Position backup) {
+  private long selectTargetCsn(
+      Disk archive, Map<ArchivedHistory, End> ends, Disk disk, Position backup) {
     long endCsn = ends.values().stream().mapToLong(End::csn).max().orElse(0);
     if (undoneCsns != null) {
       // Nothing builds on a generation that was never authorized, such as an interrupted undo.
@@ -117,7 +118,9 @@ public record ArchiveReplay(Path directory, long toCsn, @Nullable UndoneCsns und
     }
     ends.forEach(
         (history, end) -> {
-          if (end.csn() == endCsn && history.generation() > 0 && !holdsAuthorization(disk, history)) {
+          if (end.csn() == endCsn
+              && history.generation() > 0
+              && !holdsAuthorization(disk, history)) {
             checkNoWritesAreDropped(archive, ends, history, end);
           }
         });

@@ -4,6 +4,7 @@ import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
+import io.oxbow.storage.LogPrefixReader;
 import io.oxbow.storage.SegmentLog;
 import io.oxbow.storage.SegmentLogOptions;
 import java.util.Comparator;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -108,8 +110,34 @@ public final class RetainedWrites {
     addIncomingBatch(csn, log.linkSegmentsBelow(position, INCOMING_DIRECTORY));
   }
 
-  /** Durably keeps records of a peer's tentative log; there is at least one. */
-  public void addCopiedRecords(List<byte[]> records, long csn) {
+  /** Returns the batch with its current CSN and path, or null if it has been dropped. */
+  public @Nullable Batch findBatch(long index) {
+    return batches.stream().filter(batch -> batch.index() == index).findFirst().orElse(null);
+  }
+
+  /**
+   * Durably renames {@code batch} for a higher {@code csn}. A copy has one segment, at position 0,
+   * which a reader keeps open. Any other batch stays as it is, since its CSN follows its entries'
+   * commits.
+   */
+  public void raiseCopyCsn(Batch batch, long csn) {
+    if (isSingleFirstSegment(batch)) {
+      Batch raised = new Batch(batch.index(), csn, batch.sizeBytes());
+      disk.rename(batch.getPath(), raised.getPath());
+      disk.syncDirectory(DIRECTORY);
+      batches.remove(batch);
+      batches.add(raised);
+    }
+  }
+
+  private boolean isSingleFirstSegment(Batch batch) {
+    try (LogPrefixReader reader = new LogPrefixReader(disk, batch.getPath())) {
+      return reader.getPosition() == 0 && disk.listFiles(batch.getPath()).size() == 1;
+    }
+  }
+
+  /** Durably keeps records of a peer's log, at least one, and returns the index of their batch. */
+  public long addCopiedRecords(List<byte[]> records, long csn) {
     long recordBytes;
     try (SegmentLog log =
         SegmentLog.open(disk, INCOMING_DIRECTORY, new SegmentLogOptions(Long.MAX_VALUE, 0))) {
@@ -118,6 +146,7 @@ public final class RetainedWrites {
       recordBytes = log.getEndPosition() - log.getStartPosition();
     }
     addIncomingBatch(csn, recordBytes);
+    return nextIndex - 1;
   }
 
   /** Durably records that writes through {@code csn} may be missing. */

@@ -2,6 +2,7 @@ package io.oxbow.site.recovery;
 
 import com.google.protobuf.ByteString;
 import io.oxbow.engine.Histories;
+import io.oxbow.engine.Restores;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.Entry;
 import io.oxbow.replication.KnownRestores;
@@ -37,7 +38,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RetainedCopier implements MessageLink.Handler {
   private static final long RETRY_MILLIS = 1000;
-  private static final long ENTRY_POLL_MILLIS = 100;
   private static final int SCAN_STEP_BYTES = 1 << 20;
 
   /** Names this node's own logs in {@link #copiedEntries}. */
@@ -62,10 +62,12 @@ public final class RetainedCopier implements MessageLink.Handler {
   private final Parts parts;
   private final CatchUp catchUp;
   private final long minFreeBytes;
-  private final CopiedEntries copiedEntries = new CopiedEntries();
+  private CopiedEntries copiedEntries = new CopiedEntries();
+  private CopiedBatches copiedBatches;
   private RetainedCopy progress;
   private @Nullable MessageLink link;
   private boolean isStoring;
+  private boolean hasReadOwnEntries;
   private int attemptCount;
 
   /**
@@ -78,6 +80,7 @@ public final class RetainedCopier implements MessageLink.Handler {
     this.parts = parts;
     this.catchUp = catchUp;
     this.minFreeBytes = minFreeBytes;
+    copiedBatches = new CopiedBatches(parts.storage().getRetainedWrites());
     progress = RetainedCopy.read(parts.disk());
     if (!parts.replica().hasState()) {
       progress = progress.withPending(true);
@@ -128,9 +131,14 @@ public final class RetainedCopier implements MessageLink.Handler {
     }
   }
 
+  /** A repair keeps the retained writes, and a restart keeps those that were already copied. */
   @Override
   public void onOpen(MessageLink opened) {
-    requestChunk(opened);
+    if (hasReadOwnEntries) {
+      requestChunk(opened);
+    } else {
+      readOwnEntries(() -> requestChunk(opened));
+    }
   }
 
   @Override
@@ -164,52 +172,59 @@ public final class RetainedCopier implements MessageLink.Handler {
       return;
     }
     link = source;
+    readOwnEntries(() -> requestChunk(source, 0));
+  }
+
+  /** Starts afresh, since the quota may have dropped entries of an earlier copy. */
+  private void readOwnEntries(Runnable onFinished) {
+    copiedEntries = new CopiedEntries();
+    copiedBatches = new CopiedBatches(parts.storage().getRetainedWrites());
     isStoring = true;
     parts
         .storeLoop()
         .execute(
             () ->
-                readOwnEntries(source, new RetainedScan(parts.disk(), parts.storage(), _ -> true)));
+                readOwnEntries(
+                    new RetainedScan(parts.disk(), parts.storage(), _ -> true), onFinished));
   }
 
   /** Runs on the store's loop, for {@link #SCAN_STEP_BYTES} at a time. */
-  private void readOwnEntries(MessageLink source, RetainedScan scan) {
+  private void readOwnEntries(RetainedScan scan, Runnable onFinished) {
     List<OwnEntry> entries = new ArrayList<>();
     long bytes = 0;
     for (byte[] record; bytes < SCAN_STEP_BYTES && (record = scan.readRecord()) != null; ) {
-      entries.add(new OwnEntry(TentativeLog.decodeEntry(record), scan.getBatchCsn()));
+      Entry entry = TentativeLog.decodeEntry(record);
+      entries.add(new OwnEntry(entry, scan.getBatchCsn()));
+      if (scan.getBatchCsn() != Long.MAX_VALUE) {
+        copiedBatches.addEntry(scan.getBatchIndex(), entry);
+      }
       bytes += record.length;
     }
     if (entries.isEmpty()) {
       scan.close();
     }
-    environment.getMainLoop().execute(() -> addOwnEntries(source, scan, entries));
+    environment.getMainLoop().execute(() -> addOwnEntries(scan, entries, onFinished));
   }
 
-  private void addOwnEntries(MessageLink source, RetainedScan scan, List<OwnEntry> entries) {
+  private void addOwnEntries(RetainedScan scan, List<OwnEntry> entries, Runnable onFinished) {
     if (entries.isEmpty()) {
       copiedEntries.finishCopy(OWN_SOURCE_NAME);
+      hasReadOwnEntries = true;
       isStoring = false;
-      source.send(
-          Envelope.newBuilder().setRecovery(RecoveryMessage.newBuilder().setCopyFromCsn(0)));
+      onFinished.run();
     } else {
-      VersionVector discarded = mergeDiscardedVectors();
-      entries.forEach(
-          own -> addCommittedEntry(OWN_SOURCE_NAME, own.entry(), own.batchCsn(), discarded));
-      parts.storeLoop().execute(() -> readOwnEntries(source, scan));
+      entries.forEach(own -> addCommittedEntry(OWN_SOURCE_NAME, own.entry(), own.batchCsn()));
+      parts.storeLoop().execute(() -> readOwnEntries(scan, onFinished));
     }
   }
 
   /**
-   * A recovered entry is only in {@code discarded}. It counts only in a batch of a former history:
+   * The committed vector lacks a recovered entry. That counts only in a batch of a former history:
    * a later {@code batchCsn} may precede the entry's recovery, and a backup may lie between them.
    */
-  private void addCommittedEntry(
-      String sourceName, Entry entry, long batchCsn, VersionVector discarded) {
-    Replica replica = parts.replica();
+  private void addCommittedEntry(String sourceName, Entry entry, long batchCsn) {
     VersionVector vector = VersionVector.EMPTY.advance(entry.originId(), entry.timestamp());
-    if ((discarded.dominates(vector) && isInFormerHistory(batchCsn))
-        || replica.subtractCommitted(vector).isEmpty()) {
+    if (isInFormerHistory(batchCsn) || parts.replica().subtractCommitted(vector).isEmpty()) {
       copiedEntries.addEntry(sourceName, entry);
     }
   }
@@ -217,10 +232,6 @@ public final class RetainedCopier implements MessageLink.Handler {
   /** Returns false for a live log, whose {@code batchCsn} is 0 or {@code Long.MAX_VALUE}. */
   private boolean isInFormerHistory(long batchCsn) {
     return parts.replica().getPrefix().getCatalog().getRestores().findFork(batchCsn) != null;
-  }
-
-  private VersionVector mergeDiscardedVectors() {
-    return parts.storage().getDiscardedVector().merge(progress.discardedVector());
   }
 
   /** Takes a chunk of a peer's {@link SingleDiskCopier}, which tries again if the link closes. */
@@ -266,24 +277,9 @@ public final class RetainedCopier implements MessageLink.Handler {
       MessageLink source, RetainedChunk chunk, long nextCsn, Runnable onStored) {
     VersionVector discarded =
         Vectors.readVector(new ByteReader(chunk.getDiscardedVector().toByteArray()));
-    if (chunk.getCsn() == 0
-        && isPeerInOwnHistory(source)
-        && lacksTentativeEntry(chunk, discarded)) {
-      isStoring = true;
-      environment
-          .getMainLoop()
-          .schedule(
-              ENTRY_POLL_MILLIS,
-              () -> {
-                isStoring = false;
-                if (source.isOpen()) {
-                  storeChunk(source, chunk, nextCsn, onStored);
-                }
-              });
-      return;
-    }
-    List<byte[]> records =
-        selectNewRecords(source, chunk, discarded.merge(mergeDiscardedVectors()));
+    List<byte[]> records = new ArrayList<>();
+    List<Entry> omitted = new ArrayList<>();
+    splitRecords(source, chunk, records, omitted);
     parts.storage().addKnownRestores(KnownRestores.fromWire(chunk.getKnownRestores()));
     parts
         .storage()
@@ -301,68 +297,45 @@ public final class RetainedCopier implements MessageLink.Handler {
     long previousCsn = progress.getNextCsn(source.getPeerName());
     RetainedCopy withVector = progress.withProgress(source.getPeerName(), previousCsn, discarded);
     RetainedWrites retained = parts.storage().getRetainedWrites();
+    Restores restores = parts.replica().getPrefix().getCatalog().getRestores();
     storeProgress(
         progress.withProgress(source.getPeerName(), nextCsn, discarded),
         () -> {
           if (!records.isEmpty()) {
             // Without its vector, an entry of a former history would count as tentative.
             withVector.write(parts.disk());
-            retained.addCopiedRecords(records, csn);
+            long batchIndex = retained.addCopiedRecords(records, csn);
+            records.forEach(
+                record -> copiedBatches.addEntry(batchIndex, TentativeLog.decodeEntry(record)));
           }
+          copiedBatches.raiseCsns(omitted, csn, restores);
           retained.advanceDroppedCsn(chunk.getDroppedCsn());
         },
         onStored);
   }
 
-  /**
-   * Returns whether an entry of the peer's live log may commit after the chunk's CSN without
-   * reaching this node's own log. Its early copy must not be the only one, since it would make
-   * {@link #selectNewRecords} omit a later one.
-   */
-  private boolean lacksTentativeEntry(RetainedChunk chunk, VersionVector discarded) {
-    VersionVector lacking = VersionVector.EMPTY;
-    for (ByteString record : chunk.getRecordsList()) {
-      Entry entry = TentativeLog.decodeEntry(record.toByteArray());
-      lacking = lacking.advance(entry.originId(), entry.timestamp());
-    }
-    return !parts
-        .replica()
-        .subtractCommitted(lacking)
-        .subtract(parts.replica().getTail().getDurableVector())
-        .subtract(discarded.merge(parts.storage().getDiscardedVector()))
-        .isEmpty();
-  }
-
-  /** Only a peer in this node's history sends it its tentative entries. */
-  private boolean isPeerInOwnHistory(MessageLink source) {
-    long historyId = parts.replica().getCommitLog().getPosition().getHistoryId();
-    return parts.sitePeers().stream()
-        .anyMatch(
-            peer ->
-                peer.getIdentity().name().equals(source.getPeerName())
-                    && peer.getPosition().getHistoryId() == historyId);
-  }
-
-  /** Omits what another node's copy had, since duplicates would use up the quota. */
-  private List<byte[]> selectNewRecords(
-      MessageLink source, RetainedChunk chunk, VersionVector discarded) {
+  /** Omits what this node holds, since duplicates would use up the quota. */
+  private void splitRecords(
+      MessageLink source, RetainedChunk chunk, List<byte[]> newRecords, List<Entry> omitted) {
     boolean isFullCopy = source.equals(link);
-    List<byte[]> records = new ArrayList<>();
+    // No batch may take a CSN of a history to which this node has yet to report.
+    boolean isOfLaterHistory =
+        Histories.getGeneration(chunk.getCsn()) > Histories.getGeneration(parts.replica().getCsn());
     for (ByteString encoded : chunk.getRecordsList()) {
       byte[] record = encoded.toByteArray();
       Entry entry = TentativeLog.decodeEntry(record);
-      if (copiedEntries.isInFinishedCopy(entry)) {
+      if (!isOfLaterHistory && copiedEntries.isInFinishedCopy(entry)) {
+        omitted.add(entry);
         continue;
       }
-      records.add(record);
+      newRecords.add(record);
       if (isFullCopy) {
-        addCommittedEntry(source.getPeerName(), entry, chunk.getCsn(), discarded);
+        addCommittedEntry(source.getPeerName(), entry, chunk.getCsn());
       }
     }
     if (isFullCopy && chunk.getLast()) {
       copiedEntries.finishCopy(source.getPeerName());
     }
-    return records;
   }
 
   @Override
@@ -377,7 +350,10 @@ public final class RetainedCopier implements MessageLink.Handler {
   }
 
   private void requestChunk(MessageLink source) {
-    long csn = progress.getNextCsn(source.getPeerName());
+    requestChunk(source, progress.getNextCsn(source.getPeerName()));
+  }
+
+  private static void requestChunk(MessageLink source, long csn) {
     source.send(
         Envelope.newBuilder().setRecovery(RecoveryMessage.newBuilder().setCopyFromCsn(csn)));
   }

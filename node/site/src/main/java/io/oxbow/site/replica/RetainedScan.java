@@ -6,6 +6,7 @@ import io.oxbow.storage.LogPrefixReader;
 import io.oxbow.storage.SegmentLog;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class RetainedScan implements AutoCloseable {
 
   private @Nullable LogPrefixReader batchReader;
   private long batchEndPosition;
+  private long batchIndex;
   private long batchCsn;
   private long damagedCsn;
   private boolean isCopy;
@@ -60,6 +62,11 @@ public final class RetainedScan implements AutoCloseable {
     return isCopy;
   }
 
+  /** Returns the index of the last batch that was opened. */
+  public long getBatchIndex() {
+    return batchIndex;
+  }
+
   /** Returns the CSN of the last record's batch, or {@code Long.MAX_VALUE} in the live segments. */
   public long getBatchCsn() {
     return batchCsn;
@@ -75,7 +82,11 @@ public final class RetainedScan implements AutoCloseable {
     while (batchReader != null || !batches.isEmpty()) {
       if (batchReader == null) {
         RetainedWrites.Batch batch = batches.removeFirst();
-        batchReader = new LogPrefixReader(disk, batch.getPath());
+        // A copy may have been renamed for a higher CSN. The scan keeps its order by the former
+        // one.
+        batchIndex = batch.index();
+        String path = Objects.requireNonNull(retained.findBatch(batchIndex)).getPath();
+        batchReader = new LogPrefixReader(disk, path);
         batchEndPosition = batchReader.getPosition() + batch.sizeBytes();
         batchCsn = batch.csn();
         isCopy = batchReader.getPosition() == 0 && batchEndPosition != firstOwnBatchEndPosition;

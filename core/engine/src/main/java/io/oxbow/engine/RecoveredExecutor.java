@@ -60,6 +60,7 @@ public final class RecoveredExecutor {
 
   private final Map<String, Long> changeCsnsByKey;
   private final NavigableSet<Long> changeCsns;
+  private final boolean opensVersions;
   private final Map<Long, Catalog> catalogsByNextChangeCsn = new HashMap<>();
   private final Map<Grant, Catalog> catalogsByGrant = new HashMap<>();
   private final Map<Removal, Catalog> catalogsByRemoval = new HashMap<>();
@@ -68,9 +69,10 @@ public final class RecoveredExecutor {
 
   /**
    * {@code changeCsnsByKey} has the CSNs that the {@link #listChanges changes} had in the lost
-   * history.
+   * history. {@code opensVersions} is false for a step that release 0.5.0 or earlier logged.
    */
-  public RecoveredExecutor(Map<String, Long> changeCsnsByKey) {
+  public RecoveredExecutor(Map<String, Long> changeCsnsByKey, boolean opensVersions) {
+    this.opensVersions = opensVersions;
     this.changeCsnsByKey = changeCsnsByKey;
     changeCsns = new TreeSet<>(changeCsnsByKey.values());
   }
@@ -341,7 +343,12 @@ public final class RecoveredExecutor {
                         : site.withSubscriptions(addPartitions(site.subscriptions(), partition)));
             return;
           }
-          builder.applyRecord(Catalog.createKey(key), 0, null);
+          // A superseded version without a record of its state counts as closed.
+          boolean opensVersion = opensVersions && key.startsWith(Catalog.VERSION_STATE_PREFIX);
+          builder.applyRecord(
+              Catalog.createKey(key),
+              0,
+              opensVersion ? VersionState.encode(/* isOpen= */ true) : null);
           if (key.startsWith(Catalog.RETIRED_SITE_PREFIX)) {
             sites.computeIfAbsent(parts[1], this::findSite);
           }

@@ -17,8 +17,8 @@ import io.oxbow.replication.wire.CatalogChange;
 import io.oxbow.replication.wire.ReplayRules;
 import io.oxbow.replication.wire.ReportedWrite;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * How a replay step reproduces what its writes depended on; docs/internals/recovery.md lists it. A
@@ -37,15 +37,17 @@ final class RecoveryRules {
 
   RecoveryRules(ReplayRules rules) {
     incompleteSets = Set.copyOf(rules.getIncompleteReplicaSetsList());
-    formerCatalogs = createExecutor(rules.getCatalogChangesList().stream());
-    archivedCatalogs =
-        createExecutor(
-            rules.getCatalogChangesList().stream().filter(CatalogChange::getPrecedesFork));
+    formerCatalogs = createExecutor(rules, _ -> true);
+    archivedCatalogs = createExecutor(rules, CatalogChange::getPrecedesFork);
   }
 
-  private static RecoveredExecutor createExecutor(Stream<CatalogChange> changes) {
+  private static RecoveredExecutor createExecutor(
+      ReplayRules rules, Predicate<CatalogChange> isSelected) {
     return new RecoveredExecutor(
-        changes.collect(Collectors.toMap(CatalogChange::getKey, CatalogChange::getCsn)));
+        rules.getCatalogChangesList().stream()
+            .filter(isSelected)
+            .collect(Collectors.toMap(CatalogChange::getKey, CatalogChange::getCsn)),
+        rules.getOpensVersions());
   }
 
   /**

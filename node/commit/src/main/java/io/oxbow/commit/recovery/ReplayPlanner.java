@@ -42,7 +42,7 @@ record ReplayPlanner(
     long nextCsn =
         writes.isEmpty() ? Long.MAX_VALUE : RecoveryRecords.getSortCsn(writes.getFirst());
     ReplayRules.Builder rules =
-        ReplayRules.newBuilder().addAllIncompleteReplicaSets(incompleteSets);
+        ReplayRules.newBuilder().addAllIncompleteReplicaSets(incompleteSets).setOpensVersions(true);
     if (!previousStep.isEmpty()) {
       rules.addAllStalledReplicaSets(keys.readTotals(view).getStalledReplicaSetsList());
       rules.addAllStalledPartitions(keys.readTotals(view).getStalledPartitionsList());

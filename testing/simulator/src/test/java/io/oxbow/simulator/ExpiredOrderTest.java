@@ -167,6 +167,33 @@ final class ExpiredOrderTest extends RecoveryTestBase {
     assertReservationIsRecovered();
   }
 
+  /** Node c returns after the receipt has committed, and so receives only the reservation. */
+  @Test
+  void writeFollowsATentativeWriteThatAnotherNodeMissed() {
+    fleet.killNodes(List.of(NODE_C));
+    fleet.simulation.runFor(10_000);
+    network.interceptMessages(Channel.FEED, (_, _) -> {});
+    fleet.submitWrite(NODE_A, RETAINED, 0);
+    fleet.submitWrite(NODE_A, RECEIPT, 0);
+    fleet.waitUntil(() -> fleet.readStock("hq-1", ReadView.LATEST) == 601);
+    network.interceptMessages(Channel.UPLOAD, (_, _) -> {});
+    WriteRequest reservation = createReservation("b", 1, 601);
+    fleet.submitWrite(NODE_A, reservation, 0);
+    fleet.cutSite(SITE);
+    fleet.simulation.runFor(30_000);
+    network.interceptMessages(Channel.FEED, (message, send) -> send.accept(message));
+    network.healAll();
+    fleet.waitUntil(() -> fleet.readStock(NODE_A, ReadView.COMMITTED) == 601);
+    fleet.startNodes(List.of(NODE_C));
+    assertThat(fleet.getStatus(NODE_C).tentativeCount()).isOne();
+    network.interceptMessages(Channel.UPLOAD, (message, send) -> send.accept(message));
+    runbook.waitForCommonStock();
+    expireVerdicts(NODE_A, RECEIPT);
+    expireVerdicts(NODE_A, reservation);
+
+    assertReservationIsRecovered();
+  }
+
   private void commitFillers(String session, int writeCount) {
     for (int sequence = 1; sequence <= writeCount; sequence++) {
       fleet.commitWrite(NODE_A, WriteRequest.createCall(session, sequence, "noop", Map.of()));

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Arrival order is causal, so whatever prefix survives a crash has the prefix property.
  */
 public final class TentativeLog {
-  private static final int FORMAT_VERSION = 1;
+  /** Version 1 lacks the CSN that ends a record. */
+  private static final int FORMAT_VERSION = 2;
 
   private static final int TIMESTAMP = 0;
   private static final int POSITION = 1;
@@ -141,18 +142,25 @@ public final class TentativeLog {
     return log.getUnsyncedBytes();
   }
 
-  /** Appends the next entry of its origin. It becomes durable after {@link #requestSync}. */
+  /** Appends the next entry of this node. It becomes durable after {@link #requestSync}. */
   public void appendEntry(Entry entry) {
+    appendEntry(entry, 0);
+  }
+
+  /** Appends the next entry of its origin, which had not committed at {@code receivedCsn}. */
+  public void appendEntry(Entry entry, long receivedCsn) {
     ByteWriter output =
         new ByteWriter(
             1
                 + Long.BYTES
                 + ByteWriter.computeVarintLength(entry.timestamp())
-                + entry.getBodyLength());
+                + entry.getBodyLength()
+                + ByteWriter.computeVarintLength(receivedCsn));
     output.writeByte(FORMAT_VERSION);
     output.writeLong(entry.originId());
     output.writeVarint(entry.timestamp());
     entry.writeBody(output);
+    output.writeVarint(receivedCsn);
     byte[] record = output.getBuffer();
     long position = log.append(record);
     boolean isFirstOfOrigin = !origins.containsKey(entry.originId());
@@ -323,7 +331,18 @@ public final class TentativeLog {
 
   public static Entry decodeEntry(byte[] record) {
     ByteReader input = new ByteReader(record);
-    input.expectVersion(FORMAT_VERSION, "tentative log record");
+    var _ = input.readVersion(FORMAT_VERSION, "tentative log record");
     return Entry.readBody(input.readLong(), input.readVarint(), input);
+  }
+
+  /**
+   * Returns the CSN of the node that logged {@code record} when it received the entry, or 0. That
+   * covers the entries of the causal past which had committed too soon to reach the log.
+   */
+  public static long decodeReceivedCsn(byte[] record) {
+    Entry entry = decodeEntry(record);
+    int endOffset = entry.offset() + entry.length();
+    ByteReader input = new ByteReader(record, endOffset, record.length - endOffset);
+    return input.hasRemaining() ? input.readVarint() : 0;
   }
 }

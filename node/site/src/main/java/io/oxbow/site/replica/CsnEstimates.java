@@ -4,6 +4,7 @@ import io.oxbow.engine.Histories;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
 import io.oxbow.replication.Verdict;
+import io.oxbow.site.log.TentativeLog;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -46,13 +47,22 @@ final class CsnEstimates {
     }
   }
 
-  /** {@code listed} is the write's verdict, if the node still has it outside the verdict runs. */
-  long estimateCsn(Stamp stamp, Write write, @Nullable Verdict listed, boolean isCopy) {
+  /**
+   * Returns the estimate, which also bounds the later writes.
+   *
+   * @param listed the write's verdict, if the node still has it outside the verdict runs
+   * @param receivedCsn see {@link TentativeLog#decodeReceivedCsn}
+   */
+  long estimateCsn(
+      Stamp stamp, Write write, @Nullable Verdict listed, long receivedCsn, boolean isCopy) {
     long seenCsn = Math.min(maxCsn, Math.max(write.getAcceptedCsn(), write.getAwaitedCsn()));
     LowerBounds bounds =
         isCopy || copiedOriginIds.contains(stamp.originId()) ? allBounds : ownLogBounds;
     long csn = Math.max(seenCsn, bounds.findHighestCsn(stamp));
     // An earlier recovery's CSN cannot be compared with the estimates of other replica sets.
+    if (Histories.getGeneration(receivedCsn) == Histories.getGeneration(csn)) {
+      csn = Math.max(csn, Math.min(maxCsn, receivedCsn));
+    }
     if (listed != null && Histories.getGeneration(listed.csn()) == Histories.getGeneration(csn)) {
       csn = Math.max(csn, listed.csn() - 1);
     }

@@ -274,7 +274,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       }
       // Throws for a malformed write, which must not reach the log.
       watchAwaitedCsns(entry);
-      tail.appendEntry(entry);
+      tail.appendEntry(entry, prefix.getCsn());
     }
   }
 

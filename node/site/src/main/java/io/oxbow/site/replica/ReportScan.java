@@ -86,6 +86,10 @@ public final class ReportScan implements AutoCloseable {
   private final Map<SessionKey, StoredRun> runsBySession = new HashMap<>();
   private final CsnEstimates estimates;
   private Iterator<Map.Entry<Stamp, Write>> entryWrites = Collections.emptyIterator();
+
+  /** That of the record with {@link #entryWrites}. */
+  private long receivedCsn;
+
   private long cachedBytes;
   private boolean hasTentativeWrites;
   private boolean dependsOnOtherSets;
@@ -146,6 +150,7 @@ public final class ReportScan implements AutoCloseable {
         }
         scannedBytes += record.length;
         Entry entry = TentativeLog.decodeEntry(record);
+        receivedCsn = TentativeLog.decodeReceivedCsn(record);
         List<Write> decoded = entry.decodeWrites();
         entryWrites =
             IntStream.range(0, decoded.size())
@@ -250,7 +255,7 @@ public final class ReportScan implements AutoCloseable {
           .setVerdict(ReportCodec.encodeVerdict(listed))
           .setReusesSequence(listed != null && listed.hasReason("sequence_reused"))
           .setWasRejected(listed == null && write.getPredictedOutcome() == Outcome.CONFLICT)
-          .setOrderCsn(estimates.estimateCsn(stamp, write, listed, records.isCopy()))
+          .setOrderCsn(estimates.estimateCsn(stamp, write, listed, receivedCsn, records.isCopy()))
           .setRunVersion(Long.MAX_VALUE);
     } else {
       VersionVector uploaded = scope.uploadedVector();

@@ -3,6 +3,7 @@ package io.oxbow.site.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.Caller;
+import io.oxbow.engine.Histories;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
@@ -49,13 +50,29 @@ final class CsnEstimatesTest {
     assertThat(estimateCsn(2, /* isCopy= */ true)).isEqualTo(BACKLOG_CSN);
   }
 
+  @Test
+  void writeFollowsTheCommitsThatPrecededItsArrival() {
+    assertThat(estimateCsn(2, 150, /* isCopy= */ false)).isEqualTo(150);
+  }
+
+  @Test
+  void arrivalInALaterGenerationIsIgnored() {
+    long receivedCsn = Histories.getStartCsn(1) + 1;
+
+    assertThat(estimateCsn(2, receivedCsn, /* isCopy= */ false)).isEqualTo(ACCEPTED_CSN);
+  }
+
   private long estimateCsn(long originId, boolean isCopy) {
+    return estimateCsn(originId, 0, isCopy);
+  }
+
+  private long estimateCsn(long originId, long receivedCsn, boolean isCopy) {
     Write write =
         Write.create(
             WriteRequest.createCall("s", 1, "noop", Map.of()).withCsns(ACCEPTED_CSN, 0),
             new Caller("scanner", "scanner-1", Role.SCANNER, "a"),
             "site-001",
             1);
-    return estimates.estimateCsn(new Stamp(55, originId, 0), write, null, isCopy);
+    return estimates.estimateCsn(new Stamp(55, originId, 0), write, null, receivedCsn, isCopy);
   }
 }

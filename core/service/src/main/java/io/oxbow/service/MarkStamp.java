@@ -19,17 +19,28 @@ import java.util.Map;
  * <p>A token encodes it like {@link HashMarks} do, as a further mark with the principal U+0002.
  *
  * @param isDeferred whether the view did not run the write, so that only its commit shows it
+ * @param suspensionVersion as in {@link SessionToken}, of a view that ran the write. It is encoded
+ *     last and only if it is not 0, and release 0.5.0 ignores it.
  */
-public record MarkStamp(long originId, long timestamp, boolean isDeferred) {
+public record MarkStamp(long originId, long timestamp, boolean isDeferred, long suspensionVersion) {
+  /** Names no entry, because the token's vectors or its CSN cover the write. */
+  public static final MarkStamp COVERED = new MarkStamp(0, 0, /* isDeferred= */ false);
+
   private static final String KEY_PREFIX = "\2\0";
 
   /** A node of an earlier release keeps the stamp of an older write beside the mark. */
   private record MarkId(int sessionHashCode, long writtenSequence) {}
 
+  public MarkStamp(long originId, long timestamp, boolean isDeferred) {
+    this(originId, timestamp, isDeferred, 0);
+  }
+
   /** Returns a token that only a view with this entry covers. */
   public SessionToken addTo(SessionToken token) {
     VersionVector vector = VersionVector.EMPTY.advance(originId, timestamp);
-    return isDeferred ? token.addCommitVector(vector) : token.addReadVector(vector, 0);
+    return isDeferred
+        ? token.addCommitVector(vector)
+        : token.addReadVector(vector, suspensionVersion);
   }
 
   /** Returns the marks that encode the stamps of {@code marks}, followed by {@code marks}. */
@@ -44,6 +55,9 @@ public record MarkStamp(long originId, long timestamp, boolean isDeferred) {
         payload.writeLong(stamp.originId);
         payload.writeVarint(stamp.timestamp);
         payload.writeByte(stamp.isDeferred ? 1 : 0);
+        if (stamp.suspensionVersion != 0) {
+          payload.writeVarint(stamp.suspensionVersion);
+        }
         String key =
             KEY_PREFIX
                 + Base64.getUrlEncoder().withoutPadding().encodeToString(payload.toByteArray());
@@ -64,7 +78,10 @@ public record MarkStamp(long originId, long timestamp, boolean isDeferred) {
         MarkId id = new MarkId((int) payload.readVarint(), payload.readVarint());
         MarkStamp stamp =
             new MarkStamp(
-                payload.readLong(), SessionToken.readCounter(payload), payload.readByte() != 0);
+                payload.readLong(),
+                SessionToken.readCounter(payload),
+                payload.readByte() != 0,
+                payload.hasRemaining() ? SessionToken.readCounter(payload) : 0);
         stamps.put(id, stamp);
       } else {
         marks.add(mark);

@@ -191,7 +191,9 @@ final class ClientSecurityTest extends FleetTestBase {
     assertThat(served.marks()).isEmpty();
     assertThat(served.readVector()).isEqualTo(VersionVector.EMPTY.advance(-5, 40));
     assertThat(served.commitVector()).isEqualTo(VersionVector.EMPTY.advance(6, 41));
-    assertThat(read.getToken().marks()).containsExactly(executed, deferred);
+    assertThat(read.getToken().marks())
+        .containsExactly(
+            executed.withStamp(MarkStamp.COVERED), deferred.withStamp(MarkStamp.COVERED));
     assertThat(read.getToken().readVector()).isEqualTo(served.readVector());
   }
 
@@ -211,6 +213,23 @@ final class ClientSecurityTest extends FleetTestBase {
       assertThat(scanner.get(path, SESSION_TOKEN_HEADER, token.encode()).getToken())
           .as(path)
           .isEqualTo(token);
+    }
+  }
+
+  /**
+   * The owner's verdict would end the stamp, and with it the guarantee for what the list showed.
+   */
+  @Test
+  void keepsAnotherPrincipalsStampInTheVectorOfAListOfExceptions() throws Exception {
+    startSiteNode();
+    Mark mark = new Mark(SessionKey.of("bo", "s"), 3, 0).withStamp(new MarkStamp(5, 40, false));
+    String token = SessionToken.EMPTY.withMark(mark).encode();
+    TestClient supervisor = createClient("sam", Role.SUPERVISOR);
+
+    for (String path : List.of("/v1/exceptions", "/v1/exceptions/groups")) {
+      assertThat(supervisor.get(path, SESSION_TOKEN_HEADER, token).getToken().readVector())
+          .as(path)
+          .isEqualTo(VersionVector.EMPTY.advance(5, 40));
     }
   }
 

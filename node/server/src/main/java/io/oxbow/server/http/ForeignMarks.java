@@ -46,12 +46,38 @@ record ForeignMarks(SessionToken requestToken, List<Mark> marks) {
     if (marks.isEmpty()) {
       return token;
     }
+    SessionToken result = restoreMarks(token, hasServedRead);
+    return result.marks().size() > requestToken.marks().size() ? evictMarks(result) : result;
+  }
+
+  /**
+   * Replaces the oldest marks beyond {@link SessionToken#MAX_MARKS} by their stamps. Only its owner
+   * can learn that a mark has committed, and may never send the token again.
+   */
+  private SessionToken evictMarks(SessionToken token) {
+    List<Mark> kept = new ArrayList<>(token.marks());
+    SessionToken result = token;
+    for (Mark foreign : marks) {
+      Mark mark = kept.size() > SessionToken.MAX_MARKS ? token.findMark(foreign.session()) : null;
+      MarkStamp stamp = mark == null ? null : mark.stamp();
+      if (stamp != null) {
+        kept.remove(mark);
+        result = stamp.addTo(result);
+      }
+    }
+    return result.withMarks(kept);
+  }
+
+  private SessionToken restoreMarks(SessionToken token, boolean hasServedRead) {
     SessionToken stamped = removeFrom(requestToken);
     if (hasServedRead
         || !stamped.readVector().dominates(token.readVector())
         || !stamped.commitVector().dominates(token.commitVector())) {
       return SessionToken.EMPTY
-          .withMarks(marks.stream().map(mark -> mark.withStamp(null)).toList())
+          .withMarks(
+              marks.stream()
+                  .map(mark -> mark.stamp() == null ? mark : mark.withStamp(MarkStamp.COVERED))
+                  .toList())
           .merge(token);
     }
     // An element that token lacks has committed.

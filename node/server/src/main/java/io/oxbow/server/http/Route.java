@@ -78,7 +78,14 @@ enum Route {
 
   boolean readsView() {
     return switch (this) {
-      case GET_RECORD, SCAN_RECORDS, LOOK_UP_RECORDS, WATCH_RECORDS, DRY_RUN_WRITE -> true;
+      case GET_RECORD,
+          SCAN_RECORDS,
+          LOOK_UP_RECORDS,
+          WATCH_RECORDS,
+          DRY_RUN_WRITE,
+          LIST_EXCEPTIONS,
+          LIST_EXCEPTION_GROUPS ->
+          true;
       default -> false;
     };
   }

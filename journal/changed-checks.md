@@ -7,7 +7,7 @@ A model that had written none of the changes read each one. No limit or seed of 
 | Check | Change | Reason |
 | --- | --- | --- |
 | `RecoveryOrderTest.newWriteAtHeadquartersWaitsForALateSite` | The client of headquarters that continues during the wait now sends its token. Nothing requires that one without a token is served | Without it, that client [looks like a late site's](bug-headquarters-write-overtakes-late-site.md), which must wait |
-| `ViewOracle` | A view may hold two copies of a write, if it marks the later one as a fallback. Only one may run, and a marked first copy counts as absent | [Fallbacks](bug-awaiting-copy-hides-followed-write.md). The oracle also fails a view that runs a fallback after its successor, or defers a write which its accepting node ran. The last rule exempts an [open bug](bug-unrunnable-copy-hides-followed-write.md): a write behind another node's unrunnable copy |
+| `ViewOracle` | A view may hold two copies of a write, if it marks the later one as a fallback. Only one may run, and a marked first copy counts as absent | [Fallbacks](bug-awaiting-copy-hides-followed-write.md). The oracle also fails a view that runs a fallback after its successor, or defers a write which its accepting node ran. The last rule exempted a [bug that release 0.6.0 fixes](bug-unrunnable-copy-hides-followed-write.md): a write behind another node's unrunnable copy |
 | `FollowedReadsTest`, `ReadTokenTest`, `LaggingNodeTest` | One test of each requires the write, where it required `session_ahead` or the write's absence | The same. `ReadTokenTest.viewThatNoLongerRunsAWriteDoesNotCoverItsReader` still requires the refusal |
 | `RequiredCsnsTest` | Deleted with its class. `FollowedReadsTest.heapDoesNotGrowWithTheResentWrites` counts the live objects of the package `site.replica` instead | It would miss a map whose keys and values have other packages' classes. A count of all classes would include the insertions of each node's last rebase, which stay reachable |
 | `ArchiveTest.listReplayedRecords` | It also omits the last restore's record of kept writes | The lost history cannot have it. `RecoveryRetentionTest.onlyTheKeptPartOfASplitBatchIsRecovered` depends on its content |

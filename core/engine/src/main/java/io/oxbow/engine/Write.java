@@ -78,6 +78,7 @@ public final class Write {
   private final int firstSiteStart;
   private final int predictionStart;
   private final boolean isFallback;
+  private final Promotion promotion;
 
   final int siteStart;
   final int siteEnd;
@@ -96,7 +97,8 @@ public final class Write {
    */
   final int observedStart;
 
-  private Write(byte[] buffer, int offset, int length, boolean isFallback) {
+  private Write(byte[] buffer, int offset, int length, boolean isFallback, Promotion promotion) {
+    this.promotion = promotion;
     this.isFallback = isFallback;
     this.buffer = buffer;
     start = offset;
@@ -171,6 +173,7 @@ public final class Write {
    */
   private Write(Write source, byte[] encoded, int newObservedBytes) {
     isFallback = source.isFallback;
+    promotion = source.promotion;
     buffer = encoded;
     start = 0;
     end = encoded.length;
@@ -209,12 +212,23 @@ public final class Write {
 
   /** Returns a view of a slice, which must not change while the view is in use. */
   public static Write wrap(byte[] buffer, int offset, int length) {
-    return new Write(buffer, offset, length, /* isFallback= */ false);
+    return new Write(buffer, offset, length, /* isFallback= */ false, Promotion.NONE);
   }
 
   /** Returns this copy as a {@linkplain #isFallback fallback}. The mark is not encoded. */
   public Write asFallback() {
-    return new Write(buffer, start, end - start, /* isFallback= */ true);
+    return new Write(buffer, start, end - start, /* isFallback= */ true, Promotion.NONE);
+  }
+
+  /** Returns this first copy with {@code newPromotion}, which is not encoded. */
+  public Write withPromotion(Promotion newPromotion) {
+    return newPromotion == promotion
+        ? this
+        : new Write(buffer, start, end - start, /* isFallback= */ false, newPromotion);
+  }
+
+  public Promotion getPromotion() {
+    return promotion;
   }
 
   /** Returns whether a tentative view runs this copy only if it can run no earlier one. */
@@ -373,6 +387,15 @@ public final class Write {
   /** Returns what precedes the write, or null if that is the session's previous sequence. */
   public @Nullable WriteLink getLink() {
     return hasField(HAS_LINK) ? WriteLink.readFrom(createContextReader(HAS_LINK), sequence) : null;
+  }
+
+  /** Returns the write that precedes this one, or null. */
+  public @Nullable WriteId getPredecessor() {
+    WriteLink link = getLink();
+    if (link != null) {
+      return link.previous();
+    }
+    return sequence == 1 ? null : new WriteId(getSessionKey().getSession(), sequence - 1);
   }
 
   /** Returns the exception that the write retries, or null. */

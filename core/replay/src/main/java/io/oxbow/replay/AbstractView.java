@@ -188,6 +188,10 @@ abstract class AbstractView implements TentativeView {
       return false;
     }
     publishPass();
+    // A continuation may have inserted writes after the end of the tail.
+    if (passEdits.getGreatestStamp().compareTo(greatestStamp) > 0) {
+      greatestStamp = passEdits.getGreatestStamp();
+    }
     publishedBase = rebase.base();
     rebase = null;
     passEdits = null;

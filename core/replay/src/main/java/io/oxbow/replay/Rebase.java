@@ -1,5 +1,6 @@
 package io.oxbow.replay;
 
+import io.oxbow.engine.Promotion;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.Stamp;
@@ -56,17 +57,28 @@ public record Rebase(
   public record Change(RecordKey key, byte @Nullable [] value) {}
 
   /**
+   * Promotes the write at {@code stamp}, which is in the tail or an earlier insertion, unless it is
+   * promoted already. It and all later writes run again.
+   */
+  public record PromotedCopy(Stamp stamp, Promotion promotion) {}
+
+  /**
    * A write that enters the tail at any position.
    *
    * @param replaysLaterWrites whether it can affect later writes in a way that their reads do not
    *     show, so that all of them must run again
    * @param displacedStamp a later write of the tail that becomes a {@linkplain Write#isFallback
    *     fallback}, or null. It requires {@code replaysLaterWrites}.
+   * @param promotedCopy the first copy of the write, which may be this one, or null
    */
   public record Insertion(
-      Stamp stamp, Write write, boolean replaysLaterWrites, @Nullable Stamp displacedStamp) {
+      Stamp stamp,
+      Write write,
+      boolean replaysLaterWrites,
+      @Nullable Stamp displacedStamp,
+      @Nullable PromotedCopy promotedCopy) {
     public Insertion(Stamp stamp, Write write, boolean replaysLaterWrites) {
-      this(stamp, write, replaysLaterWrites, null);
+      this(stamp, write, replaysLaterWrites, null, null);
     }
 
     public Insertion(Stamp stamp, Write write) {

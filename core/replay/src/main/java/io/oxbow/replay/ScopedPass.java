@@ -204,8 +204,16 @@ final class ScopedPass {
     if (insertion != null) {
       writes.enqueueVisit(writes.addNode(insertion.stamp(), insertion.write(), INSERTED));
       writeCountChange++;
-      if (insertion.replaysLaterWrites() && replayedSuffixStart == null) {
-        replayedSuffixStart = insertion.stamp();
+      if (insertion.replaysLaterWrites()) {
+        replayWritesAfter(insertion.stamp());
+      }
+      Rebase.PromotedCopy promoted = insertion.promotedCopy();
+      int promotedNode = promoted == null ? NULL : writes.findNode(promoted.stamp());
+      if (promoted != null
+          && promotedNode != NULL
+          && writes.tryPromote(promotedNode, promoted.promotion())) {
+        Stamp stamp = promoted.stamp();
+        replayWritesAfter(new Stamp(stamp.timestamp(), stamp.originId(), stamp.index() - 1));
       }
       Stamp displaced = insertion.displacedStamp();
       int displacedNode = displaced == null ? NULL : writes.findNode(displaced);
@@ -221,6 +229,12 @@ final class ScopedPass {
       writes.enqueueVisit(writeNode);
     }
     return removal != null || !edits.isComplete();
+  }
+
+  private void replayWritesAfter(Stamp stamp) {
+    if (replayedSuffixStart == null || stamp.compareTo(replayedSuffixStart) < 0) {
+      replayedSuffixStart = stamp;
+    }
   }
 
   private void visitWrite(int writeNode) {

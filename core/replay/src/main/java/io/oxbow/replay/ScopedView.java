@@ -5,6 +5,7 @@ import static io.oxbow.replay.WriteTable.REMOVED;
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.Promotion;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.Stamp;
@@ -194,6 +195,12 @@ public final class ScopedView extends AbstractView {
   public boolean isFallback(Stamp stamp) {
     int writeNode = writes.findNode(stamp);
     return writeNode != NULL && writes.hasFlag(writeNode, WriteTable.FALLBACK);
+  }
+
+  @Override
+  public Promotion getPromotion(Stamp stamp) {
+    int writeNode = writes.findNode(stamp);
+    return writeNode == NULL ? Promotion.NONE : writes.getPromotion(writeNode);
   }
 
   private int appendAccess(int writeNode, KeyAccess access) {

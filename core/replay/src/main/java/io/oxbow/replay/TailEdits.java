@@ -10,6 +10,7 @@ final class TailEdits {
   private final Queue<Rebase.Insertion> insertions;
   private final Queue<Stamp> removals;
   private Rebase.@Nullable Continuation continuation;
+  private Stamp greatestStamp = new Stamp(0, 0, 0);
 
   TailEdits(Rebase rebase) {
     insertions = new ArrayDeque<>(rebase.insertions());
@@ -31,7 +32,16 @@ final class TailEdits {
   }
 
   Rebase.@Nullable Insertion pollInsertion() {
-    return insertions.poll();
+    Rebase.Insertion insertion = insertions.poll();
+    if (insertion != null && insertion.stamp().compareTo(greatestStamp) > 0) {
+      greatestStamp = insertion.stamp();
+    }
+    return insertion;
+  }
+
+  /** Returns the greatest stamp that {@link #pollInsertion} has returned. */
+  Stamp getGreatestStamp() {
+    return greatestStamp;
   }
 
   @Nullable Stamp pollRemoval() {

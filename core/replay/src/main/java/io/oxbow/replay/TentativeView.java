@@ -1,6 +1,7 @@
 package io.oxbow.replay;
 
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.Promotion;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
@@ -43,6 +44,9 @@ public interface TentativeView extends AutoCloseable {
 
   /** Returns whether the write is a {@linkplain Write#isFallback fallback}, or is becoming one. */
   boolean isFallback(Stamp stamp);
+
+  /** Returns the write's promotion, which the running rebase may have added. */
+  Promotion getPromotion(Stamp stamp);
 
   /** Returns null if no tentative write wrote {@code key}, so that the base has its value. */
   @Nullable TentativeValue get(RecordKey key);

@@ -1,12 +1,14 @@
 package io.oxbow.replay;
 
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.Promotion;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
 import io.oxbow.runtime.Invariants;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -83,6 +85,7 @@ public final class TextbookView extends AbstractView {
     private final Rebase rebase;
     private final Set<Stamp> removals = new HashSet<>();
     private final Set<Stamp> displacedStamps = new HashSet<>();
+    private final Map<Stamp, Promotion> promotions = new HashMap<>();
     private final NavigableMap<Stamp, Write> insertions = new TreeMap<>();
     private final TailEdits edits;
     private Stamp lastStamp = new Stamp(0, 0, 0);
@@ -122,6 +125,10 @@ public final class TextbookView extends AbstractView {
         if (insertion.displacedStamp() != null) {
           displacedStamps.add(insertion.displacedStamp());
         }
+        Rebase.PromotedCopy promoted = insertion.promotedCopy();
+        if (promoted != null) {
+          promotions.putIfAbsent(promoted.stamp(), promoted.promotion());
+        }
       }
       Stamp removal = edits.pollRemoval();
       if (removal != null) {
@@ -135,6 +142,9 @@ public final class TextbookView extends AbstractView {
       lastStamp = stamp;
       if (rebase.committedVector().covers(stamp) || removals.contains(stamp)) {
         return;
+      }
+      if (!write.isFallback() && write.getPromotion() == Promotion.NONE) {
+        write = write.withPromotion(promotions.getOrDefault(stamp, Promotion.NONE));
       }
       ExecutedWrite executed =
           next.addWrite(stamp, write, runWrite(write, next, oldPrediction != null));
@@ -196,6 +206,12 @@ public final class TextbookView extends AbstractView {
   public boolean isFallback(Stamp stamp) {
     ExecutedWrite executed = published.tail.get(stamp);
     return executed != null && executed.write().isFallback();
+  }
+
+  @Override
+  public Promotion getPromotion(Stamp stamp) {
+    ExecutedWrite executed = published.tail.get(stamp);
+    return executed == null ? Promotion.NONE : executed.write().getPromotion();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.oxbow.replay;
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.Promotion;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
 import io.oxbow.replay.memory.Archive;
@@ -41,6 +42,8 @@ final class WriteTable {
   static final int FALLBACK = 32;
 
   private static final int QUEUED = 16;
+  private static final int PROMOTED_IN_POSITION = 64;
+  private static final int PROMOTED_AS_FALLBACK = 128;
   private static final int FLAG_BITS = 8;
 
   // Offsets in a node.
@@ -162,7 +165,23 @@ final class WriteTable {
 
   Write loadWrite(int node) {
     Write write = Write.wrap(bodies.load(heap.getInt(node, WRITE)));
-    return hasFlag(node, FALLBACK) ? write.asFallback() : write;
+    return hasFlag(node, FALLBACK) ? write.asFallback() : write.withPromotion(getPromotion(node));
+  }
+
+  Promotion getPromotion(int node) {
+    if (hasFlag(node, PROMOTED_IN_POSITION)) {
+      return Promotion.IN_POSITION;
+    }
+    return hasFlag(node, PROMOTED_AS_FALLBACK) ? Promotion.AS_FALLBACK : Promotion.NONE;
+  }
+
+  /** Returns false, and changes nothing, if {@code node} is promoted already. */
+  boolean tryPromote(int node, Promotion promotion) {
+    if (getPromotion(node) != Promotion.NONE) {
+      return false;
+    }
+    setFlag(node, promotion == Promotion.IN_POSITION ? PROMOTED_IN_POSITION : PROMOTED_AS_FALLBACK);
+    return true;
   }
 
   int getFirstAccess(int node) {

@@ -3,10 +3,10 @@ package io.oxbow.simulator;
 import io.oxbow.checker.Check;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.Promotion;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
-import io.oxbow.engine.WriteLink;
 import io.oxbow.replay.Prediction;
 import io.oxbow.replay.TentativeValue;
 import io.oxbow.replay.TentativeView;
@@ -31,8 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Computes a node's published view again, by running its whole tail on its committed prefix as
  * Bayou does, and compares every value and prediction. Once the verdicts are known, it also checks
  * that the view ran each write once, and after its predecessor. A write that its accepting node ran
- * must run in every view that has reached that node's CSN, unless another node's unrunnable copy
- * has displaced it or a predecessor.
+ * must run in every view that has reached that node's CSN.
  */
 final class ViewOracle {
   private static final RecordKey FIRST_KEY = RecordKey.of("", "");
@@ -72,8 +71,7 @@ final class ViewOracle {
     Set<WriteId> expectedIds = new LinkedHashSet<>();
     // The writes of which a successor has run.
     Set<WriteId> succeededIds = new HashSet<>();
-    // For each write whose first copy is unrunnable, and for its successors, that copy's origin.
-    Map<WriteId, Long> unrunnableOrigins = new HashMap<>();
+    Set<WriteId> runnableIds = findRunnableIds(published);
     long unexecutedCount = 0;
     for (Entry entry : published.entries()) {
       List<Write> writes = entry.decodeWrites();
@@ -81,17 +79,8 @@ final class ViewOracle {
         Write write = writes.get(index);
         WriteId id = new WriteId(write.getSessionKey().getSession(), write.getSequence());
         Prediction prediction = published.view().getPrediction(entry.getStamp(index));
-        WriteId predecessor = findPredecessor(id, write);
-        Long unrunnableOrigin =
-            !viewIds.contains(id) && !TentativeRunner.isRunnable(write)
-                ? Long.valueOf(entry.originId())
-                : unrunnableOrigins.getOrDefault(id, unrunnableOrigins.get(predecessor));
-        if (unrunnableOrigin != null) {
-          unrunnableOrigins.put(id, unrunnableOrigin);
-        }
-        if (mustRun(write, sighting)
-            && (unrunnableOrigin == null || unrunnableOrigin == entry.originId())
-            && !published.isOnlyInRebase().test(write)) {
+        WriteId predecessor = write.getPredecessor();
+        if (mustRun(write, sighting) && !published.isOnlyInRebase().test(write)) {
           expectedIds.add(id);
         }
         if (prediction == null) {
@@ -116,6 +105,16 @@ final class ViewOracle {
           }
         } else {
           viewIds.add(id);
+          if (!TentativeRunner.isRunnable(write) && runnableIds.contains(id)) {
+            write = write.withPromotion(published.view().getPromotion(entry.getStamp(index)));
+            recorder.incrementCount(
+                write.getPromotion() == Promotion.AS_FALLBACK
+                    ? "oracle_promotions_as_fallback"
+                    : "oracle_promotions");
+            if (write.getPromotion() == Promotion.NONE) {
+              reportViolation(sighting, "has not promoted the first copy of " + id);
+            }
+          }
         }
         Execution execution = expected.predict(write);
         expected.appendPredicted(entry.getStamp(index), write);
@@ -168,9 +167,20 @@ final class ViewOracle {
     return expected;
   }
 
-  private static @Nullable WriteId findPredecessor(WriteId id, Write write) {
-    WriteLink link = write.getLink();
-    return link == null ? new WriteId(id.session(), id.sequence() - 1) : link.previous();
+  /** Returns the writes of which the published view has a runnable copy. */
+  private static Set<WriteId> findRunnableIds(ViewInputs published) {
+    Set<WriteId> ids = new HashSet<>();
+    for (Entry entry : published.entries()) {
+      List<Write> writes = entry.decodeWrites();
+      for (int index = 0; index < writes.size(); index++) {
+        Write write = writes.get(index);
+        if (TentativeRunner.isRunnable(write)
+            && published.view().getPrediction(entry.getStamp(index)) != null) {
+          ids.add(new WriteId(write.getSessionKey().getSession(), write.getSequence()));
+        }
+      }
+    }
+    return ids;
   }
 
   private static boolean mustRun(Write copy, Sighting sighting) {

@@ -15,7 +15,6 @@ import io.oxbow.service.WriteSubmission;
 import io.oxbow.simulator.SimulatedCluster.Answer;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.node.SiteNode;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +52,6 @@ final class ReadTokenTest extends SessionTestBase {
     assertRefused(sendRead(NODE_A).refusal(), ErrorCode.SESSION_AHEAD);
   }
 
-  /** The HTTP server replaces another principal's mark by its stamp, as this test does. */
   @Test
   void stampOfAWriteAfterTheSuspensionIsCovered() {
     transferFromPartitionThatIsThenRemoved();
@@ -61,12 +59,25 @@ final class ReadTokenTest extends SessionTestBase {
     scanner.logWrite(NODE_A, createReceipt("later", 1, 2));
     assertThat(readStock(NODE_A)).isEqualTo(2L);
 
-    SessionToken token = scanner.token;
-    scanner.token = token.marks().getFirst().stamp().addTo(token.withMarks(List.of()));
+    replaceMarkByStamp();
 
-    Answer<RecordResult> answer = sendRead(NODE_A);
-    ExpectedFailure.expectFailure(
-        "shared-token-refused-after-unsubscribe", () -> assertThat(answer.refusal()).isNull());
+    assertThat(readStock(NODE_A)).isEqualTo(2L);
+  }
+
+  @Test
+  void stampOfAWriteBeforeTheSuspensionIsCoveredOnceItsWriterHasRead() {
+    transferFromPartitionThatIsThenRemoved(
+        () -> scanner.logWrite(NODE_A, createReceipt("earlier", 1, 2)));
+    SessionToken acknowledged = SessionToken.EMPTY.withMarks(scanner.token.marks());
+    scanner.token = acknowledged;
+    replaceMarkByStamp();
+    assertRefused(sendRead(NODE_A).refusal(), ErrorCode.SESSION_AHEAD);
+
+    scanner.token = acknowledged;
+    assertThat(readStock(NODE_A)).isEqualTo(2L);
+    replaceMarkByStamp();
+
+    assertThat(readStock(NODE_A)).isEqualTo(2L);
   }
 
   /**
@@ -98,6 +109,43 @@ final class ReadTokenTest extends SessionTestBase {
     }
     healNetwork();
     assertThat(readStock(NODE_C)).isEqualTo(11L);
+  }
+
+  /** Node a has already lost the subscription, and node b, which lags, runs a resend. */
+  @Test
+  void viewThatSuspendsTheFirstCopyDoesNotCoverAReaderOfTheLaterOne() {
+    String region = SimulatedCluster.OPTIONAL_PARTITION;
+    startCluster(CommitSettings.DEFAULTS);
+    commitAtHeadquarters("put_site", cluster.describeSite("site-001", true, List.of()));
+    commitAtHeadquarters("receive_stock", Map.of("partition", region, "sku", "A", "quantity", 5));
+    isolateNodes(List.of(NODE_B));
+    commitAtHeadquarters("put_site", cluster.describeSite("site-001", false, List.of()));
+    isolateNodes(SITE_NODES);
+    WriteRequest transfer =
+        WriteRequest.createCall(
+            "s",
+            1,
+            "transfer_stock",
+            Map.of("partition", region, "sku", "A", "quantity", 5, "to_partition", PARTITION));
+    new ScriptedScanner(cluster).logWrite(NODE_A, transfer);
+    for (int sequence = 1; sequence <= 5; sequence++) {
+      scanner.logWrite(NODE_B, WriteRequest.createCall("other", sequence, "noop", Map.of()));
+    }
+    new ScriptedScanner(cluster).logWrite(NODE_B, transfer);
+    assertThat(readStock(NODE_B)).isEqualTo(5L);
+    ScriptedScanner concurrentReader = new ScriptedScanner(cluster);
+    concurrentReader.readRecord(NODE_A, PARTITION, "stock/A");
+    scanner.token = scanner.token.merge(concurrentReader.token);
+
+    cluster.getSimulation().getNetwork().heal(NODE_A, NODE_B);
+    cluster.getSimulation().getNetwork().heal(NODE_B, NODE_C);
+    cluster.getSimulation().runFor(5000);
+
+    for (String node : SITE_NODES) {
+      assertRefused(sendRead(node).refusal(), ErrorCode.SESSION_AHEAD);
+    }
+    healNetwork();
+    assertThat(readStock(NODE_B)).isEqualTo(5L);
   }
 
   @Test
@@ -137,6 +185,10 @@ final class ReadTokenTest extends SessionTestBase {
 
   /** Leaves the scanner with the token of a read that showed the transfer. */
   private void transferFromPartitionThatIsThenRemoved() {
+    transferFromPartitionThatIsThenRemoved(() -> {});
+  }
+
+  private void transferFromPartitionThatIsThenRemoved(Runnable beforeRemoval) {
     String region = SimulatedCluster.OPTIONAL_PARTITION;
     startCluster(CommitSettings.DEFAULTS);
     commitAtHeadquarters("put_site", cluster.describeSite("site-001", true, List.of()));
@@ -147,7 +199,14 @@ final class ReadTokenTest extends SessionTestBase {
     new ScriptedScanner(cluster)
         .logWrite(NODE_A, WriteRequest.createCall("s", 1, "transfer_stock", transfer));
     assertThat(readStock(NODE_A)).isEqualTo(5L);
+    beforeRemoval.run();
     commitAtHeadquarters("put_site", cluster.describeSite("site-001", false, List.of()));
+  }
+
+  /** Does what the HTTP server does with another principal's mark. */
+  private void replaceMarkByStamp() {
+    SessionToken token = SessionToken.decode(scanner.token.encode());
+    scanner.token = token.marks().getFirst().stamp().addTo(token.withMarks(List.of()));
   }
 
   private Answer<RecordResult> sendRead(String node) {

@@ -2,25 +2,21 @@ package io.oxbow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.WriteRequest;
-import io.oxbow.service.ReadView;
-import io.oxbow.service.RecordResult;
+import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteSubmission;
-import io.oxbow.simulator.SimulatedCluster.Answer;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * Node a has missed a subscription, so no view runs its copy of a transfer of 5, but its successors
- * run. Node b accepts a resend, whose copy sorts later.
+ * Node a has missed a subscription, so it defers its copy of a transfer of 5, but runs its
+ * successors. Node b accepts a resend, whose copy sorts later.
  */
 final class UnrunnableCopyTest extends SessionTestBase {
   private static final String REGION = SimulatedCluster.OPTIONAL_PARTITION;
@@ -55,11 +51,7 @@ final class UnrunnableCopyTest extends SessionTestBase {
 
     connectPeers();
 
-    assertThat(new ScriptedScanner(cluster).readRecord(NODE_B, PARTITION, "stock/A"))
-        .containsEntry("available", 10L);
-    for (String node : SITE_NODES) {
-      assertRefused(requestStock(node).refusal(), ErrorCode.SESSION_AHEAD);
-    }
+    assertStockAtAllNodes(15);
     healNetwork();
     assertThat(readStock(NODE_B)).isEqualTo(15L);
   }
@@ -74,13 +66,85 @@ final class UnrunnableCopyTest extends SessionTestBase {
     connectPeers();
 
     scanner = new ScriptedScanner(cluster);
-    Object stock = readStock(NODE_B);
-    ExpectedFailure.expectFailure(
-        "unrunnable-copy-hides-followed-write", () -> assertThat(stock).isIn(10L, 115L));
+    assertStockAtAllNodes(115);
+  }
+
+  /** The reservation of 12 succeeds only between the transfer and the later receipt. */
+  @Test
+  void firstCopyRunsAtItsOwnPosition() {
+    scanner.logWrite(NODE_B, TRANSFER);
+    scanner = new ScriptedScanner(cluster);
+    WriteRequest reservation = createReservation("s", 3, 12);
+    assertThat(scanner.logWrite(NODE_A, reservation).outcome()).isEqualTo(Outcome.CONFLICT);
+
+    connectPeers();
+
+    assertStockAtAllNodes(3);
+    healNetwork();
+    assertThat(scanner.awaitVerdict(NODE_B, reservation).outcome()).isEqualTo(Outcome.APPLIED);
+  }
+
+  /** A restart appends the copies in tentative order, so the later one must replay the first. */
+  @Test
+  void restartedNodeRunsTheFirstCopy() {
+    scanner.logWrite(NODE_B, TRANSFER);
+    connectPeers();
+
+    cluster.getSimulation().getNode(NODE_B).kill();
+    cluster.startNode(NODE_B);
+    cluster.getSimulation().runFor(10_000);
+
+    assertStockAtAllNodes(15);
   }
 
   @Test
-  void readerOfAThirdCopyIsRefused() {
+  void mergedTokenKeepsTheWriteThatOneOfItsReadsShowed() {
+    scanner.logWrite(NODE_B, TRANSFER);
+    scanner = new ScriptedScanner(cluster);
+    assertThat(readStock(NODE_B)).isEqualTo(5L);
+    ScriptedScanner concurrentReader = new ScriptedScanner(cluster);
+    concurrentReader.readRecord(NODE_A, PARTITION, "stock/A");
+    scanner.token = scanner.token.merge(concurrentReader.token);
+
+    connectPeers();
+
+    assertStockAtAllNodes(15);
+  }
+
+  @Test
+  void tokenOfNineSessionsKeepsTheWriteThatItsReadShowed() {
+    scanner.logWrite(NODE_B, TRANSFER);
+    scanner = new ScriptedScanner(cluster);
+    assertThat(readStock(NODE_B)).isEqualTo(5L);
+    for (int index = 0; index <= SessionToken.MAX_MARKS; index++) {
+      scanner.logWrite(NODE_A, WriteRequest.createCall("session-" + index, 1, "noop", Map.of()));
+    }
+
+    connectPeers();
+
+    assertStockAtAllNodes(15);
+  }
+
+  /** A view may have the stamp's entry without the copy that promotes the transfer. */
+  @Test
+  void stampOfAPromotedWritesSuccessorIsDeferred() {
+    scanner.logWrite(NODE_B, TRANSFER);
+    connectPeers();
+
+    scanner.logWrite(NODE_B, createReceipt("s", 2, 10));
+
+    assertThat(
+            scanner
+                .token
+                .findMark(SessionKey.of(scanner.getContext().caller().principal(), "s"))
+                .stamp()
+                .isDeferred())
+        .isTrue();
+    assertStockAtAllNodes(15);
+  }
+
+  @Test
+  void readerOfAThirdCopyKeepsTheWrite() {
     for (int sequence = 1; sequence <= 10; sequence++) {
       scanner.logWrite(NODE_C, WriteRequest.createCall("third", sequence, "noop", Map.of()));
     }
@@ -97,21 +161,14 @@ final class UnrunnableCopyTest extends SessionTestBase {
 
     connectPeers();
 
-    for (String node : SITE_NODES) {
-      assertRefused(requestStock(node).refusal(), ErrorCode.SESSION_AHEAD);
-      ScriptedScanner newReader = new ScriptedScanner(cluster);
-      for (int readCount = 0; readCount < 2; readCount++) {
-        assertThat(newReader.readRecord(node, PARTITION, "stock/A"))
-            .containsEntry("available", 10L);
-      }
-    }
+    assertStockAtAllNodes(15);
     healNetwork();
     assertThat(readStock(NODE_C)).isEqualTo(15L);
   }
 
   /** The HTTP server replaces another principal's mark by its stamp, as this test does. */
   @Test
-  void readerOfTheLaterCopyIsRefusedWithAnotherPrincipalsStamp() {
+  void readerOfTheLaterCopyKeepsItWithAnotherPrincipalsStamp() {
     scanner.logWrite(NODE_B, TRANSFER);
     scanner = new ScriptedScanner(cluster);
     assertThat(readStock(NODE_B)).isEqualTo(5L);
@@ -119,22 +176,16 @@ final class UnrunnableCopyTest extends SessionTestBase {
     writer.token = scanner.token;
     writer.logWrite(NODE_A, WriteRequest.createCall("unrelated", 1, "noop", Map.of()));
     connectPeers();
-    assertRefused(requestStock(NODE_B).refusal(), ErrorCode.SESSION_AHEAD);
 
     scanner.token = writer.token.marks().getFirst().stamp().addTo(scanner.token);
 
-    Answer<RecordResult> answer = requestStock(NODE_B);
-    ExpectedFailure.expectFailure(
-        "shared-token-hides-displaced-copy",
-        () -> assertRefused(answer.refusal(), ErrorCode.SESSION_AHEAD));
+    assertStockAtAllNodes(15);
   }
 
-  private Answer<RecordResult> requestStock(String node) {
-    RecordKey key = RecordKey.of(PARTITION, "stock/A");
-    return scanner.sendRequest(
-        node,
-        (service, responder) ->
-            service.getRecord(scanner.getContext(), key, ReadView.TENTATIVE, responder));
+  private void assertStockAtAllNodes(long expected) {
+    for (String node : SITE_NODES) {
+      assertThat(readStock(node)).as(node).isEqualTo(expected);
+    }
   }
 
   private void connectPeers() {

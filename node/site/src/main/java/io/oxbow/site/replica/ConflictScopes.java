@@ -4,6 +4,7 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.PartitionSet;
+import io.oxbow.engine.Promotion;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.SiteRecord;
@@ -84,7 +85,10 @@ final class ConflictScopes {
 
   private boolean hasSiteScope(List<RecordKey> usedKeys) {
     // The view may lack what such a write follows or requires.
-    if (footprint == null || write.getAwaitedCsn() != 0 || !write.getRequiredIds().isEmpty()) {
+    if (footprint == null
+        || write.getAwaitedCsn() != 0
+        || write.getPromotion() != Promotion.NONE
+        || !write.getRequiredIds().isEmpty()) {
       return false;
     }
     // Headquarters can resolve the exception.

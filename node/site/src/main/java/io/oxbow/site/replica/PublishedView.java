@@ -77,13 +77,13 @@ public final class PublishedView {
     return VirtualRecords.hasSuspendedWriteBefore(replica.getView(), version) ? version : 0;
   }
 
-  /** Returns whether the view defers a write of which a view of {@code vector} ran another copy. */
-  public boolean defersCopyRunBy(VersionVector vector) {
-    return replica.defersCopyRunBy(vector);
-  }
-
   public boolean hasDeferredWrite(SessionKey session) {
     return VirtualRecords.hasDeferredWrite(replica.getView(), session);
+  }
+
+  /** Returns whether a view that lacks a later copy defers some write of {@code session}. */
+  public boolean hasDeferredOrPromotedWrite(SessionKey session) {
+    return replica.getView().get(VirtualRecords.createDeferredKey(session)) != null;
   }
 
   /** Returns whether only this replica set can change the prediction of a write in the view. */

@@ -3,10 +3,12 @@ package io.oxbow.site.replica;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.Promotion;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteId;
 import io.oxbow.replay.Prediction;
 import io.oxbow.replay.Rebase;
 import io.oxbow.replay.TentativeValue;
@@ -47,7 +49,6 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   private final int maxInsertionCount;
   private final PublicationListener listener;
   private final ViewChanges viewChanges = new ViewChanges();
-  private final DisplacedCopies displacedCopies = new DisplacedCopies();
 
   /** What the tail held at start-up, less what has committed, which a restore may lose again. */
   private VersionVector recoveredVector;
@@ -58,7 +59,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   /** The uncommitted entries in the published view. */
   private VersionVector publishedVector = VersionVector.EMPTY;
 
-  /** The last stamp given to the view. */
+  /** The last stamp given to the view, or a later one. Only later entries are appended. */
   private Stamp lastStamp = new Stamp(0, 0, 0);
 
   private long lastCommittedTimestamp;
@@ -254,11 +255,6 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     return publishedVector.dominates(subtractCommitted(vector));
   }
 
-  /** Returns whether the view defers a write of which a view of {@code vector} ran another copy. */
-  boolean defersCopyRunBy(VersionVector vector) {
-    return displacedCopies.isAnyRunBy(vector, view);
-  }
-
   /** Returns whether this replica holds the causal past of entries that build on {@code base}. */
   public boolean canReceiveEntries(VersionVector base) {
     return hasState() && tail.getReceivedVector().dominates(subtractCommitted(base));
@@ -385,6 +381,12 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
         isAppendBlocked = true;
         break;
       }
+      if (promotesFirstCopy(writes)) {
+        // One rebase inserts all received entries, since each promotion replays a suffix.
+        lastStamp = new Stamp(tail.getLastTimestamp(), Long.MAX_VALUE, Stamp.MAX_ENTRY_WRITES - 1);
+        isAppendBlocked = pass != null;
+        break;
+      }
       for (int index = 0; index < writes.size(); index++) {
         Write write = writes.get(index);
         SessionState session = sessions.getSession(write.getSessionKey());
@@ -394,8 +396,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
           appendWrite(write);
           session.putStamp(write.getSequence(), lastStamp);
         } else {
-          Stamp first = noteOtherCopy(session, lastStamp, write);
-          if (first != null && mayDefer(tail.readWrite(first))) {
+          Stamp first = noteOtherCopy(session, write);
+          if (first != null && needsFallback(tail.readWrite(first), write)) {
             appendWrite(write.asFallback());
           }
         }
@@ -409,14 +411,27 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     return writeCount > 0;
   }
 
+  /** Returns whether one of {@code writes} needs a promotion that the view lacks. */
+  private boolean promotesFirstCopy(List<Write> writes) {
+    for (Write write : writes) {
+      Stamp first = findUncommittedCopy(sessions.getSession(write.getSessionKey()), write);
+      if (first != null
+          && view.getPromotion(first) == Promotion.NONE
+          && needsPromotion(tail.readWrite(first), write)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void appendWrite(Write write) {
     viewChanges.addExecution(view.predict(write));
     view.appendPredicted(lastStamp, write);
   }
 
-  /** Returns false during a rebase or its scans, and while only the log shows a displaced copy. */
+  /** Returns false during a rebase or its scans. */
   boolean canTransferState() {
-    return pass == null && displacedCopies.isEmpty() && sessions.stepScans(1);
+    return pass == null && sessions.stepScans(1);
   }
 
   /** Saves or loads the state that goes with a view of the entries in {@code vector}. */
@@ -448,20 +463,43 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   }
 
   /** Notes a received {@code write}, and returns the session's uncommitted copy of it, if any. */
-  private @Nullable Stamp noteOtherCopy(SessionState session, Stamp receivedStamp, Write write) {
-    Stamp stamp = session.findStamp(write.getSequence());
-    if (stamp == null || stamp.timestamp() <= prefix.readTimestamp(stamp.originId())) {
-      return null;
+  private @Nullable Stamp noteOtherCopy(SessionState session, Write write) {
+    Stamp stamp = findUncommittedCopy(session, write);
+    if (stamp != null) {
+      session.markOtherCopy(write.getSequence());
     }
-    if (stamp.compareTo(receivedStamp) < 0) {
-      displacedCopies.addCopy(stamp, tail.readWrite(stamp), receivedStamp, write);
-    } else if (session.hasOtherCopy(write.getSequence())) {
-      displacedCopies.addCopiesFrom(receivedStamp, write, stamp);
-    } else {
-      displacedCopies.addCopy(receivedStamp, write, stamp, tail.readWrite(stamp));
-    }
-    session.markOtherCopy(write.getSequence());
     return stamp;
+  }
+
+  private @Nullable Stamp findUncommittedCopy(SessionState session, Write write) {
+    Stamp stamp = session.findStamp(write.getSequence());
+    return stamp == null || stamp.timestamp() <= prefix.readTimestamp(stamp.originId())
+        ? null
+        : stamp;
+  }
+
+  private static boolean needsPromotion(Write firstCopy, Write laterCopy) {
+    return !TentativeRunner.isRunnable(firstCopy) && TentativeRunner.isRunnable(laterCopy);
+  }
+
+  /** Only a copy that its session had overtaken can precede its predecessor. */
+  private Rebase.PromotedCopy promoteCopy(Stamp stamp, Write copy) {
+    WriteId predecessor = copy.getPredecessor();
+    boolean followsPredecessor = true;
+    if (predecessor != null) {
+      SessionState session =
+          sessions.getSession(copy.getSessionKey().withSession(predecessor.session()));
+      Stamp predecessorStamp = session.findStamp(predecessor.sequence());
+      followsPredecessor =
+          predecessor.sequence() <= session.getNextVerdictSequence()
+              || (predecessorStamp != null && predecessorStamp.compareTo(stamp) < 0);
+    }
+    return new Rebase.PromotedCopy(
+        stamp, followsPredecessor ? Promotion.IN_POSITION : Promotion.AS_FALLBACK);
+  }
+
+  private boolean needsFallback(Write firstCopy, Write laterCopy) {
+    return mayDefer(firstCopy) || needsPromotion(firstCopy, laterCopy);
   }
 
   /** Returns whether the view needs later copies as fallbacks for {@code firstCopy}. */
@@ -577,18 +615,28 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       Collection<Stamp> removals) {
     SessionState session = sessions.getSession(write.getSessionKey());
     Stamp otherCopy = session.findStamp(write.getSequence());
-    boolean hasUncommittedCopy = noteOtherCopy(session, stamp, write) != null;
+    boolean hasUncommittedCopy = noteOtherCopy(session, write) != null;
     if (write.getSequence() <= session.getNextVerdictSequence()) {
       return;
     }
     boolean isWaiting = write.getRequiredCsn() > targetCsn;
     if (otherCopy != null && otherCopy.compareTo(stamp) < 0) {
-      if (hasUncommittedCopy && mayDefer(tail.readWrite(otherCopy))) {
-        insertions.add(new Rebase.Insertion(stamp, write.asFallback(), isWaiting));
+      Write first = hasUncommittedCopy ? tail.readWrite(otherCopy) : null;
+      if (first != null && needsFallback(first, write)) {
+        Rebase.PromotedCopy promoted =
+            needsPromotion(first, write) ? promoteCopy(otherCopy, first) : null;
+        insertions.add(new Rebase.Insertion(stamp, write.asFallback(), isWaiting, null, promoted));
       }
       return;
     }
     boolean keepsOtherCopy = hasUncommittedCopy && mayDefer(write);
+    Rebase.PromotedCopy promoted = null;
+    if (otherCopy != null && hasUncommittedCopy && !TentativeRunner.isRunnable(write)) {
+      keepsOtherCopy = TentativeRunner.isRunnable(tail.readWrite(otherCopy));
+      if (keepsOtherCopy || view.getPromotion(otherCopy) != Promotion.NONE) {
+        promoted = promoteCopy(stamp, write);
+      }
+    }
     if (otherCopy != null && !keepsOtherCopy) {
       removals.add(otherCopy);
     }
@@ -596,7 +644,11 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     session.putStamp(write.getSequence(), stamp);
     insertions.add(
         new Rebase.Insertion(
-            stamp, write, isWaiting || keepsOtherCopy, keepsOtherCopy ? otherCopy : null));
+            stamp,
+            write,
+            isWaiting || keepsOtherCopy,
+            keepsOtherCopy ? otherCopy : null,
+            promoted));
   }
 
   /** Returns what {@code batch} changes in the published prefix, or null if that is not known. */
@@ -619,7 +671,6 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       prefix.close();
       prefix = batch.prefix();
       tail.removeCommitted(prefix.readVector(tail.getReceivedVector()));
-      displacedCopies.retainHeld(tail.getReceivedVector(), prefix.getVector());
       recoveredVector = recoveredVector.subtract(prefix.getVector());
       lastCommittedTimestamp =
           Math.max(lastCommittedTimestamp, prefix.getVector().getMaxTimestamp());

@@ -5,6 +5,7 @@ import io.oxbow.engine.DeferredObservations;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.PartitionSet;
+import io.oxbow.engine.Promotion;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.SessionKey;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Of a write's copies, the first that can run takes effect. So a write that one view has run is
  * not hidden when an earlier copy arrives that must wait. A first copy that is not {@linkplain
- * #isRunnable runnable} has no fallbacks: see {@link DisplacedCopies}.
+ * #isRunnable runnable} has fallbacks only once a runnable copy has given it a {@link Promotion}.
  */
 public final class TentativeRunner implements WriteRunner {
   /**
@@ -104,8 +105,15 @@ public final class TentativeRunner implements WriteRunner {
   }
 
   private Execution runWithScope(Catalog catalog, Write write, RecordReader reader) {
-    if (write.isFallback() && !areEarlierCopiesWaiting(write, reader)) {
-      return Execution.DEFERRED;
+    if (write.isFallback()) {
+      // The state is absent once the first copy has left the view, since the write is then decided.
+      byte[] state = reader.read(createStateKey(write));
+      if (Arrays.equals(state, VirtualRecords.FIRST_COPY_SUSPENDED) && isRunnable(write)) {
+        return recordSuspension(write, Execution.DEFERRED);
+      }
+      if (!Arrays.equals(state, VirtualRecords.WAITING)) {
+        return Execution.DEFERRED;
+      }
     }
     PartitionSet owned = ConflictScopes.getOwnedPartitions(catalog, write);
     if (owned.isEmpty()) {
@@ -116,11 +124,6 @@ public final class TentativeRunner implements WriteRunner {
     Execution execution = runInSession(catalog, write, reader);
     return new ConflictScopes(catalog, write, reader, owned)
         .addEffects(execution, executor.takeUsedKeys());
-  }
-
-  /** Returns false too once the first copy has left the view, since the write is then decided. */
-  private static boolean areEarlierCopiesWaiting(Write write, RecordReader reader) {
-    return Arrays.equals(reader.read(createStateKey(write)), VirtualRecords.WAITING);
   }
 
   private Execution runInSession(Catalog catalog, Write write, RecordReader reader) {
@@ -142,17 +145,28 @@ public final class TentativeRunner implements WriteRunner {
                   VirtualRecords.encodeWait(awaitedCsn, firstSequence));
     } else if (followsWait && !followsFallback && !isExemptFromWait(write)) {
       execution = DeferredObservations.observeView(executor, catalog, write, reader);
+    } else if (isPromoted(write) && !followsFallback && isOutOfPosition(write, reader)) {
+      execution = extendWait(write, recordOutcome(write, Execution.DEFERRED), reader);
     } else {
-      execution = extendWait(write, recordOutcome(write, execute(catalog, write, reader)), reader);
+      execution = execute(catalog, write, reader);
+      boolean isDeferred = execution.getOutcome() == Outcome.DEFERRED;
+      execution = extendWait(write, recordOutcome(write, execution), reader);
+      if (isPromoted(write)) {
+        execution = recordPromotion(write.getSessionKey(), execution, reader);
+      }
       // Even if this copy is deferred, its successors follow it, so no later copy may.
       isWaiting = false;
       if ((write.isFallback() || followsFallback) && !isOvertaken(catalog, write, reader)) {
         execution =
             execution.withEffectIfAbsent(
                 createStateKey(write), VirtualRecords.encodeWriteState(execution));
+      } else if (isDeferred && mayHaveFallbacks(write)) {
+        execution =
+            execution.withEffectIfAbsent(
+                createStateKey(write), VirtualRecords.FIRST_COPY_SUSPENDED);
       }
     }
-    if (isWaiting && !write.isFallback() && isRunnableAfterDeferral(write)) {
+    if (isWaiting && mayHaveFallbacks(write)) {
       execution = execution.withEffectIfAbsent(createStateKey(write), VirtualRecords.WAITING);
     }
     WriteLink link = write.getLink();
@@ -181,28 +195,52 @@ public final class TentativeRunner implements WriteRunner {
 
   /** Returns whether the predecessor is, or follows, a fallback that has run. */
   private static boolean hasPredecessorRun(Write write, RecordReader reader) {
-    SessionKey session = write.getSessionKey();
-    WriteLink link = write.getLink();
-    WriteId previous =
-        link == null ? new WriteId(session.getSession(), write.getSequence() - 1) : link.previous();
-    if (previous == null) {
-      return false;
-    }
-    RecordKey key =
-        VirtualRecords.createWriteStateKey(
-            session.withSession(previous.session()), previous.sequence());
-    return VirtualRecords.decodeWriteState(reader.read(key)) != null;
+    return VirtualRecords.decodeWriteState(readPredecessorState(write, reader)) != null;
+  }
+
+  private static byte @Nullable [] readPredecessorState(Write write, RecordReader reader) {
+    WriteId previous = write.getPredecessor();
+    return previous == null
+        ? null
+        : reader.read(
+            VirtualRecords.createWriteStateKey(
+                write.getSessionKey().withSession(previous.session()), previous.sequence()));
+  }
+
+  private static boolean isPromoted(Write copy) {
+    return copy.getPromotion() != Promotion.NONE;
+  }
+
+  /** Returns whether {@code promoted} may precede a predecessor, because it was overtaken. */
+  private static boolean isOutOfPosition(Write promoted, RecordReader reader) {
+    return promoted.getPromotion() == Promotion.AS_FALLBACK
+        || reader.read(VirtualRecords.createAwaitingKey(promoted.getSessionKey())) != null
+        || Arrays.equals(readPredecessorState(promoted, reader), VirtualRecords.WAITING);
+  }
+
+  /** Keeps the session's record of a write that is still deferred. */
+  private static Execution recordPromotion(
+      SessionKey session, Execution execution, RecordReader reader) {
+    RecordKey key = VirtualRecords.createDeferredKey(session);
+    return reader.read(key) == null
+        ? execution.withEffectIfAbsent(key, VirtualRecords.PROMOTED)
+        : execution;
   }
 
   /** Returns whether no view runs {@code copy}, although this one has what it needs. */
   private boolean isOvertaken(Catalog catalog, Write copy, RecordReader reader) {
     return !isRunnable(copy)
+        && !isPromoted(copy)
         && executor.execute(catalog, copy, reader).getOutcome() != Outcome.DEFERRED;
   }
 
-  /** Returns whether any view may run {@code copy}. */
+  /** Returns whether any view may run {@code copy} without a promotion. */
   public static boolean isRunnable(Write copy) {
     return copy.getPredictedOutcome() != Outcome.DEFERRED || copy.getAwaitedCsn() != 0;
+  }
+
+  private static boolean mayHaveFallbacks(Write deferred) {
+    return !deferred.isFallback() && (isPromoted(deferred) || isRunnableAfterDeferral(deferred));
   }
 
   /** A copy without a prediction is logged with the outcome of this execution. */
@@ -236,7 +274,7 @@ public final class TentativeRunner implements WriteRunner {
 
   private Execution execute(Catalog catalog, Write write, RecordReader reader) {
     // Its client was told that it has no local effect, and every node of the site agrees.
-    if (!isRunnable(write)) {
+    if (!isRunnable(write) && !isPromoted(write)) {
       return Execution.DEFERRED;
     }
     for (long required : write.getRequires()) {
@@ -255,12 +293,14 @@ public final class TentativeRunner implements WriteRunner {
     boolean isSuspended =
         execution.getOutcome() == Outcome.DEFERRED
             && (write.getPredictedOutcome() != null || write.getAwaitedCsn() != 0);
-    return isSuspended
-        ? execution
-            .withEffectIfAbsent(VirtualRecords.ANY_SUSPENDED_KEY, VirtualRecords.PRESENT)
-            .withEffectIfAbsent(
-                VirtualRecords.createSuspendedKey(write.getAcceptedCsn()), VirtualRecords.PRESENT)
-        : execution;
+    return isSuspended ? recordSuspension(write, execution) : execution;
+  }
+
+  private static Execution recordSuspension(Write copy, Execution execution) {
+    return execution
+        .withEffectIfAbsent(VirtualRecords.ANY_SUSPENDED_KEY, VirtualRecords.PRESENT)
+        .withEffectIfAbsent(
+            VirtualRecords.createSuspendedKey(copy.getAcceptedCsn()), VirtualRecords.PRESENT);
   }
 
   private static Execution recordOutcome(Write write, Execution execution) {
@@ -286,7 +326,9 @@ public final class TentativeRunner implements WriteRunner {
     byte[] deferred = reader.read(VirtualRecords.createDeferredKey(previousSession));
     byte[] awaited = reader.read(VirtualRecords.createAwaitingKey(previousSession));
     Execution result = execution;
-    if (deferred != null) {
+    if (Arrays.equals(deferred, VirtualRecords.PROMOTED)) {
+      result = recordPromotion(session, result, reader);
+    } else if (deferred != null) {
       result = result.withEffectIfAbsent(VirtualRecords.createDeferredKey(session), deferred);
     }
     return awaited == null

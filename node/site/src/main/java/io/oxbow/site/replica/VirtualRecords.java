@@ -25,14 +25,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>{@code 'r' session sequence}: the write is rejected, by prediction or by verdict.
- *   <li>{@code 'd' session}: a write of the session has no local effect until its verdict.
+ *   <li>{@code 'd' session}: a write of the session has no local effect until its verdict. The
+ *       value is {@link #PROMOTED} if each such write has run because it has a later copy.
  *   <li>{@code 'u' csn}: a write that was accepted at the CSN is <em>suspended</em>: other views
  *       may have run it, but this one lacks a partition or a definition that it needs.
  *   <li>{@code 'v'}: some write is suspended, which spares most reads a scan.
  *   <li>{@code 'a' session}: writes of the session wait. The value is their CSN and their first
  *       sequence.
- *   <li>{@code 'w' session sequence}: {@link #WAITING} while no copy of the write has run. It is
- *       the prediction if the write ran as a {@linkplain Write#isFallback fallback}, or after one.
+ *   <li>{@code 'w' session sequence}: {@link #WAITING} while no copy of the write has run, or
+ *       {@link #FIRST_COPY_SUSPENDED}. It is the prediction if the write ran as a {@linkplain
+ *       Write#isFallback fallback}, or after one.
  *   <li>{@code 'c' csn}: the committed prefix has reached the CSN.
  *   <li>{@code 's' session sequence}: the write has {@linkplain ConflictScopes site scope}.
  *   <li>{@code 'k' hash}: the records whose key has this hash are tainted in the owned partitions.
@@ -44,6 +46,11 @@ public final class VirtualRecords {
 
   /** The state of a write that a fallback may run. It is no outcome's code. */
   static final byte[] WAITING = {-1};
+
+  /** The state of a write whose fallbacks must record their own suspension. */
+  static final byte[] FIRST_COPY_SUSPENDED = {-2};
+
+  static final byte[] PROMOTED = {2};
 
   private static final RecordKey PREFIX = RecordKey.of("_virtual", "");
   private static final int REJECTED = 'r';
@@ -78,7 +85,8 @@ public final class VirtualRecords {
   }
 
   public static boolean hasDeferredWrite(TentativeView view, SessionKey session) {
-    return view.get(createDeferredKey(session)) != null;
+    TentativeValue record = view.get(createDeferredKey(session));
+    return record != null && !Arrays.equals(record.value(), PROMOTED);
   }
 
   /** Returns whether a suspended write was accepted before {@code csn}. */
@@ -131,9 +139,11 @@ public final class VirtualRecords {
     return output.toByteArray();
   }
 
-  /** Returns the prediction in a write's {@code state}, or null if it is absent or waiting. */
+  /** Returns the prediction in a write's {@code state}, or null if no copy has run. */
   static @Nullable Prediction decodeWriteState(byte @Nullable [] state) {
-    if (state == null || Arrays.equals(state, WAITING)) {
+    if (state == null
+        || Arrays.equals(state, WAITING)
+        || Arrays.equals(state, FIRST_COPY_SUSPENDED)) {
       return null;
     }
     ByteReader input = new ByteReader(state);

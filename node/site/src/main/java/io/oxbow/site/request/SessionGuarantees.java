@@ -84,10 +84,14 @@ public final class SessionGuarantees {
         token.hasSiteWrites());
   }
 
-  /** Replaces a deferred stamp if the published view has run the write. */
+  /** Replaces a stamp that is deferred or precedes a suspension, if the view runs the write. */
   private Mark refreshStamp(Mark mark) {
     MarkStamp stamp = mark.stamp();
-    MarkStamp current = stamp != null && stamp.isDeferred() ? findStamp(mark) : null;
+    boolean isOutdated =
+        stamp != null
+            && (stamp.isDeferred()
+                || stamp.suspensionVersion() < published.findSuspensionVersion());
+    MarkStamp current = isOutdated ? findStamp(mark) : null;
     return current == null || current.isDeferred() ? mark : mark.withStamp(current);
   }
 
@@ -131,8 +135,7 @@ public final class SessionGuarantees {
   /** Returns whether {@code token} may have read a write that the view no longer runs. */
   private boolean mayHaveReadSuspendedWrite(SessionToken token) {
     return !published.subtractCommitted(token.readVector()).isEmpty()
-        && (token.suspensionVersion() < published.findSuspensionVersion()
-            || published.defersCopyRunBy(token.readVector()));
+        && token.suspensionVersion() < published.findSuspensionVersion();
   }
 
   /**
@@ -160,11 +163,15 @@ public final class SessionGuarantees {
     if (stamp == null) {
       return null;
     }
-    // A fallback may have run, but a view that has this copy may lack that one.
+    // A view that has this copy may lack the later one that ran, or that promoted it.
     Prediction prediction = published.findPrediction(stamp);
     boolean isDeferred =
-        prediction == null || prediction.outcome() == Outcome.DEFERRED || hasDeferredWrite(mark);
-    return new MarkStamp(stamp.originId(), stamp.timestamp(), isDeferred);
+        prediction == null
+            || prediction.outcome() == Outcome.DEFERRED
+            || hasDeferredWrite(mark)
+            || published.hasDeferredOrPromotedWrite(mark.session());
+    return new MarkStamp(
+        stamp.originId(), stamp.timestamp(), isDeferred, published.findSuspensionVersion());
   }
 
   private boolean isHeld(Mark mark) {

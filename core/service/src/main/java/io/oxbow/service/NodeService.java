@@ -150,6 +150,14 @@ public interface NodeService extends ReadService, AutoCloseable {
   /** Returns the catalog of the node's committed prefix. Any thread may call this. */
   Catalog getCatalog();
 
+  /**
+   * Finishes the background work that an orderly stop must not cut off, and then runs {@code
+   * onReady}. Any thread may call this, after the last client's request has been answered.
+   */
+  default void prepareStop(Runnable onReady) {
+    onReady.run();
+  }
+
   /** Releases the node's files, after its loops have stopped. No state depends on this call. */
   @Override
   void close();

@@ -387,6 +387,15 @@ public final class CommitNode implements NodeService {
   }
 
   @Override
+  public void prepareStop(Runnable onReady) {
+    if (archiver == null) {
+      onReady.run();
+    } else {
+      archiver.archiveAppliedCommits(onReady);
+    }
+  }
+
+  @Override
   public void close() {
     var _ = log.close();
     feedLog.close();

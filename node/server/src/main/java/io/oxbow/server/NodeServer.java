@@ -220,6 +220,12 @@ public final class NodeServer {
       httpServer.drainRequests(drained::countDown);
       var _ = drained.await(DRAIN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
+    NodeService stopping = service;
+    if (stopping != null) {
+      CountDownLatch prepared = new CountDownLatch(1);
+      stopping.prepareStop(prepared::countDown);
+      var _ = prepared.await(DRAIN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    }
     // A store must not be closed under a running thread, and no state depends on closing it.
     if (threads.stopAll(THREAD_STOP_TIMEOUT_MILLIS)) {
       NodeService stopped = service;

@@ -21,9 +21,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * One history's directory in an archive. Each member that has led the group has a subdirectory,
- * which only it writes, with {@link ArchiveFile}s and the CSN through which they are durable. The
- * files of all members together hold each CSN at least once. Every call blocks on the disk.
+ * One history's directory in an archive. Each member that has appended has a subdirectory, which
+ * only it writes, with {@link ArchiveFile}s and the CSN through which they are durable. The files
+ * of all members together hold each CSN at least once. Every call blocks on the disk.
  */
 record ArchivedHistory(int generation, long historyId) {
   private static final Pattern NAME = Pattern.compile("generation-(\\d{3})-(\\p{XDigit}{16})");

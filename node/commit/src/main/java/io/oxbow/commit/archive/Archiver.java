@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies the write log to the archive. The leader appends, and every member reads how far the
- * archive reaches, so a new leader continues it. Two leaders only write some CSNs twice. Nothing
+ * archive reaches, so a new leader continues it. Two leaders only write some CSNs twice. No commit
  * waits for the archive: while it fails or hangs, its lag grows.
  *
  * <p>Owned by the main loop. One step at a time runs on a loop of its own.
@@ -37,6 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class Archiver {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
   private static final long INTERVAL_MILLIS = 1000;
+  private static final long STOP_INTERVAL_MILLIS = 50;
   private static final int MAX_STEP_BYTES = 8 << 20;
 
   /** Beyond this many unarchived samples, the lag is measured more coarsely. */
@@ -55,6 +56,7 @@ public final class Archiver {
   private final Metrics.Counter gapCount;
   private final Queue<Sample> unarchivedSamples = new ArrayDeque<>();
   private boolean isStepRunning;
+  private boolean isStopping;
   private volatile long archivedCsn;
 
   /** Owned by the archive loop, like {@link #lastError}. */
@@ -112,6 +114,28 @@ public final class Archiver {
     return archivedCsn;
   }
 
+  /**
+   * Runs {@code onArchived} once the archive has every commit that this member has applied. From
+   * now on it appends even as a follower, since the leader may stop first. Any thread may call
+   * this.
+   */
+  public void archiveAppliedCommits(Runnable onArchived) {
+    loop.execute(
+        () -> {
+          isStopping = true;
+          waitUntilArchived(state.getApplied().csn(), onArchived);
+        });
+  }
+
+  private void waitUntilArchived(long csn, Runnable onArchived) {
+    if (archivedCsn >= csn) {
+      onArchived.run();
+    } else {
+      startStep();
+      loop.schedule(STOP_INTERVAL_MILLIS, () -> waitUntilArchived(csn, onArchived));
+    }
+  }
+
   private double getLagSeconds() {
     dropArchivedSamples();
     Sample oldest = unarchivedSamples.peek();
@@ -139,14 +163,15 @@ public final class Archiver {
       return;
     }
     isStepRunning = true;
-    boolean mayAppend = isLeader.getAsBoolean();
+    boolean maySkipGap = isLeader.getAsBoolean();
+    boolean mayAppend = maySkipGap || isStopping;
     RestoreRecord restore = state.getApplied().catalog().getRestores().findLatest();
     ArchivedHistory history =
         new ArchivedHistory(restore == null ? 0 : restore.generation(), historyId);
     long forkCsn = restore == null ? 0 : restore.forkCsn();
     archiveLoop.execute(
         () -> {
-          boolean hasMore = runStep(history, forkCsn, mayAppend);
+          boolean hasMore = runStep(history, forkCsn, mayAppend, maySkipGap);
           loop.execute(
               () -> {
                 isStepRunning = false;
@@ -158,11 +183,16 @@ public final class Archiver {
   }
 
   /** Returns whether the log has more to append. A fault of the member's own disk is not caught. */
-  private boolean runStep(ArchivedHistory history, long forkCsn, boolean mayAppend) {
+  private boolean runStep(
+      ArchivedHistory history, long forkCsn, boolean mayAppend, boolean maySkipGap) {
     if (!tryArchiveAccess(() -> refreshArchivedCsn(history)) || !mayAppend) {
       return false;
     }
     List<WriteLog.EncodedRecord> records = readRecords(archivedCsn);
+    // The leader would continue after a follower's gap, although its own log may cover that.
+    if (!maySkipGap && !records.isEmpty() && records.getFirst().getFromCsn() > archivedCsn) {
+      return false;
+    }
     boolean isWritten =
         records.isEmpty() || tryArchiveAccess(() -> appendRecords(history, records, forkCsn));
     if (isWritten) {

@@ -365,11 +365,12 @@ public final class OxbowClient {
             .withoutRetries());
   }
 
-  /** Resolves one exception without a note. */
+  /** Resolves one exception without a note. The call is not repeated after a lost reply. */
   public WriteReply clearException(long csn, Duration verdictWait) {
     return fetchReply(
         HttpCall.create(WriteReply.class, "DELETE", "/v1/exceptions/%s", csn)
-            .withWait(verdictWait));
+            .withWait(verdictWait)
+            .withoutRetries());
   }
 
   /** Returns the site's blocks, and the tokens that one node has seen. Needs a supervisor. */
@@ -424,10 +425,12 @@ public final class OxbowClient {
 
   private ExceptionChangeReply changeExceptions(
       String action, ExceptionFilter filter, Map<String, ?> body, Duration verdictWait) {
+    Map<String, Object> identifiedBody = new LinkedHashMap<>(body);
+    identifiedBody.put("request_id", UUID.randomUUID().toString().replace("-", ""));
     HttpCall<ExceptionChangeReply> call =
         filter
             .addTo(HttpCall.create(ExceptionChangeReply.class, "POST", "/v1/exceptions/%s", action))
-            .withBody(Json.encodeValue(body))
+            .withBody(Json.encodeValue(identifiedBody))
             .withServiceTime(EXCEPTION_SCAN_TIME)
             .withWait(verdictWait);
     Result<ExceptionChangeReply> result = new PendingReply<>(pool, lock, call).awaitSuccess();

@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Timeout;
 /** OkHttp repeats a request whose pooled connection breaks, and another node may answer that. */
 @Timeout(60)
 class RepeatedRequestTest {
+  private final List<String> requestBodies = new CopyOnWriteArrayList<>();
   private HttpServer node;
   private OxbowClient client;
 
@@ -67,6 +69,24 @@ class RepeatedRequestTest {
 
     assertThat(resolve.get().count()).isZero();
     assertThatThrownBy(resolve::get).isInstanceOf(UnavailableException.class);
+    assertThat(requestBodies).hasSize(3).allMatch(body -> body.contains("request_id"));
+    assertThat(requestBodies.get(2))
+        .isEqualTo(requestBodies.get(1))
+        .isNotEqualTo(requestBodies.get(0));
+  }
+
+  @Test
+  void clearingOfAnExceptionIsNotRepeated() throws IOException {
+    startNode(
+        201,
+        """
+        {"session":"s","sequence":1,"status":"tentative","outcome":"applied"}
+        """);
+    client.clearException(1, Duration.ZERO);
+
+    assertThatThrownBy(() -> client.clearException(1, Duration.ZERO))
+        .isInstanceOf(UnavailableException.class);
+    assertThat(requestBodies).hasSize(2);
   }
 
   private WriteReply sendWrite() throws IOException {
@@ -84,7 +104,7 @@ class RepeatedRequestTest {
     node.createContext(
         "/v1",
         exchange -> {
-          exchange.getRequestBody().readAllBytes();
+          requestBodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
           if (requestCount.incrementAndGet() != 2) {
             byte[] body = response.getBytes(UTF_8);
             exchange

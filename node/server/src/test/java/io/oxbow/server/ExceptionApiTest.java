@@ -269,6 +269,15 @@ final class ExceptionApiTest extends FleetTestBase {
   }
 
   @Test
+  void requestIdNamesTheSessionOfItsWritesAtEveryNode() throws Exception {
+    supervisor.post(
+        "/v1/exceptions/resolve?through=2", "{\"request_id\":\"%s\"}".formatted("f0".repeat(16)));
+
+    assertThat(service.submissions.getFirst().request().session())
+        .isEqualTo("resolve-f0f0f0f0-f0f0-f0f0-f0f0-f0f0f0f0f0f0");
+  }
+
+  @Test
   void retryIdNamesTheSessionOfTheRetry() throws Exception {
     String path = "/v1/exceptions/1/retry";
     supervisor.post(path, "{\"retry_id\":\"1\"}").assertProblem(ErrorCode.INVALID);

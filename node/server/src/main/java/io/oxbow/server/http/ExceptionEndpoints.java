@@ -239,8 +239,12 @@ final class ExceptionEndpoints {
 
   private static List<WriteSubmission> createBatchWrites(
       ExceptionSelection selection, boolean isResolving, ExceptionRequests.Body body) {
-    String session = WriteParser.createOneWriteSession();
     String procedure = isResolving ? ExceptionProcedures.RESOLVE : ExceptionProcedures.REOPEN;
+    // Every node that gets the request gives its writes the same ids, so each runs at most once.
+    String session =
+        body.requestId() == null
+            ? WriteParser.createOneWriteSession()
+            : (isResolving ? "resolve-" : "reopen-") + body.requestId();
     List<WriteSubmission> writes = new ArrayList<>();
     for (ExceptionSelection.Batch batch : selection.getBatches()) {
       Map<String, Object> arguments = batch.createArguments();

@@ -52,10 +52,13 @@ export function parseJson<T = Json>(text: string): T {
 
 /**
  * Like `JSON.stringify`, but accepts `bigint` and `Decimal`, and throws for a `number` that may be
- * rounded.
+ * rounded and for an invalid `Date`.
  */
 export function formatJson(root: unknown): string {
-  return JSON.stringify(root, (name, value: unknown) => {
+  return JSON.stringify(root, function (this: Record<string, unknown>, name, value: unknown) {
+    if (value === null && this[name] instanceof Date) {
+      throw new RangeError(`"${name}" is an invalid Date`);
+    }
     if (typeof value === "number" && !isSafeNumber(value)) {
       throw new RangeError(
         `"${name}" is ${value}, which is not a safe number; pass a bigint or a Decimal`,

@@ -41,6 +41,12 @@ test("a number that may be rounded is refused", () => {
   }
 });
 
+test("an invalid Date is refused, and not sent as null", () => {
+  const args = { expires_at: new Date("tomorrow") };
+  assert.throws(() => formatJson({ args }), /"expires_at" is an invalid Date/);
+  assert.equal(formatJson([new Date(0), null]), '["1970-01-01T00:00:00.000Z",null]');
+});
+
 test("events are parsed wherever the stream is split", () => {
   const bytes = new TextEncoder().encode(': ping\n\nid: 1\nevent: verdict\ndata: "ü€"\n\n');
   for (let index = 0; index <= bytes.length; index++) {

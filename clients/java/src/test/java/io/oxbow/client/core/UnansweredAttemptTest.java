@@ -90,9 +90,9 @@ class UnansweredAttemptTest {
     site.commitWrites(firstSiteLog);
 
     assertThat(device.events).hasSize(1);
-    // Expected to fail: refusal-depends-on-more-than-scope. This module does not use the testkit.
-    assertThatThrownBy(() -> assertThat(device.events).containsExactly("1 COMMITTED"))
-        .isInstanceOf(AssertionError.class);
+    expectFailure(
+        "refusal-depends-on-more-than-scope",
+        () -> assertThat(device.events).containsExactly("1 COMMITTED"));
   }
 
   @Test
@@ -210,6 +210,11 @@ class UnansweredAttemptTest {
     site.runMillis(100);
 
     assertThat(site.receivedWrites).extracting(OutgoingWrite::attempt).containsExactly(null, null);
+  }
+
+  /** Stands in for the testkit's method, since the client builds without the node's modules. */
+  private static void expectFailure(String bugName, Runnable assertion) {
+    assertThatThrownBy(assertion::run, "the bug %s", bugName).isInstanceOf(AssertionError.class);
   }
 
   /** Returns the log of the site that holds the write. */

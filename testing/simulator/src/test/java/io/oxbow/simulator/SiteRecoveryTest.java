@@ -452,6 +452,7 @@ final class SiteRecoveryTest extends RecoveryTestBase {
     startFleetWithArchive(archive);
     commitReceipts(20);
     recoverGroup(600);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(120);
     fleet.simulation.runFor(5000);
     long csn = fleet.getStatus("hq-1").csn();
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.LIST;
 
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.ReadView;
 import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.DamagedDataException;
 import java.nio.file.Path;
@@ -117,6 +118,47 @@ final class RetainedWriteCoverageTest extends RecoveryTestBase {
     recoverHistory(laterRunbook.restoreGroup(), 600);
 
     assertThat(runbook.waitForCommonStock()).isEqualTo(507);
+  }
+
+  /**
+   * The quota holds all 600 receipts once. Nodes a and b each accept 200 alone at the cut site, and
+   * the other returns before the uplink does.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backlogThatANodeAcceptedAloneIsRetainedOnceByItsPeer(boolean isPeerRestarted) {
+    startFleet(
+        SettingsRecords.replaceComponents(SETTINGS, Map.of("siteRetainedWriteBytes", 100L << 10)));
+    fleet.killNodes(List.of(NODES.getLast()));
+    commitReceipts("early");
+    for (int index = 0; index < 2; index++) {
+      String loneNode = NODES.get(index);
+      String peer = NODES.get(1 - index);
+      fleet.cutSite(SITE);
+      if (isPeerRestarted) {
+        fleet.killNodes(List.of(peer));
+      } else {
+        network.cut(loneNode, peer);
+      }
+      for (int sequence = 1; sequence <= 200; sequence++) {
+        fleet.submitWrite(loneNode, createReceipt(loneNode, sequence, 1), 0);
+      }
+      fleet.simulation.runFor(5000);
+      if (isPeerRestarted) {
+        fleet.startNodes(List.of(peer));
+      } else {
+        network.heal(loneNode, peer);
+      }
+      fleet.simulation.runFor(20_000);
+      network.healAll();
+      fleet.simulation.runFor(20_000);
+    }
+    fleet.startNodes(List.of(NODES.getLast()));
+
+    recoverGroup(20);
+
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(700);
+    assertThat(getStatus()).containsEntry("incomplete_nodes", List.of());
   }
 
   private void replaceDisk(String node) {

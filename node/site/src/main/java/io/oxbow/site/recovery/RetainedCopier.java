@@ -324,6 +324,10 @@ public final class RetainedCopier implements MessageLink.Handler {
     for (ByteString encoded : chunk.getRecordsList()) {
       byte[] record = encoded.toByteArray();
       Entry entry = TentativeLog.decodeEntry(record);
+      if (isDurableInTail(entry)) {
+        // Its segment is retained under a CSN that follows its commit.
+        continue;
+      }
       if (!isOfLaterHistory && copiedEntries.isInFinishedCopy(entry)) {
         omitted.add(entry);
         continue;
@@ -336,6 +340,15 @@ public final class RetainedCopier implements MessageLink.Handler {
     if (isFullCopy && chunk.getLast()) {
       copiedEntries.finishCopy(source.getPeerName());
     }
+  }
+
+  /** The vector alone would also cover an earlier entry of the origin that this log never had. */
+  private boolean isDurableInTail(Entry entry) {
+    TentativeLog tail = parts.replica().getTail();
+    VersionVector before = VersionVector.EMPTY.advance(entry.originId(), entry.timestamp() - 1);
+    VersionVector through = before.advance(entry.originId(), entry.timestamp());
+    return tail.getDurableVector().dominates(through)
+        && tail.countWritesAfter(before) > tail.countWritesAfter(through);
   }
 
   @Override

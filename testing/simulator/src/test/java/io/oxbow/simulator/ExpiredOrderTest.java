@@ -18,10 +18,12 @@ import io.oxbow.replication.wire.Envelope;
 import io.oxbow.runtime.Channel;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.WriteResult;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -190,6 +192,29 @@ final class ExpiredOrderTest extends RecoveryTestBase {
     runbook.waitForCommonStock();
     expireVerdicts(NODE_A, RECEIPT);
     expireVerdicts(NODE_A, reservation);
+
+    assertReservationIsRecovered();
+  }
+
+  /** The log's first entry was given up, and its client sends the write again after the others. */
+  @Test
+  void abandonedCopyOfALaterCommitKeepsTheOrderOfTwoSites(@TempDir Path laterBackup) {
+    // The cut lets every node of the site receive the entry.
+    fleet.cutSite(SITE);
+    fleet.submitWrite(NODE_A, RETAINED, 2000);
+    network.healAll();
+    runbook.waitForCommonStock();
+    runbook.authorizeHistory(restoreGroup());
+    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
+    runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    fleet.commitWrite(NODE_A, RECEIPT);
+    runbook.waitForCommonStock();
+    WriteRequest reservation = createReservation("b", 1, 600);
+    fleet.commitWrite(OTHER_NODE, reservation);
+    fleet.commitWrite(NODE_A, RETAINED);
+    fleet.commitWrite(NODE_A, createReservation("rest", 1, 1));
+    expireVerdicts(NODE_A, RECEIPT);
+    expireVerdicts(OTHER_NODE, reservation);
 
     assertReservationIsRecovered();
   }

@@ -207,7 +207,8 @@ public final class ReportScan implements AutoCloseable {
     StoredRun stored = findRun(write.getSessionKey(), write.getSequence());
     Verdict verdict = stored == null ? null : stored.run().findVerdict(write.getSequence());
     if (stored != null && verdict != null) {
-      if (isCommitted) {
+      // The verdict of a write that was given up is that of a later entry, which repeated it.
+      if (isCommitted && !followedAuthorizations.isGivenUp(stamp, write, !entryWrites.hasNext())) {
         estimates.addCommit(stamp, verdict.csn(), records.isCopy());
       }
       if (isCommitted && missedAuthorizations.isOmitted(write, verdict.csn())) {

@@ -128,15 +128,19 @@ public final class ReportCodec {
 
   private static void checkWrite(ReportedWrite reported) {
     Write write = Write.wrap(reported.getWrite().toByteArray());
-    byte[] cause = reported.getChangeCause().toByteArray();
-    if (cause.length > 0) {
-      Values.validate(cause);
-      if (!Execution.isReason(cause)) {
-        throw new MalformedDataException("reported write " + write + " has an invalid cause");
-      }
+    if (!reported.getChangeCause().isEmpty()) {
+      checkCause(write, reported.getChangeCause().toByteArray());
     }
+    reported.getCutoffCausesList().forEach(cause -> checkCause(write, cause.toByteArray()));
     checkVerdict(write, reported.getVerdict());
     checkVerdict(write, reported.getListedVerdict());
+  }
+
+  private static void checkCause(Write write, byte[] cause) {
+    Values.validate(cause);
+    if (!Execution.isReason(cause)) {
+      throw new MalformedDataException("reported write " + write + " has an invalid cause");
+    }
   }
 
   private static void checkVerdict(Write write, ByteString encoded) {

@@ -1,7 +1,9 @@
 package io.oxbow.commit.execution;
 
+import com.google.protobuf.ByteString;
 import io.oxbow.commit.execution.DecodedSection.RecoveredWrite;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.ExceptionRetry;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Histories;
@@ -11,6 +13,7 @@ import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.RecoveredExecutor.CutoffOrder;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteExecutor;
+import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.wire.CatalogChange;
@@ -72,7 +75,7 @@ final class RecoveryRules {
         (executor, catalog, storeReader) -> {
           RecordReader reader = ExceptionRetry.createRecoveryReader(pending.write, storeReader);
           Write write = RecoveredExecutor.resolveScheduledCall(pending.write, reader);
-          return recovered.addChangeCause(
+          Execution execution =
               isArchived && !precededRestore
                   ? executor.execute(catalog, write, reader)
                   : catalogs.repeatCommit(
@@ -83,8 +86,29 @@ final class RecoveryRules {
                       previous.detail(),
                       previous.partitions(),
                       getCutoffOrder(recovered.report()),
-                      reader));
+                      reader);
+          return recovered.addChangeCause(addCutoffCauses(execution, recovered.report()));
         };
+  }
+
+  /** Keeps the write listed if the change that it had followed was changed again. */
+  private static Execution addCutoffCauses(Execution execution, ReportedWrite report) {
+    if (execution.getOutcome() == Outcome.CONFLICT) {
+      return execution;
+    }
+    Execution listed = execution;
+    for (ByteString encoded : report.getCutoffCausesList()) {
+      byte[] reason = encoded.toByteArray();
+      String code = readCode(reason);
+      if (listed.getCauses().stream().noneMatch(cause -> readCode(cause.reason()).equals(code))) {
+        listed = listed.withCause(new ExceptionCause(null, reason));
+      }
+    }
+    return listed;
+  }
+
+  private static String readCode(byte[] reason) {
+    return String.valueOf(Values.toJavaMap(reason).get("code"));
   }
 
   private static CutoffOrder getCutoffOrder(ReportedWrite report) {

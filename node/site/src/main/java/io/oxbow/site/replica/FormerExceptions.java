@@ -15,7 +15,9 @@ import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,9 @@ final class FormerExceptions {
       return new WriteKey(write.getSessionKey(), write.getSequence(), write.getContentHash());
     }
   }
+
+  private static final Set<Object> CUTOFF_CODES =
+      Set.of("credential_revoked", "version_closed", "right_removed");
 
   private final SetReader set;
   private final LongPredicate isLost;
@@ -77,6 +82,17 @@ final class FormerExceptions {
         && listed.causes().stream()
             .map(cause -> Values.toJavaMap(cause).get("code"))
             .anyMatch(code -> "credential_revoked".equals(code) || "version_closed".equals(code));
+  }
+
+  /** Returns the causes of the entry at {@code csn} that a catalog change gave it. */
+  List<ByteString> listCutoffCauses(long csn) {
+    ExceptionRecord listed = findEntry(csn);
+    return listed == null
+        ? List.of()
+        : listed.causes().stream()
+            .filter(cause -> CUTOFF_CODES.contains(Values.toJavaMap(cause).get("code")))
+            .map(ByteString::copyFrom)
+            .toList();
   }
 
   boolean hasEntry(long csn) {

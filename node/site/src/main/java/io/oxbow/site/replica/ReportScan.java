@@ -236,6 +236,7 @@ public final class ReportScan implements AutoCloseable {
           .setReusesSequence(verdict.hasReason("sequence_reused"))
           .setUnlisted(!exceptions.hasEntry(verdict.csn()))
           .setPrecedesCutoffs(!isLaterCopy && !exceptions.hasCutoffCause(verdict.csn()))
+          .addAllCutoffCauses(exceptions.listCutoffCauses(verdict.csn()))
           .setChangeCause(exceptions.findChangeCause(verdict.csn()));
     } else if (followedAuthorizations.isGivenUp(stamp, write, !entryWrites.hasNext())
         || (committedVector.covers(stamp) && followedAuthorizations.isGivenUpByPeer(write))
@@ -250,6 +251,9 @@ public final class ReportScan implements AutoCloseable {
       }
       if (listed != null && !needsReport(write, listed.csn())) {
         return null;
+      }
+      if (listed != null) {
+        report.addAllCutoffCauses(exceptions.listCutoffCauses(listed.csn()));
       }
       // Any other write was rejected exactly if that was predicted.
       report

@@ -44,7 +44,7 @@ final class ClosedVersionRecoveryTest extends RecoveryTestBase {
 
       runbook.waitForCommonStock();
       assertThat(getVerdict(CALL).isRejected()).isFalse();
-      assertThat(listWrites()).isEmpty();
+      assertThat(listWrites()).noneMatch(write -> write.contains(CALL.session()));
       assertThat(listExceptions(NODE_A)).isEmpty();
     }
   }

@@ -217,14 +217,14 @@ public final class Write {
 
   /** Returns this copy as a {@linkplain #isFallback fallback}. The mark is not encoded. */
   public Write asFallback() {
-    return new Write(buffer, start, end - start, /* isFallback= */ true, Promotion.NONE);
+    return new Write(buffer, start, end - start, /* isFallback= */ true, promotion);
   }
 
-  /** Returns this first copy with {@code newPromotion}, which is not encoded. */
+  /** Returns this copy with {@code newPromotion}, which is not encoded. */
   public Write withPromotion(Promotion newPromotion) {
     return newPromotion == promotion
         ? this
-        : new Write(buffer, start, end - start, /* isFallback= */ false, newPromotion);
+        : new Write(buffer, start, end - start, isFallback, newPromotion);
   }
 
   public Promotion getPromotion() {

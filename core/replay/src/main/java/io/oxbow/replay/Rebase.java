@@ -69,7 +69,7 @@ public record Rebase(
    *     show, so that all of them must run again
    * @param displacedStamp a later write of the tail that becomes a {@linkplain Write#isFallback
    *     fallback}, or null. It requires {@code replaysLaterWrites}.
-   * @param promotedCopy the first copy of the write, which may be this one, or null
+   * @param promotedCopy a copy of the same write, which may be this one, or null
    */
   public record Insertion(
       Stamp stamp,

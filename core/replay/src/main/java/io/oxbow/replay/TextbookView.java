@@ -143,7 +143,7 @@ public final class TextbookView extends AbstractView {
       if (rebase.committedVector().covers(stamp) || removals.contains(stamp)) {
         return;
       }
-      if (!write.isFallback() && write.getPromotion() == Promotion.NONE) {
+      if (write.getPromotion() == Promotion.NONE) {
         write = write.withPromotion(promotions.getOrDefault(stamp, Promotion.NONE));
       }
       ExecutedWrite executed =

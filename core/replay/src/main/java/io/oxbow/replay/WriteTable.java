@@ -98,6 +98,9 @@ final class WriteTable {
         (stamp.index() << FLAG_BITS) | flags | (write.isFallback() ? FALLBACK : 0));
     heap.putInt(node, WRITE, bodies.store(write.getBuffer(), write.getOffset(), write.getLength()));
     originOrder.insertAfter(owner, previous, node);
+    if (write.getPromotion() != Promotion.NONE) {
+      var _ = tryPromote(node, write.getPromotion());
+    }
     return node;
   }
 
@@ -165,7 +168,7 @@ final class WriteTable {
 
   Write loadWrite(int node) {
     Write write = Write.wrap(bodies.load(heap.getInt(node, WRITE)));
-    return hasFlag(node, FALLBACK) ? write.asFallback() : write.withPromotion(getPromotion(node));
+    return (hasFlag(node, FALLBACK) ? write.asFallback() : write).withPromotion(getPromotion(node));
   }
 
   Promotion getPromotion(int node) {

@@ -98,7 +98,10 @@ final class ViewOracle {
         // The running rebase marks a copy that it displaces before it is published.
         if (published.view().isFallback(entry.getStamp(index))
             && (isLaterCopy || !published.isOnlyInRebase().test(write))) {
-          write = write.asFallback();
+          write =
+              write
+                  .asFallback()
+                  .withPromotion(published.view().getPromotion(entry.getStamp(index)));
           recorder.incrementCount("oracle_fallbacks");
           if (!isLaterCopy) {
             recordAbsence(id, sighting);

@@ -398,7 +398,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
         } else {
           Stamp first = noteOtherCopy(session, write);
           if (first != null && needsFallback(tail.readWrite(first), write)) {
-            appendWrite(write.asFallback());
+            appendWrite(createFallback(lastStamp, write));
           }
         }
       }
@@ -496,6 +496,13 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     }
     return new Rebase.PromotedCopy(
         stamp, followsPredecessor ? Promotion.IN_POSITION : Promotion.AS_FALLBACK);
+  }
+
+  /** The first copy is runnable or promoted, so an unrunnable fallback may run too. */
+  private Write createFallback(Stamp stamp, Write copy) {
+    return TentativeRunner.isRunnable(copy)
+        ? copy.asFallback()
+        : copy.asFallback().withPromotion(promoteCopy(stamp, copy).promotion());
   }
 
   private boolean needsFallback(Write firstCopy, Write laterCopy) {
@@ -625,7 +632,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       if (first != null && needsFallback(first, write)) {
         Rebase.PromotedCopy promoted =
             needsPromotion(first, write) ? promoteCopy(otherCopy, first) : null;
-        insertions.add(new Rebase.Insertion(stamp, write.asFallback(), isWaiting, null, promoted));
+        insertions.add(
+            new Rebase.Insertion(stamp, createFallback(stamp, write), isWaiting, null, promoted));
       }
       return;
     }
@@ -636,6 +644,9 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       if (keepsOtherCopy || view.getPromotion(otherCopy) != Promotion.NONE) {
         promoted = promoteCopy(stamp, write);
       }
+    } else if (otherCopy != null && keepsOtherCopy) {
+      Write displaced = tail.readWrite(otherCopy);
+      promoted = TentativeRunner.isRunnable(displaced) ? null : promoteCopy(otherCopy, displaced);
     }
     if (otherCopy != null && !keepsOtherCopy) {
       removals.add(otherCopy);

@@ -129,7 +129,8 @@ public final class TentativeRunner implements WriteRunner {
   private Execution runInSession(Catalog catalog, Write write, RecordReader reader) {
     long awaitedCsn = write.getRequiredCsn();
     boolean followsWait = followsAwaitingWrite(write, reader);
-    boolean followsFallback = followsWait && hasPredecessorRun(write, reader);
+    boolean followsFallback =
+        followsWait && (hasPredecessorRun(write, reader) || hasRunAtReachedCsn(write, reader));
     boolean isWaiting = true;
     Execution execution;
     if (awaitedCsn != 0 && reader.read(VirtualRecords.createCsnKey(awaitedCsn)) == null) {
@@ -198,6 +199,22 @@ public final class TentativeRunner implements WriteRunner {
     return VirtualRecords.decodeWriteState(readPredecessorState(write, reader)) != null;
   }
 
+  /**
+   * Returns whether the accepting node ran {@code copy} at a CSN that this view has reached. Each
+   * predecessor has then run in this view, unless that node had deferred it until its verdict.
+   */
+  private boolean hasRunAtReachedCsn(Write copy, RecordReader reader) {
+    Outcome outcome = copy.getPredictedOutcome();
+    if (outcome == null || outcome == Outcome.DEFERRED || copy.getAwaitedCsn() != 0) {
+      return false;
+    }
+    boolean isReached = reader.read(VirtualRecords.createCsnKey(copy.getAcceptedCsn())) != null;
+    if (!isReached) {
+      watchCsn(copy.getAcceptedCsn());
+    }
+    return isReached;
+  }
+
   private static byte @Nullable [] readPredecessorState(Write write, RecordReader reader) {
     WriteId previous = write.getPredecessor();
     return previous == null
@@ -214,7 +231,6 @@ public final class TentativeRunner implements WriteRunner {
   /** Returns whether {@code promoted} may precede a predecessor, because it was overtaken. */
   private static boolean isOutOfPosition(Write promoted, RecordReader reader) {
     return promoted.getPromotion() == Promotion.AS_FALLBACK
-        || reader.read(VirtualRecords.createAwaitingKey(promoted.getSessionKey())) != null
         || Arrays.equals(readPredecessorState(promoted, reader), VirtualRecords.WAITING);
   }
 

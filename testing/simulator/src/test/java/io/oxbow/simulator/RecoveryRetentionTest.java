@@ -564,7 +564,13 @@ final class RecoveryRetentionTest extends RecoveryTestBase {
     fleet.waitUntil(() -> fleet.readStock("hq-1", ReadView.LATEST) == 101);
     if (backsUpEarly) {
       runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
-      fleet.commitWrite("hq-1", WriteRequest.createCall("hq", 1, "noop", Map.of()));
+      // Node b must get a snapshot from after the backup, also from a peer.
+      long csn =
+          fleet.commitWrite("hq-1", WriteRequest.createCall("hq", 1, "noop", Map.of())).csn();
+      fleet.waitUntil(
+          () ->
+              fleet.getStatus(NODE_A).csn() >= csn
+                  && fleet.getStatus(RecoveryCluster.NODE_C).csn() >= csn);
     }
     network.healAll();
     fleet.simulation.runFor(hasExpired ? 120_000 : 0);

@@ -11,10 +11,12 @@ import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Responders;
 import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.simulator.SimulatedCluster.Answer;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.node.SiteNode;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +64,28 @@ final class ReadTokenTest extends SessionTestBase {
     replaceMarkByStamp();
 
     assertThat(readStock(NODE_A)).isEqualTo(2L);
+  }
+
+  @Test
+  void writeIsNotShownWithoutTheSuspendedWriteThatItFollowed() {
+    List<WriteSubmission> follower =
+        List.of(new WriteSubmission(createReceipt("follower", 1, 100), 1, true));
+    transferFromPartitionThatIsThenRemoved(
+        () -> {
+          List<WriteResult> _ =
+              scanner.requestValue(
+                  NODE_A,
+                  (service, responder) ->
+                      service.submitWrites(scanner.getContext(), follower, 0, responder));
+          assertThat(readStock(NODE_A)).isEqualTo(105L);
+        });
+
+    Map<String, Object> stock =
+        new ScriptedScanner(cluster).readRecord(NODE_A, PARTITION, "stock/A");
+
+    Object available = stock == null ? 0L : stock.get("available");
+    ExpectedFailure.expectFailure(
+        "suspended-write-leaves-follower", () -> assertThat(available).isIn(0L, 105L));
   }
 
   @Test

@@ -385,7 +385,9 @@ export class OxbowClient {
         { ...body, request_id: createRequestId() },
         options,
       );
-      const exchange = new Exchange(this.#pool, request);
+      // Only a digest makes every node select the same entries, and so send the same writes.
+      const isNotIdempotent = options.digest === undefined;
+      const exchange = new Exchange(this.#pool, { ...request, isNotIdempotent });
       const reply = await exchange.fetchReply<ExceptionChangeReply>();
       if (reply.count === 0 && exchange.listUnanswered().length > 0) {
         throw new UnavailableError(

@@ -100,8 +100,12 @@ test("a call with an effect is not refused after an unanswered attempt", async (
     return dropReply();
   };
   const client = site.createClient();
-  await assert.rejects(client.resolveExceptions({ csns: [1] }), { name: "UnavailableError" });
-  await assert.rejects(client.resolveExceptions({ csns: [1] }), { name: "RefusedError" });
+  await assert.rejects(client.resolveExceptions({ csns: [1], digest: "1" }), {
+    name: "UnavailableError",
+  });
+  await assert.rejects(client.resolveExceptions({ csns: [1], digest: "1" }), {
+    name: "RefusedError",
+  });
 });
 
 test("a repetition that changes no exception has an unknown outcome", async (context) => {
@@ -111,8 +115,18 @@ test("a repetition that changes no exception has an unknown outcome", async (con
     return dropReply();
   };
   const client = site.createClient();
-  await assert.rejects(client.reopenExceptions({ csns: [1] }), { name: "UnavailableError" });
-  assert.equal((await client.reopenExceptions({ csns: [1] })).count, 0);
+  await assert.rejects(client.reopenExceptions({ csns: [1], digest: "1" }), {
+    name: "UnavailableError",
+  });
+  assert.equal((await client.reopenExceptions({ csns: [1], digest: "1" })).count, 0);
+});
+
+test("a resolution without a digest is not repeated after a lost reply", async (context) => {
+  const site = new MockSite(context);
+  site.answerBatch = dropReply;
+  const resolution = site.createClient().resolveExceptions({ csns: [1] });
+  await assert.rejects(resolution, { name: "UnavailableError" });
+  assert.equal(site.batches.length, 1);
 });
 
 test("the retry of an exception is not repeated after a lost reply", async (context) => {

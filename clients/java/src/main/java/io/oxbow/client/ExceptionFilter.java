@@ -67,6 +67,10 @@ public final class ExceptionFilter {
     return withParameter("search", text);
   }
 
+  boolean hasDigest() {
+    return parameters.get("digest") != null;
+  }
+
   <T> HttpCall<T> addTo(HttpCall<T> call) {
     HttpCall<T> filtered = call;
     for (Map.Entry<String, @Nullable Object> parameter : parameters.entrySet()) {

@@ -433,7 +433,10 @@ public final class OxbowClient {
             .withBody(Json.encodeValue(identifiedBody))
             .withServiceTime(EXCEPTION_SCAN_TIME)
             .withWait(verdictWait);
-    Result<ExceptionChangeReply> result = new PendingReply<>(pool, lock, call).awaitSuccess();
+    // Only a digest makes every node select the same entries, and so send the same writes.
+    Result<ExceptionChangeReply> result =
+        new PendingReply<>(pool, lock, filter.hasDigest() ? call : call.withoutRetries())
+            .awaitSuccess();
     ExceptionChangeReply reply = Objects.requireNonNull(result.value());
     if (reply.count() == 0 && !result.unanswered().isEmpty()) {
       throw new UnavailableException(

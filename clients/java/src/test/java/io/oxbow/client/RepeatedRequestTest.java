@@ -65,7 +65,9 @@ class RepeatedRequestTest {
         {"count":0,"tentative":false,"has_more":false,"changed":[]}
         """);
     Supplier<ExceptionChangeReply> resolve =
-        () -> client.resolveExceptions(ExceptionFilter.NONE, List.of(1L), "", Duration.ZERO);
+        () ->
+            client.resolveExceptions(
+                ExceptionFilter.NONE.withDigest("1"), List.of(1L), "", Duration.ZERO);
 
     assertThat(resolve.get().count()).isZero();
     assertThatThrownBy(resolve::get).isInstanceOf(UnavailableException.class);
@@ -73,6 +75,21 @@ class RepeatedRequestTest {
     assertThat(requestBodies.get(2))
         .isEqualTo(requestBodies.get(1))
         .isNotEqualTo(requestBodies.get(0));
+  }
+
+  @Test
+  void resolutionWithoutADigestIsNotRepeated() throws IOException {
+    startNode(
+        200,
+        """
+        {"count":1,"tentative":false,"has_more":false,"changed":[]}
+        """);
+    Runnable resolve =
+        () -> client.resolveExceptions(ExceptionFilter.NONE, List.of(1L), "", Duration.ZERO);
+    resolve.run();
+
+    assertThatThrownBy(resolve::run).isInstanceOf(UnavailableException.class);
+    assertThat(requestBodies).hasSize(2);
   }
 
   @Test

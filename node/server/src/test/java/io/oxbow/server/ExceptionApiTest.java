@@ -268,13 +268,26 @@ final class ExceptionApiTest extends FleetTestBase {
     }
   }
 
+  /**
+   * The node remembers a request only for its principal, so to another it is like a second node.
+   */
   @Test
-  void requestIdNamesTheSessionOfItsWritesAtEveryNode() throws Exception {
-    supervisor.post(
-        "/v1/exceptions/resolve?through=2", "{\"request_id\":\"%s\"}".formatted("f0".repeat(16)));
+  void requestIdGivesOnlyEqualWritesTheSameSession() throws Exception {
+    service.acceptsResends = true;
+    String session = resolveWithRequestId("sam", 2);
 
-    assertThat(service.submissions.getFirst().request().session())
-        .isEqualTo("resolve-f0f0f0f0-f0f0-f0f0-f0f0-f0f0f0f0f0f0");
+    assertThat(resolveWithRequestId("sue", 2)).isEqualTo(session);
+    assertThat(resolveWithRequestId("sid", 1)).isNotEqualTo(session);
+  }
+
+  /** Returns the session of the request's write. */
+  private String resolveWithRequestId(String principal, long throughCsn) throws Exception {
+    service.submissions.clear();
+    createClient(principal, Role.SUPERVISOR)
+        .post(
+            "/v1/exceptions/resolve?through=" + throughCsn,
+            "{\"request_id\":\"%s\"}".formatted("f0".repeat(16)));
+    return service.submissions.getFirst().request().session();
   }
 
   @Test

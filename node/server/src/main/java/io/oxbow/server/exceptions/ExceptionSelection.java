@@ -98,6 +98,10 @@ public final class ExceptionSelection {
     return matchDigest;
   }
 
+  public long getSelectedDigest() {
+    return selectedDigest;
+  }
+
   /** Returns the digest of the matches that are not selected. */
   public long getRemainingDigest() {
     return matchDigest ^ selectedDigest;

@@ -240,11 +240,15 @@ final class ExceptionEndpoints {
   private static List<WriteSubmission> createBatchWrites(
       ExceptionSelection selection, boolean isResolving, ExceptionRequests.Body body) {
     String procedure = isResolving ? ExceptionProcedures.RESOLVE : ExceptionProcedures.REOPEN;
-    // Every node that gets the request gives its writes the same ids, so each runs at most once.
+    // Nodes that select the same entries give their writes the same ids, so those run once.
     String session =
         body.requestId() == null
             ? WriteParser.createOneWriteSession()
-            : (isResolving ? "resolve-" : "reopen-") + body.requestId();
+            : "%s-%s-%x"
+                .formatted(
+                    isResolving ? "resolve" : "reopen",
+                    body.requestId(),
+                    selection.getSelectedDigest());
     List<WriteSubmission> writes = new ArrayList<>();
     for (ExceptionSelection.Batch batch : selection.getBatches()) {
       Map<String, Object> arguments = batch.createArguments();

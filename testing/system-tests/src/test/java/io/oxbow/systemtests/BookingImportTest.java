@@ -29,6 +29,7 @@ class BookingImportTest {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final Instant START = Instant.parse("2027-03-01T00:00:00Z");
   private static final int BOOKINGS_PER_DOCK = 20;
+  private static final String CSV_IMPORT = "import %s --key {key} --type bookings=json --dir %s";
 
   @TempDir private static Path files;
   private static Path directory;
@@ -40,7 +41,7 @@ class BookingImportTest {
         "cluster start --dir %s --jvm-option hq=%s --jvm-option sites=%s --sites 1 --base-port 0",
         directory, TestClusters.QUICK_START_OPTION, TestClusters.QUICK_START_OPTION);
     runForJson(
-        "write put_site site=imports subscriptions=[] writable_partitions=[\"versions\",\"plain\",\"overwrite\",\"fields\",\"stale\"] --dir %s",
+        "write put_site site=imports subscriptions=[] writable_partitions=[\"versions\",\"plain\",\"overwrite\",\"fields\",\"stale\",\"resumed\",\"cancelled\"] --dir %s",
         directory);
   }
 
@@ -82,7 +83,7 @@ class BookingImportTest {
 
   @Test
   void exportOfSomeFieldsMovesABookingToADayThatItAdds() throws Exception {
-    bookDock("fields", "b", 0);
+    bookDock("fields", "b", "D", 0);
     Path file = files.resolve("fields.csv");
     runForJson("export fields --fields dock,bookings --output %s --dir %s", file, directory);
     List<String> lines = new ArrayList<>(Files.readAllLines(file));
@@ -92,7 +93,7 @@ class BookingImportTest {
     lines.add(day.replace("dock/D/", "dock/E/").replaceFirst("v1-[-0-9a-f]+", ""));
     Files.write(file, lines);
 
-    runForJson("import %s --key {key} --type bookings=json --dir %s", file, directory);
+    runForJson(CSV_IMPORT, file, directory);
 
     Map<String, ObjectNode> values = exportValues("fields");
     assertThat(values.get("booking/b").path("dock").asText()).isEqualTo("E");
@@ -104,13 +105,68 @@ class BookingImportTest {
   @Test
   void moveKeepsABookingThatItsFileLacks() throws Exception {
     importRecords("stale", createRecords(1, "D", 0));
-    bookDock("stale", "later", BOOKINGS_PER_DOCK);
+    bookDock("stale", "later", "D", BOOKINGS_PER_DOCK);
     Map<String, ObjectNode> before = exportValues("stale");
     Path file = writeRecords("stale", createRecords(1, "D", 1));
 
     assertThat(runForError("import %s --dir %s", file, directory))
         .contains("would lose the entry of booking later");
     assertThat(exportValues("stale")).isEqualTo(before);
+  }
+
+  @Test
+  void importResumesAfterAMoveHasDeletedTheDayThatItEmptied() throws Exception {
+    bookDock("resumed", "a", "D1", 0);
+    bookDock("resumed", "b", "D2", 0);
+    Path file = writeMoves("resumed", Map.of("a", "D3", "b", "D4"));
+    bookDock("resumed", "blocker", "D4", 0);
+    assertThat(runForError(CSV_IMPORT, file, directory)).contains("booking blocker");
+    assertThat(exportValues("resumed")).doesNotContainKey("dock/D1/2027-03-01");
+    cancelBooking("resumed", "blocker");
+
+    runForJson(CSV_IMPORT, file, directory);
+
+    Map<String, ObjectNode> values = exportValues("resumed");
+    assertThat(values.get("booking/a").path("dock").asText()).isEqualTo("D3");
+    assertThat(values.get("booking/b").path("dock").asText()).isEqualTo("D4");
+    assertThat(values.get("dock/D1/2027-03-01").path("bookings")).isEmpty();
+  }
+
+  @Test
+  void moveOfACancelledBookingBlocksNoSlot() throws Exception {
+    bookDock("cancelled", "a", "D1", 0);
+    Path file = writeMoves("cancelled", Map.of("a", "D3"));
+    cancelBooking("cancelled", "a");
+
+    assertThat(runForError(CSV_IMPORT, file, directory)).contains("booking/a was deleted");
+    assertThat(exportValues("cancelled")).isEmpty();
+  }
+
+  /** Writes an export of some fields that moves bookings, each alone in its day, to new docks. */
+  private static Path writeMoves(String partition, Map<String, String> docksByBookingId)
+      throws Exception {
+    Path file = files.resolve(partition + ".csv");
+    runForJson("export %s --fields dock,bookings --output %s --dir %s", partition, file, directory);
+    List<String> lines = new ArrayList<>();
+    for (String line : Files.readAllLines(file)) {
+      for (Map.Entry<String, String> move : docksByBookingId.entrySet()) {
+        if (line.contains("booking/" + move.getKey())) {
+          line = line.replaceFirst(",D\\d,", "," + move.getValue() + ",");
+        } else if (line.contains("\"" + move.getKey() + "\"")) {
+          lines.add(
+              line.replaceFirst("/D\\d/", "/" + move.getValue() + "/")
+                  .replaceFirst("v1-[-0-9a-f]+", ""));
+          line = line.replaceFirst("\"\\[.*]\"", "[]");
+        }
+      }
+      lines.add(line);
+    }
+    return Files.write(file, lines);
+  }
+
+  private static void cancelBooking(String partition, String id) {
+    runForJson(
+        "write cancel_booking partition=%s booking_id=%s --dir %s", partition, id, directory);
   }
 
   /** Returns the days and bookings of {@code dockCount} docks, rotated by {@code hourOffset}. */
@@ -150,11 +206,11 @@ class BookingImportTest {
         .set("value", value.deepCopy());
   }
 
-  private static void bookDock(String partition, String id, int hour) {
+  private static void bookDock(String partition, String id, String dock, int hour) {
     Instant start = START.plusSeconds(3600L * hour);
     runForJson(
-        "write book_dock partition=%s booking_id=%s dock=D start=%s end=%s --dir %s",
-        partition, id, start, start.plusSeconds(3600), directory);
+        "write book_dock partition=%s booking_id=%s dock=%s start=%s end=%s --dir %s",
+        partition, id, dock, start, start.plusSeconds(3600), directory);
   }
 
   private static void importRecords(String partition, Map<String, ObjectNode> records)

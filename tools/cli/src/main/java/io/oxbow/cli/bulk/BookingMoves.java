@@ -57,6 +57,12 @@ final class BookingMoves {
   /** The bookings whose entries change in a day, and the reverse. */
   private final Map<RowKey, List<RowKey>> linksByKey = new HashMap<>();
 
+  /**
+   * The rules delete a day that a move of this run or an earlier one empties. Its row's version
+   * would then stop the import, so the row is stored after the moves.
+   */
+  private final List<Row> deletedDays = new ArrayList<>();
+
   /** {@code scanner} returns the stored records of a partition whose keys have a prefix. */
   BookingMoves(
       BiFunction<String, String, Stream<RecordReply>> scanner, boolean allowsUnknownPartition) {
@@ -66,11 +72,8 @@ final class BookingMoves {
 
   /** Emits one chunk for each group of moved bookings that share days. Call it once. */
   void createChunks(ChunkSpool spool, Consumer<Chunk> sink) throws IOException {
-    readRows(
-        spool,
-        /* isDependent= */ true,
-        row -> daysByPartition.computeIfAbsent(row.key().partition(), this::readDays));
-    if (daysByPartition.values().stream().allMatch(days -> days.digestsByKey().isEmpty())) {
+    readRows(spool, /* isDependent= */ true, this::addBooking);
+    if (daysByPartition.values().stream().allMatch(days -> days.bookingKeyHashes().isEmpty())) {
       return;
     }
     readRows(spool, /* isDependent= */ false, this::addChangedDay);
@@ -90,14 +93,20 @@ final class BookingMoves {
         continue;
       }
       sink.accept(createChunk(rows, /* isDependent= */ false));
-      // The rules delete a day that a move empties, which its row's version would not match.
-      for (Row row : rows) {
-        if (row.digest() != null && isDay(row) && readEntries(row.value()).isEmpty()) {
-          Row unversioned =
-              new Row(row.key(), row.value(), null, row.keepsOtherFields(), row.lineNumber());
-          sink.accept(createChunk(List.of(unversioned), /* isDependent= */ true));
-        }
-      }
+      rows.stream().filter(BookingMoves::isEmptiedDay).forEach(deletedDays::add);
+    }
+    for (Row row : deletedDays) {
+      Row unversioned =
+          new Row(row.key(), row.value(), null, row.keepsOtherFields(), row.lineNumber());
+      sink.accept(createChunk(List.of(unversioned), /* isDependent= */ true));
+    }
+  }
+
+  /** A versioned booking counts as stored, so that its move is rejected if it was cancelled. */
+  private void addBooking(Row row) {
+    StoredDays days = daysByPartition.computeIfAbsent(row.key().partition(), this::readDays);
+    if (row.digest() != null) {
+      days.bookingKeyHashes().add(row.key().key().hashCode());
     }
   }
 
@@ -124,6 +133,9 @@ final class BookingMoves {
     }
     Set<Map<?, ?>> entries = readEntries(row.value());
     String storedDigest = days.digestsByKey().get(day.key());
+    if (storedDigest == null && isEmptiedDay(row)) {
+      deletedDays.add(row);
+    }
     if (computeDigest(entries).equals(storedDigest)) {
       return;
     }
@@ -167,6 +179,15 @@ final class BookingMoves {
   private static boolean isDay(Row row) {
     return row.key().key().startsWith(Chunker.DAY_KEY_PREFIX)
         && (!row.keepsOtherFields() || MapValues.splitMap(row.value()).containsKey("bookings"));
+  }
+
+  /** Returns whether {@code row} has a version, no entries and no other field that is set. */
+  private static boolean isEmptiedDay(Row row) {
+    return row.digest() != null
+        && isDay(row)
+        && readEntries(row.value()).isEmpty()
+        && Values.toJavaMap(row.value()).entrySet().stream()
+            .allMatch(field -> field.getValue() == null || field.getKey().equals("bookings"));
   }
 
   private static Set<Map<?, ?>> readEntries(RecordReply day) {

@@ -44,7 +44,8 @@ final class ClosedVersionRecoveryTest extends RecoveryTestBase {
 
       runbook.waitForCommonStock();
       assertThat(getVerdict(CALL).isRejected()).isFalse();
-      assertThat(listWrites()).noneMatch(write -> write.contains(CALL.session()));
+      // The closing starts a seal round, whose markers can be in flight at the restore.
+      assertThat(listWrites()).allMatch(write -> write.startsWith("unknown seal."));
       assertThat(listExceptions(NODE_A)).isEmpty();
     }
   }

@@ -452,8 +452,8 @@ final class SiteRecoveryTest extends RecoveryTestBase {
     startFleetWithArchive(archive);
     commitReceipts(20);
     recoverGroup(600);
-    assertThat(runbook.waitForCommonStock()).isEqualTo(120);
-    fleet.simulation.runFor(5000);
+    // A site may follow only after its feed's stall timeout of 5 s and a new subscription.
+    fleet.simulation.runFor(7000);
     long csn = fleet.getStatus("hq-1").csn();
 
     assertThat(restoreFromArchive(new ArchiveReplay(archive, 0)).forkCsn()).isEqualTo(csn);

@@ -185,6 +185,9 @@ final class UnrunnableCopyTest extends SessionTestBase {
   private void assertStockAtAllNodes(long expected) {
     for (String node : SITE_NODES) {
       assertThat(readStock(node)).as(node).isEqualTo(expected);
+      assertThat(new ScriptedScanner(cluster).readRecord(node, PARTITION, "stock/A"))
+          .as("a reader without a token at " + node)
+          .containsEntry("available", expected);
     }
   }
 

@@ -1,5 +1,25 @@
 # Checks that were relaxed
 
+## Release 0.6.0
+
+A model that had written none of the changes read each one. No limit, workload or seed of a fault test was relaxed, and the wait of one directed test was. These checks demand less than before, or something else:
+
+| Check | Change | Reason |
+| --- | --- | --- |
+| `SiteRecoveryTest.archiveReplaysARecovery`* | The sites have 7 s to follow a recovery, not 5 | In this test some site takes about 5 s, its feed's stall timeout, and did so in release 0.5.0. The old wait left no margin |
+| `ClosedVersionRecoveryTest`*, which is new | The recovery may list seal markers as `unknown` | The closing starts a seal round, which is in flight at the second restore |
+| `ViewOracle` | It takes from the view whether a promoted copy runs at its own position or as a fallback | The log does not say. It is stricter otherwise: it requires [the promotion](bug-unrunnable-copy-hides-followed-write.md), and exempts no write behind an unrunnable copy |
+| `UnrunnableCopyTest`* | Four tests require the write, where they required `session_ahead` | The same bug |
+| `RecordDigest`, `FinalAudit` | Records under `defer~` are compared between replicas, and not with the model | They are new, and hold entries of `deferred_writes`, which the model lacks too |
+| `CommandVersionTest` | It requires that a command of version 2 leaves no marks. An expected failure had demanded them | Stored commands must keep their effects. `RecoveryRetentionTest.keptPartOfAnUnmarkedBatchIsRecovered` requires [the writes](bug-interrupted-batch-of-old-backup.md) |
+| `ChunkerTest` | It requires two chunks for a booking and its day. An expected failure had demanded one | An import's id depends on its chunks. `BookingImportTest` requires [the move](bug-import-cannot-move-booking.md) |
+| `ValidationScopeTest` | It requires a 403 with the `field` `records`, and that the delayed attempt is accepted. An expected failure had demanded its refusal | Both clients' tests require that [such a 403 is not final](bug-refusal-depends-on-more-than-scope.md) |
+| `CsnEstimatesTest` | An earlier entry of the node's own log must raise an estimate. An expected failure had demanded the opposite | [The cause](bug-late-commit-delays-expired-write.md) was a peer's copy. `ExpiredOrderTest` runs the whole case |
+| `RepeatedRequestTest`, `unanswered-attempts.test.ts` | The resolutions that must be repeated now have a `digest` | [One without it is not repeated](bug-late-resolve-undoes-reopening.md), which new tests require |
+
+The reader narrowed or extended those marked with *. The first had waited up to 60 s, the second had allowed any other session's write, and the third had lost its readers without a token.
+`RecoveryRetentionTest.givenUpWriteDoesNotReturnFromALaggingNode` keeps its four cases, which now all pass. Its added wait is only in four new ones, and makes the open part of that bug show.
+
 ## Release 0.5.0
 
 A model that had written none of the changes read each one. No limit or seed of a fault test was relaxed. The restore seeds draw differently from 0.4.0. These checks demand less than before, or something else:
@@ -59,7 +79,8 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 - After a recovery's wait is abandoned, the product says which writes are late. A session's late writes must keep their order only if no node's report arrived between them, since each report may hold an earlier one.
 - A write that `authorize-history` gives up may still run if a node has a copy in its tail. The first form of that check failed on seeds 225 and 237 for this reason. Seed 29 showed that a site which misses an authorization still reported to a recovery from the same backup. [The fix](bug-older-backup-returns-given-up-writes.md) needs a node that followed it to connect in time, which the seeds' waits of 0 to 5 s do not ensure. So `RestoreLedger.recordRestore` still excuses that case, and only directed tests check it.
 - A node that loses power before it has noticed its peers' failure keeps its last committed writes alone. The seeds do not excuse that.
-- `ViewOracle` predicts with the product's runner and takes the fallback marks from the view. It requires a write's predecessor to be earlier in the view, but not to have run. The product also says which copies are unrunnable.
+- `ViewOracle` predicts with the product's runner and takes the fallback marks and the kind of a promotion from the view. It requires a write's predecessor to be earlier in the view, but not to have run. The product also says which copies are unrunnable.
+- Seeds 1 to 40 have no promotion, so only `PromotionHistoryTest` and directed tests check it. The seeds compare no order between sessions once verdicts have expired.
 - The simulator has no HTTP layer, so `RestoreReader` applies `ForkCheck` itself.
 - A scanner may drop its read guarantees after a disk loss that took no write which it had read. Its pending writes' predictions then also escape the check of `conflict_reported`.
 - About one new seed in 300 failed while the fixes of 0.3.0 were made, so more seeds will probably find more bugs.

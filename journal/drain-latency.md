@@ -95,7 +95,7 @@ The next run should time a bare synced write, with and without `replay.checkpoin
 | Sites, CPU s | 43, 39, 41 | 45, 41, 43 | 44, 39, 48 |
 | Members, CPU s | 36, 32, 33 | 44, 38, 40 | 45, 37, 49 |
 
-Short slices do not restore the latency on this machine, and the sites cost no more: a profile of the busiest node's loop has 12,801 samples against 12,444, and the same shape. The machine has less idle time, for two reasons:
+Short slices do not restore the latency on the test machine, and the sites cost no more: a profile of the busiest node's loop has 12,801 samples against 12,444, and the same shape. The machine has less idle time, for two reasons:
 
 - The members use a fifth more. Their main loops doubled, since progress is reported every 5 ms in place of 20, and the write log adds a wake-up for each command. Each is about 1.5% of the
   machine, and a fixed cost that a fleet's larger commands amortize, so neither was changed. The rest is the workers, and compilation that has not ended after 20 s.

@@ -46,8 +46,7 @@ record ForeignMarks(SessionToken requestToken, List<Mark> marks) {
     if (marks.isEmpty()) {
       return token;
     }
-    SessionToken result = restoreMarks(token, hasServedRead);
-    return result.marks().size() > requestToken.marks().size() ? evictMarks(result) : result;
+    return evictMarks(restoreMarks(token, hasServedRead));
   }
 
   /**

@@ -38,6 +38,27 @@ final class ForeignMarksTest {
         .isEqualTo(written);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tokenThatMergesEachWritersTokenKeepsTheLatestMarks(boolean hasServedRead) {
+    SessionToken token = SessionToken.EMPTY;
+    VersionVector written = VersionVector.EMPTY;
+    for (int index = 1; index <= PRINCIPAL_COUNT; index++) {
+      MarkStamp stamp = new MarkStamp(index, 7, /* isDeferred= */ false);
+      SessionToken merged = token.merge(addWrite(SessionToken.EMPTY, index, stamp));
+      written = written.advance(index, 7);
+      ForeignMarks foreign = ForeignMarks.find(merged, "reader");
+      token = foreign.addTo(foreign.removeFrom(merged), hasServedRead);
+    }
+
+    assertThat(token.marks())
+        .hasSize(SessionToken.MAX_MARKS)
+        .extracting(Mark::session)
+        .endsWith(createKey(PRINCIPAL_COUNT));
+    assertThat(ForeignMarks.find(token, "reader").removeFrom(token).readVector())
+        .isEqualTo(written);
+  }
+
   /** Release 0.4.0 issued no stamps, so no vector can stand for such a mark. */
   @Test
   void tokenKeepsAMarkWithoutAStampAndAwaitsTheCommitOfADeferredWrite() {

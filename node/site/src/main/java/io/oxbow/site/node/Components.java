@@ -173,8 +173,9 @@ final class Components implements AutoCloseable {
         new CatchUp(disk, replica, membership.getSitePeers(), peerLinks, durability, settings);
     RetainedCopier.Parts copyParts =
         new RetainedCopier.Parts(disk, storeLoop, storage, replica, membership);
-    new RetainedCopier(environment, copyParts, catchUp, 3 * settings.siteDiskReserveBytes())
-        .start();
+    RetainedCopier retainedCopier =
+        new RetainedCopier(environment, copyParts, catchUp, 3 * settings.siteDiskReserveBytes());
+    retainedCopier.start();
     singleDiskCopier =
         new SingleDiskCopier(
             environment, copyParts, this::hasLogsToSalvage, settings.siteFailureTimeoutMillis());
@@ -209,7 +210,8 @@ final class Components implements AutoCloseable {
             environment,
             disk,
             storeLoop,
-            new TailSalvage.Parts(replica, queries, readiness::canImportSalvage, requestRound),
+            new TailSalvage.Parts(
+                replica, retainedCopier, queries, readiness::canImportSalvage, requestRound),
             settings.siteBlockBytes());
     DigestAuditor.Subject subject =
         new DigestAuditor.Subject(

@@ -13,6 +13,7 @@ import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.RecoveryMessage;
 import io.oxbow.replication.wire.RetainedChunk;
 import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.MalformedDataException;
@@ -26,6 +27,7 @@ import io.oxbow.site.replica.Replica;
 import io.oxbow.site.replica.RetainedScan;
 import io.oxbow.site.replica.SiteStorage;
 import io.oxbow.storage.Disk;
+import io.oxbow.storage.LogPrefixReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -175,6 +177,55 @@ public final class RetainedCopier implements MessageLink.Handler {
     readOwnEntries(() -> requestChunk(source, 0));
   }
 
+  /**
+   * Retains the records of a log that {@link TailSalvage} has imported, like those of a peer's live
+   * log. Returns false, and does nothing, while another copy runs.
+   *
+   * @param discarded the vector that was stored beside the log in {@code directory}
+   */
+  boolean tryRetainSalvagedLog(String directory, VersionVector discarded, Runnable onRetained) {
+    if (link != null || isStoring) {
+      return false;
+    }
+    ByteWriter vector = new ByteWriter(64);
+    Vectors.writeVector(vector, discarded);
+    RetainedChunk emptyChunk =
+        RetainedChunk.newBuilder()
+            .setDiscardedVector(ByteString.copyFrom(vector.toByteArray()))
+            .build();
+    readOwnEntries(
+        () ->
+            storeSalvagedChunk(
+                new LogPrefixReader(parts.disk(), directory), emptyChunk, onRetained));
+    return true;
+  }
+
+  private void storeSalvagedChunk(
+      LogPrefixReader reader, RetainedChunk emptyChunk, Runnable onRetained) {
+    RetainedChunk.Builder chunk = emptyChunk.toBuilder();
+    long bytes = 0;
+    for (byte[] record; bytes < SCAN_STEP_BYTES && (record = reader.readNext()) != null; ) {
+      chunk.addRecords(ByteString.copyFrom(record));
+      bytes += record.length;
+    }
+    if (bytes == 0) {
+      reader.close();
+      // A later copy from a peer must omit these entries too.
+      hasReadOwnEntries = false;
+      onRetained.run();
+      return;
+    }
+    if (!hasSpace()) {
+      chunk.clearRecords().setDroppedCsn(parts.replica().getCsn());
+    }
+    storeChunk(
+        OWN_SOURCE_NAME,
+        /* isFullCopy= */ false,
+        chunk.build(),
+        0,
+        () -> storeSalvagedChunk(reader, emptyChunk, onRetained));
+  }
+
   /** Starts afresh, since the quota may have dropped entries of an earlier copy. */
   private void readOwnEntries(Runnable onFinished) {
     copiedEntries = new CopiedEntries();
@@ -275,15 +326,20 @@ public final class RetainedCopier implements MessageLink.Handler {
 
   private void storeChunk(
       MessageLink source, RetainedChunk chunk, long nextCsn, Runnable onStored) {
-    VersionVector discarded =
-        Vectors.readVector(new ByteReader(chunk.getDiscardedVector().toByteArray()));
-    List<byte[]> records = new ArrayList<>();
-    List<Entry> omitted = new ArrayList<>();
-    splitRecords(source, chunk, records, omitted);
     parts.storage().addKnownRestores(KnownRestores.fromWire(chunk.getKnownRestores()));
     parts
         .storage()
         .addAbandonedEntries(AbandonedEntries.decode(chunk.getAbandonedEntries().toByteArray()));
+    storeChunk(source.getPeerName(), source.equals(link), chunk, nextCsn, onStored);
+  }
+
+  private void storeChunk(
+      String sourceName, boolean isFullCopy, RetainedChunk chunk, long nextCsn, Runnable onStored) {
+    VersionVector discarded =
+        Vectors.readVector(new ByteReader(chunk.getDiscardedVector().toByteArray()));
+    List<byte[]> records = new ArrayList<>();
+    List<Entry> omitted = new ArrayList<>();
+    splitRecords(sourceName, isFullCopy, chunk, records, omitted);
     Position own = parts.replica().getCommitLog().getPosition();
     // An entry of the peer's live log may have committed at any node of the site.
     long csn =
@@ -294,12 +350,12 @@ public final class RetainedCopier implements MessageLink.Handler {
                 .filter(position -> position.getHistoryId() == own.getHistoryId())
                 .mapToLong(Position::getCsn)
                 .reduce(own.getCsn(), Math::max);
-    long previousCsn = progress.getNextCsn(source.getPeerName());
-    RetainedCopy withVector = progress.withProgress(source.getPeerName(), previousCsn, discarded);
+    long previousCsn = progress.getNextCsn(sourceName);
+    RetainedCopy withVector = progress.withProgress(sourceName, previousCsn, discarded);
     RetainedWrites retained = parts.storage().getRetainedWrites();
     Restores restores = parts.replica().getPrefix().getCatalog().getRestores();
     storeProgress(
-        progress.withProgress(source.getPeerName(), nextCsn, discarded),
+        progress.withProgress(sourceName, nextCsn, discarded),
         () -> {
           if (!records.isEmpty()) {
             // Without its vector, an entry of a former history would count as tentative.
@@ -316,8 +372,11 @@ public final class RetainedCopier implements MessageLink.Handler {
 
   /** Omits what this node holds, since duplicates would use up the quota. */
   private void splitRecords(
-      MessageLink source, RetainedChunk chunk, List<byte[]> newRecords, List<Entry> omitted) {
-    boolean isFullCopy = source.equals(link);
+      String sourceName,
+      boolean isFullCopy,
+      RetainedChunk chunk,
+      List<byte[]> newRecords,
+      List<Entry> omitted) {
     // No batch may take a CSN of a history to which this node has yet to report.
     boolean isOfLaterHistory =
         Histories.getGeneration(chunk.getCsn()) > Histories.getGeneration(parts.replica().getCsn());
@@ -334,11 +393,11 @@ public final class RetainedCopier implements MessageLink.Handler {
       }
       newRecords.add(record);
       if (isFullCopy) {
-        addCommittedEntry(source.getPeerName(), entry, chunk.getCsn());
+        addCommittedEntry(sourceName, entry, chunk.getCsn());
       }
     }
     if (isFullCopy && chunk.getLast()) {
-      copiedEntries.finishCopy(source.getPeerName());
+      copiedEntries.finishCopy(sourceName);
     }
   }
 

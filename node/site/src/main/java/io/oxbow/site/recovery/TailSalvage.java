@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A log's entries build on commits that the log has dropped, and the replica may have got an
  * older state from a peer. So the import waits for a CSN that the commit group confirms as its
- * latest. It ends at the first unreadable record, on which every later one may depend.
+ * latest. It ends at the first unreadable record, on which every later one may depend. The entries
+ * that have committed are retained for a recovery.
  */
 public final class TailSalvage {
   private static final Logger LOG = LoggerFactory.getLogger(TailSalvage.class);
@@ -61,7 +62,11 @@ public final class TailSalvage {
 
   /** What an import needs from the node. */
   public record Parts(
-      Replica replica, QueryLink queries, BooleanSupplier canImport, Runnable requestRound) {}
+      Replica replica,
+      RetainedCopier copier,
+      QueryLink queries,
+      BooleanSupplier canImport,
+      Runnable requestRound) {}
 
   public TailSalvage(
       Environment environment, Disk disk, EventLoop storeLoop, Parts parts, int stepBytes) {
@@ -140,10 +145,15 @@ public final class TailSalvage {
 
   private void deleteWhenDurable(VersionVector imported) {
     VersionVector uncommitted = replica.subtractCommitted(imported);
-    if (!replica.getTail().getDurableVector().dominates(uncommitted)) {
+    if (!replica.getTail().getDurableVector().dominates(uncommitted)
+        || !parts
+            .copier()
+            .tryRetainSalvagedLog(directories.getFirst(), discardedVector, this::deleteLog)) {
       mainLoop.schedule(POLL_MILLIS, () -> deleteWhenDurable(imported));
-      return;
     }
+  }
+
+  private void deleteLog() {
     String directory = directories.getFirst();
     storeLoop.execute(
         () -> {

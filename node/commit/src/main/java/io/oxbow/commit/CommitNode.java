@@ -194,7 +194,7 @@ public final class CommitNode implements NodeService {
                 readers,
                 forwarder,
                 () -> admission.isLeader() && !recovery.hasPendingReplay(),
-                () -> admission.getReports().listHeldSets(state.getApplied().catalog()),
+                recovery::listDelayedCallOwners,
                 log::getQuorumWallClockMillis,
                 seals::getEndedRoundCount))
         .start();

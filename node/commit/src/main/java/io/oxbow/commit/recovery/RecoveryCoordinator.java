@@ -97,6 +97,9 @@ final class RecoveryCoordinator {
   /** If the restore has no recovery, the sets whose reports an earlier recovery still lacked. */
   private Set<String> lateSets = Set.of();
 
+  /** Those of {@link #retiredSites} whose reports are incomplete. Null before the first tick. */
+  private @Nullable List<SiteRecord> lateRetiredSites;
+
   private Catalog retirementCatalog = Catalog.EMPTY;
   private boolean hasIncompleteSets = true;
   private boolean isUndo;
@@ -130,6 +133,11 @@ final class RecoveryCoordinator {
   /** Returns whether reported writes are about to run, which no other write may overtake. */
   boolean hasPendingReplay() {
     return phase != Phase.COLLECTING || !unreplayedNodes.isEmpty();
+  }
+
+  /** Returns the retired sites from which a report is due, or null while that is unknown. */
+  @Nullable List<SiteRecord> findLateRetiredSites() {
+    return hasHadAllReports ? List.of() : lateRetiredSites;
   }
 
   /** Returns whether every expected report has arrived, and none of its writes is still staged. */
@@ -185,6 +193,8 @@ final class RecoveryCoordinator {
         restore.recoveryTimeoutSeconds() == 0
             ? Set.of()
             : roster.listIncompleteSets(listExpectedSites(catalog));
+    lateRetiredSites =
+        retiredSites.stream().filter(site -> incompleteSets.contains(site.replicaSet())).toList();
     hasIncompleteSets =
         incompleteSets.stream().anyMatch(set -> restore.isRecovered() || lateSets.contains(set));
     if (!hasHadAllReports

@@ -14,7 +14,10 @@ import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +61,27 @@ public final class RecoveryServer implements MessageLink.Handler {
   public boolean hasPendingReplay() {
     Restores restores = state.getApplied().catalog().getRestores();
     return restores.awaitsAuthorization()
-        || (coordinator == null ? restores.findLatest() != null : coordinator.hasPendingReplay());
+        || (coordinator == null
+            ? restores.findLatest() != null
+            : coordinator.hasPendingReplay() || coordinator.findLateRetiredSites() == null);
+  }
+
+  /**
+   * Returns the names of the replica sets and retired sites whose scheduled calls must wait, apart
+   * from those with staged writes. No seal protects the writes that a retired site has yet to
+   * report.
+   */
+  public Set<String> listDelayedCallOwners() {
+    Catalog catalog = state.getApplied().catalog();
+    Set<String> names = new TreeSet<>(admission.getReports().listHeldSets(catalog));
+    List<SiteRecord> lateSites = coordinator == null ? null : coordinator.findLateRetiredSites();
+    for (SiteRecord site : lateSites == null ? List.<SiteRecord>of() : lateSites) {
+      names.add(site.name());
+      if (catalog.isReplicaSetRetired(site.replicaSet())) {
+        names.add(site.replicaSet());
+      }
+    }
+    return names;
   }
 
   @Override

@@ -65,7 +65,8 @@ public final class CallScheduler {
    * What the scheduler uses of its member.
    *
    * @param isEnabled whether the member leads, and no recovered write is about to run
-   * @param heldUploadSets the replica sets whose uploads wait for a missing report of a recovery
+   * @param delayedCallOwners the replica sets and retired sites whose calls wait for a missing
+   *     report
    * @param quorumClockMillis the time that a majority of the members' wall clocks have reached
    * @param endedRoundCounts for a replica set, at most the round of its seal; called on a reader
    */
@@ -74,7 +75,7 @@ public final class CallScheduler {
       Executor readers,
       WriteForwarder forwarder,
       BooleanSupplier isEnabled,
-      Supplier<Set<String>> heldUploadSets,
+      Supplier<Set<String>> delayedCallOwners,
       LongSupplier quorumClockMillis,
       ToLongFunction<String> endedRoundCounts) {}
 
@@ -140,7 +141,7 @@ public final class CallScheduler {
     }
     Set<String> excludedSites = new HashSet<>(busySites);
     excludedSites.addAll(passedSites);
-    Set<String> heldUploadSets = components.heldUploadSets().get();
+    Set<String> delayedCallOwners = components.delayedCallOwners().get();
     long nowMillis = components.quorumClockMillis().getAsLong();
     Predicate<Deadline> isDue =
         components.isEnabled().getAsBoolean() ? deadline -> isDue(deadline, nowMillis) : _ -> false;
@@ -154,7 +155,8 @@ public final class CallScheduler {
                       .state()
                       .readView(
                           view ->
-                              findDueCalls(view, afterKey, isDue, excludedSites, heldUploadSets));
+                              findDueCalls(
+                                  view, afterKey, isDue, excludedSites, delayedCallOwners));
               environment.getMainLoop().execute(() -> issueCalls(step));
             });
   }
@@ -164,11 +166,11 @@ public final class CallScheduler {
       @Nullable RecordKey afterKey,
       Predicate<Deadline> isDue,
       Set<String> excludedSites,
-      Set<String> heldUploadSets) {
+      Set<String> delayedCallOwners) {
     Map<String, List<RecordKey>> dueKeysBySite = new TreeMap<>();
     Set<String> passed = new HashSet<>();
     Catalog catalog = components.state().getApplied().catalog();
-    Set<String> heldSets = new HashSet<>(heldUploadSets);
+    Set<String> heldSets = new HashSet<>(delayedCallOwners);
     heldSets.addAll(readHeldSets(view, catalog));
     RecordKey position = afterKey;
     int dueCount = 0;

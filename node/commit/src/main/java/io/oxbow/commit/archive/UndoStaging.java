@@ -1,6 +1,7 @@
 package io.oxbow.commit.archive;
 
 import com.google.protobuf.ByteString;
+import io.oxbow.commit.execution.VerdictChanges;
 import io.oxbow.commit.log.LoggedSection;
 import io.oxbow.commit.log.WriteLog;
 import io.oxbow.commit.state.RecoveryRecords;
@@ -104,6 +105,8 @@ final class UndoStaging {
     return ReportedWrite.newBuilder()
         .setWrite(write)
         .setPrecedesCutoffs(former.getPrecedesCutoffs())
+        .addAllCutoffCauses(former.getCutoffCausesList())
+        .setChangeCause(findChangeCause(logged, former))
         .setUndoneResult(findUndoneResult(logged.write(), former))
         .setVerdict(ReportCodec.encodeVerdict(logged.verdict()))
         .setOrderCsn(logged.verdict().csn())
@@ -111,6 +114,16 @@ final class UndoStaging {
         .setUndone(isUndone)
         .setArchived(true)
         .build();
+  }
+
+  /** Returns the cause {@code verdict_changed} that an earlier recovery listed, or no bytes. */
+  private static ByteString findChangeCause(LoggedWrite logged, ReportedWrite former) {
+    Verdict previous = ReportCodec.decodeVerdict(logged.write().getSequence(), former.getVerdict());
+    return former.getChangeCause().isEmpty()
+            && previous != null
+            && VerdictChanges.isChanged(previous, logged.verdict())
+        ? ByteString.copyFrom(VerdictChanges.createCause(previous))
+        : former.getChangeCause();
   }
 
   private static ByteString findUndoneResult(Write write, ReportedWrite former) {

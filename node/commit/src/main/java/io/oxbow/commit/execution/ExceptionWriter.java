@@ -82,7 +82,7 @@ final class ExceptionWriter {
         && write instanceof PendingWrite pending
         && pending.isRecovered
         && (pending.previousVerdict == null
-            || !RecoveryWriter.isChanged(pending.previousVerdict, verdict))) {
+            || !VerdictChanges.isChanged(pending.previousVerdict, verdict))) {
       String id = ExceptionIndex.computeId(pending.write, verdict.outcome());
       reasonsBySet.keySet().forEach(set -> indexPreviousCsn(set, pending, id, verdict.csn()));
       indexEntries(id, reasonsBySet.keySet(), verdict.outcome(), isMispredicted, verdict.csn());

@@ -5,7 +5,6 @@ import io.oxbow.commit.execution.DecodedSection.RecoveredWrite;
 import io.oxbow.commit.state.RecoveryRecords;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Catalog;
-import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.ExceptionLocation;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Histories;
@@ -37,10 +36,7 @@ import io.oxbow.replication.wire.StagedChunk;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -148,7 +144,7 @@ final class RecoveryWriter {
   void addExecution(Catalog catalog, RecoveredWrite recovered, Verdict current) {
     totals.setExecutedCount(totals.getExecutedCount() + 1);
     Verdict previous = recovered.previousVerdict();
-    if (previous == null || isChanged(previous, current)) {
+    if (previous == null || VerdictChanges.isChanged(previous, current)) {
       listWrite(recovered, current, current.csn());
     }
     repeatListing(recovered, current, current.csn());
@@ -166,7 +162,9 @@ final class RecoveryWriter {
       return;
     }
     Verdict current = first == null || first.contentHash() != pending.contentHash ? null : first;
-    if (previous == null ? !wasReported(recovered, current) : isChanged(previous, current)) {
+    if (previous == null
+        ? !wasReported(recovered, current)
+        : VerdictChanges.isChanged(previous, current)) {
       listWrite(recovered, current, csn);
     }
     repeatListing(recovered, current, csn);
@@ -258,15 +256,6 @@ final class RecoveryWriter {
       write(keys.getTotalsKey(), csn, totals.build().toByteArray());
     }
     return result;
-  }
-
-  static boolean isChanged(Verdict previous, @Nullable Verdict current) {
-    if (current == null) {
-      return previous.outcome() != Outcome.CONFLICT;
-    }
-    return previous.outcome() != current.outcome()
-        || !(Arrays.equals(previous.detail(), current.detail())
-            || Arrays.equals(previous.detail(), current.withholdDetail().detail()));
   }
 
   /** Returns whether the backup holds {@code verdict}, and no reporting node precedes it. */
@@ -407,16 +396,7 @@ final class RecoveryWriter {
     byte[] stored = read(key);
     List<byte[]> causes =
         new ArrayList<>(stored == null ? List.of() : ExceptionRecord.decode(stored).causes());
-    causes.add(
-        ExceptionCause.create(
-                "verdict_changed",
-                "a restore lost the write's first verdict, and its recovery gave another",
-                Map.of(
-                    "previous_csn",
-                    previous.csn(),
-                    "previous_outcome",
-                    previous.outcome().name().toLowerCase(Locale.ROOT)))
-            .reason());
+    causes.add(VerdictChanges.createCause(previous));
     // A duplicate's verdict may stem from a site with other rights.
     Verdict shown = current.csn() == csn ? current : current.withholdDetail();
     Verdict verdict =

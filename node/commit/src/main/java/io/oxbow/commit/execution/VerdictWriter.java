@@ -200,7 +200,7 @@ final class VerdictWriter {
       boolean staysUnlisted =
           pending.wasUnlisted
               && pending.previousVerdict != null
-              && !RecoveryWriter.isChanged(pending.previousVerdict, complete);
+              && !VerdictChanges.isChanged(pending.previousVerdict, complete);
       if (complete != null && !staysUnlisted) {
         exceptions.addCopyException(catalog, source, pending, record, complete, verdict, csn);
       }

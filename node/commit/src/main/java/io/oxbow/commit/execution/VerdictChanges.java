@@ -1,0 +1,36 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.engine.ExceptionCause;
+import io.oxbow.engine.Outcome;
+import io.oxbow.replication.Verdict;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Compares a recovered write's verdict with the one that a restore lost. */
+public final class VerdictChanges {
+  private VerdictChanges() {}
+
+  public static boolean isChanged(Verdict previous, @Nullable Verdict current) {
+    if (current == null) {
+      return previous.outcome() != Outcome.CONFLICT;
+    }
+    return previous.outcome() != current.outcome()
+        || !(Arrays.equals(previous.detail(), current.detail())
+            || Arrays.equals(previous.detail(), current.withholdDetail().detail()));
+  }
+
+  /** Returns the cause with which a write is listed whose verdict is no longer {@code previous}. */
+  public static byte[] createCause(Verdict previous) {
+    return ExceptionCause.create(
+            "verdict_changed",
+            "a restore lost the write's first verdict, and its recovery gave another",
+            Map.of(
+                "previous_csn",
+                previous.csn(),
+                "previous_outcome",
+                previous.outcome().name().toLowerCase(Locale.ROOT)))
+        .reason();
+  }
+}

@@ -12,13 +12,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
+import io.oxbow.commit.PendingRestore;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.runtime.Channel;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.WriteResult;
+import io.oxbow.testkit.ExpectedFailure;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -154,7 +157,7 @@ final class ExpiredOrderTest extends RecoveryTestBase {
     network.interceptMessages(
         Channel.RECOVERY,
         (message, send) -> {
-          if (!isChunkAcknowledgement(message)) {
+          if (!parseEnvelope(message).getRecovery().hasChunkAcknowledged()) {
             send.accept(message);
           }
         });
@@ -219,15 +222,145 @@ final class ExpiredOrderTest extends RecoveryTestBase {
     assertReservationIsRecovered();
   }
 
+  /** The copy has only node a's own entries, and a report reads it before the live log. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void singleDiskWriteFollowsATentativeWriteThatItsNodeHadSeen(boolean peerMissesReceipt) {
+    fleet.killNodes(peerMissesReceipt ? List.of(NODE_B) : List.of());
+    WriteRequest reservation = submitReceiptAtCutSite();
+    fleet.killNodes(peerMissesReceipt ? List.of(NODE_C) : List.of(NODE_B, NODE_C));
+    fleet.submitWrite(NODE_A, reservation, 0);
+    network.healAll();
+    fleet.waitUntil(() -> fleet.readStock(NODE_A, ReadView.COMMITTED) == 0);
+    fleet.simulation.runFor(5000);
+    fleet.startNodes(List.of(NODE_B));
+    fleet.simulation.runFor(20_000);
+    fleet.startNodes(List.of(NODE_C));
+    expireVerdicts(NODE_A, reservation);
+
+    assertReservationIsRecovered();
+  }
+
+  /** The peers return to the cut site, and the copy could reach one before the tail does. */
+  @Test
+  void copyOfATentativeSingleDiskWriteKeepsItsOrder() {
+    WriteRequest reservation = submitReceiptAtCutSite();
+    network.isolate(List.of(NODE_A));
+    fleet.simulation.runFor(10_000);
+    fleet.submitWrite(NODE_A, reservation, 0);
+    fleet.simulation.runFor(10_000);
+    network.interceptMessages(
+        Channel.PEER,
+        (message, send) -> {
+          if (!parseEnvelope(message).hasBlock()) {
+            send.accept(message);
+          }
+        });
+    network.heal(NODE_A, NODE_B);
+    fleet.simulation.runFor(7000);
+    network.interceptMessages(Channel.PEER, (message, send) -> send.accept(message));
+    network.healAll();
+    runbook.waitForCommonStock();
+    expireVerdicts(NODE_A, reservation);
+
+    assertReservationIsRecovered();
+  }
+
+  /** Node b holds the receipt, and so stores only the reservation of the removed node's copy. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removedNodesCopyKeepsTheOrder(boolean expiresBeforeRemoval) {
+    WriteRequest reservation = submitReceiptAtCutSite();
+    fleet.killNodes(List.of(NODE_B));
+    fleet.submitWrite(NODE_A, reservation, 0);
+    network.healAll();
+    fleet.waitUntil(() -> fleet.readStock(NODE_A, ReadView.COMMITTED) == 0);
+    fleet.simulation.runFor(5000);
+    fleet.startNodes(List.of(NODE_B));
+    if (expiresBeforeRemoval) {
+      expireVerdicts(NODE_A, reservation);
+    }
+    Map<String, Object> site = new HashMap<>(fleet.cluster.describeSite(SITE, false, List.of()));
+    site.put("nodes", List.of(NODE_B, NODE_C));
+    fleet.commitWrite("hq-1", WriteRequest.createCall("removal", 1, "put_site", site));
+    fleet.waitUntil(
+        () -> Boolean.FALSE.equals(fleet.getStatus(NODE_A).details().get("has_uncopied_writes")));
+    if (!expiresBeforeRemoval) {
+      expireVerdicts(NODE_B, reservation);
+    }
+    fleet.killNodes(List.of(NODE_A));
+
+    PendingRestore restore = restoreGroup();
+    fleet.commitWrite("hq-1", WriteRequest.createCall("after-restore", 1, "put_site", site));
+    recoverHistory(restore, 600);
+
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isZero();
+  }
+
+  /** The first recovery's CSN of the unacknowledged write moves the receipt to that generation. */
+  @Test
+  void secondRecoveryKeepsTheOrderAfterAnUnexpiredVerdict() {
+    fleet.commitWrite(NODE_A, RETAINED);
+    fleet.commitWrite(NODE_A, RECEIPT);
+    runbook.waitForCommonStock();
+    WriteRequest reservation = createReservation("b", 1, 601);
+    fleet.commitWrite(OTHER_NODE, reservation);
+    assertReservationIsRecovered();
+    expireVerdicts(NODE_A, RECEIPT);
+    expireVerdicts(OTHER_NODE, reservation);
+
+    expectReservationToBeRejected();
+  }
+
+  @Test
+  void secondRecoveryRunsAnExpiredWriteAfterAnUnexpiredOneOfItsSite() {
+    recoverAndExpireReservation(NODE_A);
+
+    assertReservationIsRecovered();
+  }
+
+  @Test
+  void secondRecoveryRunsAnExpiredWriteAfterAnUnexpiredOneOfAnotherSite() {
+    recoverAndExpireReservation(OTHER_NODE);
+
+    expectReservationToBeRejected();
+  }
+
+  private void recoverAndExpireReservation(String node) {
+    WriteRequest reservation = submitReceiptAtCutSite();
+    network.healAll();
+    runbook.waitForCommonStock();
+    fleet.commitWrite(node, reservation);
+    assertReservationIsRecovered();
+    expireVerdicts(node, reservation);
+  }
+
+  private void expectReservationToBeRejected() {
+    recoverGroup(600);
+    long stock = runbook.waitForCommonStock();
+    ExpectedFailure.expectFailure(
+        "second-recovery-misorders-expired-writes", () -> assertThat(stock).isZero());
+  }
+
+  /** Returns a reservation that needs the receipt, whose verdict is never acknowledged. */
+  private WriteRequest submitReceiptAtCutSite() {
+    // A report reads only the copies whose CSNs follow the backup's.
+    commitFillers("before", 1);
+    fleet.cutSite(SITE);
+    fleet.submitWrite(NODE_A, RECEIPT, 0);
+    fleet.simulation.runFor(15_000);
+    return createReservation("b", 1, 600);
+  }
+
   private void commitFillers(String session, int writeCount) {
     for (int sequence = 1; sequence <= writeCount; sequence++) {
       fleet.commitWrite(NODE_A, WriteRequest.createCall(session, sequence, "noop", Map.of()));
     }
   }
 
-  private static boolean isChunkAcknowledgement(byte[] message) {
+  private static Envelope parseEnvelope(byte[] message) {
     try {
-      return Envelope.parseFrom(message).getRecovery().hasChunkAcknowledged();
+      return Envelope.parseFrom(message);
     } catch (InvalidProtocolBufferException e) {
       throw new AssertionError(e);
     }

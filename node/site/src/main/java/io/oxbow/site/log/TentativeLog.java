@@ -149,19 +149,7 @@ public final class TentativeLog {
 
   /** Appends the next entry of its origin, which had not committed at {@code receivedCsn}. */
   public void appendEntry(Entry entry, long receivedCsn) {
-    ByteWriter output =
-        new ByteWriter(
-            1
-                + Long.BYTES
-                + ByteWriter.computeVarintLength(entry.timestamp())
-                + entry.getBodyLength()
-                + ByteWriter.computeVarintLength(receivedCsn));
-    output.writeByte(FORMAT_VERSION);
-    output.writeLong(entry.originId());
-    output.writeVarint(entry.timestamp());
-    entry.writeBody(output);
-    output.writeVarint(receivedCsn);
-    byte[] record = output.getBuffer();
+    byte[] record = encodeRecord(entry, receivedCsn);
     long position = log.append(record);
     boolean isFirstOfOrigin = !origins.containsKey(entry.originId());
     indexEntry(entry, position);
@@ -329,6 +317,22 @@ public final class TentativeLog {
     onDurable.run();
   }
 
+  public static byte[] encodeRecord(Entry entry, long receivedCsn) {
+    ByteWriter output =
+        new ByteWriter(
+            1
+                + Long.BYTES
+                + ByteWriter.computeVarintLength(entry.timestamp())
+                + entry.getBodyLength()
+                + ByteWriter.computeVarintLength(receivedCsn));
+    output.writeByte(FORMAT_VERSION);
+    output.writeLong(entry.originId());
+    output.writeVarint(entry.timestamp());
+    entry.writeBody(output);
+    output.writeVarint(receivedCsn);
+    return output.getBuffer();
+  }
+
   public static Entry decodeEntry(byte[] record) {
     ByteReader input = new ByteReader(record);
     var _ = input.readVersion(FORMAT_VERSION, "tentative log record");
@@ -337,7 +341,8 @@ public final class TentativeLog {
 
   /**
    * Returns the CSN of the node that logged {@code record} when it received the entry, or 0. That
-   * covers the entries of the causal past which had committed too soon to reach the log.
+   * covers the entries of the causal past which had committed too soon to reach the log. The sender
+   * of a retained copy raises it to the highest CSN that it knows to precede the entry.
    */
   public static long decodeReceivedCsn(byte[] record) {
     Entry entry = decodeEntry(record);

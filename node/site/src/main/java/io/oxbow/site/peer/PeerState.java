@@ -114,7 +114,7 @@ public final class PeerState {
     return receivedVector;
   }
 
-  VersionVector getDurableVector() {
+  public VersionVector getDurableVector() {
     return durableVector;
   }
 

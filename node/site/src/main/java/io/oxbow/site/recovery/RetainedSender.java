@@ -15,7 +15,9 @@ import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.site.log.AbandonedEntries;
 import io.oxbow.site.log.RetainedCopy;
 import io.oxbow.site.log.TentativeLog;
+import io.oxbow.site.replica.CopyEstimator;
 import io.oxbow.site.replica.RetainedScan;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,15 +28,24 @@ final class RetainedSender implements MessageLink.Handler {
   /** The scan keeps the logs from being truncated, so a stalled peer must not hold it. */
   private static final long REQUEST_TIMEOUT_MILLIS = 30_000;
 
+  /** Bounds the wait for a peer that does not receive the tail, as in another history. */
+  private static final long TAIL_TIMEOUT_MILLIS = 10_000;
+
+  private static final long TAIL_POLL_MILLIS = 50;
+
   private final EventLoop mainLoop;
   private final RetainedCopier.Parts parts;
   private final Predicate<Entry> isSelected;
   private final @Nullable RetainedCopier receiver;
   private EventLoop.@Nullable Timer timeout;
   private boolean hasSentLastChunk;
+  private boolean isClosed;
 
   /** Owned by the store's loop. */
   private @Nullable RetainedScan scan;
+
+  /** Owned by the store's loop. */
+  private @Nullable CopyEstimator estimator;
 
   /**
    * Creates the sender of one link.
@@ -83,6 +94,42 @@ final class RetainedSender implements MessageLink.Handler {
   void sendChunk(MessageLink link, long fromCsn) {
     cancelTimeout();
     timeout = mainLoop.schedule(REQUEST_TIMEOUT_MILLIS, link::close);
+    parts
+        .storeLoop()
+        .execute(
+            () -> {
+              boolean isFirstChunk = scan == null;
+              if (isFirstChunk) {
+                scan = new RetainedScan(parts.disk(), parts.storage(), csn -> csn >= fromCsn);
+              }
+              long waitMillis = isFirstChunk ? TAIL_TIMEOUT_MILLIS : 0;
+              mainLoop.execute(
+                  () ->
+                      waitForTail(link, parts.replica().getTail().getReceivedVector(), waitMillis));
+            });
+  }
+
+  /**
+   * Delays the copy until the peer's log has the scan's entries that are still tentative, so that
+   * it omits them. The {@link CopyEstimator} knows the position only of a committed entry.
+   */
+  private void waitForTail(MessageLink link, VersionVector scanned, long remainingMillis) {
+    if (isClosed) {
+      return;
+    }
+    VersionVector tentative = parts.replica().subtractCommitted(scanned);
+    if (remainingMillis > 0
+        && parts.sitePeers().stream()
+            .filter(peer -> peer.getIdentity().name().equals(link.getPeerName()))
+            .anyMatch(peer -> !peer.getDurableVector().dominates(tentative))) {
+      mainLoop.schedule(
+          TAIL_POLL_MILLIS, () -> waitForTail(link, scanned, remainingMillis - TAIL_POLL_MILLIS));
+    } else {
+      sendNextChunk(link);
+    }
+  }
+
+  private void sendNextChunk(MessageLink link) {
     VersionVector discarded = parts.storage().getDiscardedVector();
     parts
         .storeLoop()
@@ -90,7 +137,7 @@ final class RetainedSender implements MessageLink.Handler {
             () -> {
               AbandonedEntries abandoned = parts.storage().readAbandonedEntries();
               RetainedChunk chunk =
-                  readChunk(fromCsn, discarded)
+                  readChunk(discarded)
                       .setAbandonedEntries(ByteString.copyFrom(abandoned.encode()))
                       .setKnownRestores(parts.storage().readKnownRestores().toWire())
                       .build();
@@ -106,6 +153,7 @@ final class RetainedSender implements MessageLink.Handler {
 
   @Override
   public void onClose(MessageLink link) {
+    isClosed = true;
     cancelTimeout();
     if (receiver != null) {
       receiver.onClose(link);
@@ -118,6 +166,10 @@ final class RetainedSender implements MessageLink.Handler {
                 scan.close();
                 scan = null;
               }
+              if (estimator != null) {
+                estimator.close();
+                estimator = null;
+              }
             });
   }
 
@@ -127,20 +179,22 @@ final class RetainedSender implements MessageLink.Handler {
     }
   }
 
-  private RetainedChunk.Builder readChunk(long fromCsn, VersionVector discarded) {
-    RetainedScan records =
-        scan != null
-            ? scan
-            : new RetainedScan(parts.disk(), parts.storage(), csn -> csn >= fromCsn);
-    scan = records;
+  private RetainedChunk.Builder readChunk(VersionVector discarded) {
+    RetainedScan records = Objects.requireNonNull(scan);
+    if (estimator == null) {
+      estimator = new CopyEstimator(parts.storage());
+    } else {
+      estimator.refreshVerdicts();
+    }
     RetainedChunk.Builder chunk = RetainedChunk.newBuilder();
     for (long bytes = 0; bytes < CHUNK_BYTES && !chunk.getLast(); ) {
       byte[] record = records.readRecord();
       if (record == null) {
         chunk.setLast(true);
       } else {
+        byte[] raised = estimator.raiseReceivedCsn(record, records.isCopy());
         if (isSelected.test(TentativeLog.decodeEntry(record))) {
-          chunk.addRecords(UnsafeByteOperations.unsafeWrap(record));
+          chunk.addRecords(UnsafeByteOperations.unsafeWrap(raised));
         }
         chunk.setCsn(records.getBatchCsn() == Long.MAX_VALUE ? 0 : records.getBatchCsn());
         bytes += record.length;

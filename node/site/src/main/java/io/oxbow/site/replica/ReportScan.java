@@ -16,9 +16,7 @@ import io.oxbow.replication.KnownRestores;
 import io.oxbow.replication.LaterCopies;
 import io.oxbow.replication.RecoveryNotes;
 import io.oxbow.replication.ReportCodec;
-import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
-import io.oxbow.replication.VerdictRun;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.wire.CatalogChange;
 import io.oxbow.replication.wire.ReportChunk;
@@ -26,9 +24,9 @@ import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.replication.wire.ReportedWrites;
 import io.oxbow.site.log.RetainedCopy;
 import io.oxbow.site.log.TentativeLog;
+import io.oxbow.site.replica.VerdictRunCache.StoredRun;
 import io.oxbow.storage.Disk;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -47,10 +45,6 @@ public final class ReportScan implements AutoCloseable {
 
   /** Bounds the time for which a chunk with few lost writes holds the store's loop. */
   private static final int MAX_SCANNED_BYTES = 4 << 20;
-
-  private static final int MAX_CACHED_BYTES = 4 << 20;
-
-  private record StoredRun(VerdictRun run, long version) {}
 
   /**
    * What selects the writes.
@@ -83,14 +77,13 @@ public final class ReportScan implements AutoCloseable {
   /** The generations whose CSNs name other commits in the restored history than at this node. */
   private final Set<Integer> reusedGenerations;
 
-  private final Map<SessionKey, StoredRun> runsBySession = new HashMap<>();
+  private final VerdictRunCache runs;
   private final CsnEstimates estimates;
   private Iterator<Map.Entry<Stamp, Write>> entryWrites = Collections.emptyIterator();
 
   /** That of the record with {@link #entryWrites}. */
   private long receivedCsn;
 
-  private long cachedBytes;
   private boolean hasTentativeWrites;
   private boolean dependsOnOtherSets;
 
@@ -99,6 +92,7 @@ public final class ReportScan implements AutoCloseable {
     this.storage = storage;
     prefix = CommittedPrefix.load(storage.getStore().openView());
     committedVector = prefix.getSetReader().readCommittedVector();
+    runs = new VerdictRunCache(prefix);
     estimates = new CsnEstimates(prefix.getCsn());
     laterCopies = new LaterCopies(prefix.getSetRecords().getReplicaSet());
     notes = new RecoveryNotes(prefix.getSetRecords().getReplicaSet());
@@ -204,7 +198,7 @@ public final class ReportScan implements AutoCloseable {
     ReportedWrite.Builder report = ReportedWrite.newBuilder();
     // A recovered write does not advance the committed vector.
     boolean isCommitted = committedVector.covers(stamp) || discardedVector.covers(stamp);
-    StoredRun stored = findRun(write.getSessionKey(), write.getSequence());
+    StoredRun stored = runs.findRun(write.getSessionKey(), write.getSequence());
     Verdict verdict = stored == null ? null : stored.run().findVerdict(write.getSequence());
     if (stored != null && verdict != null) {
       // The verdict of a write that was given up is that of a later entry, which repeated it.
@@ -289,35 +283,7 @@ public final class ReportScan implements AutoCloseable {
       return false;
     }
     StoredRun stored =
-        findRun(linked == null ? session : session.withSession(linked.session()), sequence);
+        runs.findRun(linked == null ? session : session.withSession(linked.session()), sequence);
     return stored == null || stored.run().findVerdict(sequence) == null;
-  }
-
-  /** Returns the session's first run that ends at or after {@code sequence}. */
-  private @Nullable StoredRun findRun(SessionKey session, long sequence) {
-    StoredRun cached = runsBySession.get(session);
-    if (cached != null && cached.run().findVerdict(sequence) != null) {
-      return cached;
-    }
-    SetRecords set = prefix.getSetRecords();
-    Effect record =
-        prefix
-            .getState()
-            .findCeiling(
-                set.createSessionPrefix(session), set.createVerdictRunKey(session, sequence));
-    if (record == null) {
-      return null;
-    }
-    if (cachedBytes >= MAX_CACHED_BYTES) {
-      runsBySession.clear();
-      cachedBytes = 0;
-    }
-    StoredRun stored =
-        new StoredRun(
-            VerdictRun.decode(SetRecords.getKeyNumber(record.key()), record.getLiveValue()),
-            record.version());
-    runsBySession.put(session, stored);
-    cachedBytes += record.getSizeBytes();
-    return stored;
   }
 }

@@ -31,6 +31,9 @@ public final class ScheduledCalls {
   /** No replica set has this name. */
   public static final String CLOCK_QUEUE = "_clock";
 
+  /** The cause of a write that applied although its call was rejected. */
+  public static final String REJECTION_CAUSE_CODE = "scheduled_call_rejected";
+
   /** The built-in procedure that runs a due call. No client can call it. */
   static final String RUN_PROCEDURE = "_run_scheduled";
 
@@ -266,7 +269,7 @@ public final class ScheduledCalls {
       return Execution.createSuccess(Outcome.APPLIED, Values.fromJava(result), effects)
           .withCause(
               ExceptionCause.create(
-                      "scheduled_call_rejected",
+                      REJECTION_CAUSE_CODE,
                       "the scheduled call of " + procedure + " was rejected with " + code,
                       Map.of("procedure", procedure, "code", code))
                   .withReplicaSet(site == null ? Catalog.HEADQUARTERS : site.replicaSet()));

@@ -66,6 +66,21 @@ final class ExceptionApiTest extends FleetTestBase {
   }
 
   @Test
+  void rejectedScheduledCallIsNotExplainedAsDone() throws Exception {
+    Caller caller = new Caller("ana", "id", Role.SCANNER, TestFleet.SITE);
+    ExceptionCause cause =
+        ExceptionCause.create("scheduled_call_rejected", "the call was rejected", Map.of());
+    service.exceptions.add(
+        new ExceptionRecord(
+            Write.create(createCall(5, "run_scheduled", "P"), caller, TestFleet.SITE, 1000),
+            new Verdict(5, 5, Outcome.APPLIED, Values.fromJava(Map.of("rejection", "no")), 0),
+            List.of(cause.reason())));
+
+    assertThat(fetchJson(supervisor, "?after=4").at("/exceptions/0/explanation/happened").asText())
+        .isEqualTo("Not done (rejection no). Note: the call was rejected.");
+  }
+
+  @Test
   void shortageNamesAWinnerOnlyIfOneOtherSiteChangedTheRecord() throws Exception {
     addShortage(5, "stock/A");
     addShortage(6, "stock/B");

@@ -2,6 +2,7 @@ package io.oxbow.server.exceptions;
 
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.ScheduledCalls;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.SiteChange;
 import java.util.ArrayList;
@@ -122,6 +123,11 @@ public record Explanation(
 
   private static String describeVerdict(ExceptionEntry entry) {
     byte[] detail = entry.verdict().detail();
+    if (entry.causes().stream()
+        .map(cause -> ExceptionEntry.decodeFields(cause).get("code"))
+        .anyMatch(ScheduledCalls.REJECTION_CAUSE_CODE::equals)) {
+      return "Not done" + formatResult(detail) + ".";
+    }
     return switch (entry.verdict().outcome()) {
       case CONFLICT ->
           entry.getCode().equals("dependency_rejected")

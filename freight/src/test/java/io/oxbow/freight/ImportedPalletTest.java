@@ -22,6 +22,11 @@ class ImportedPalletTest {
         "'sku':'A','received_at':'2026-01-01T08:00:00'|evaluation_error",
         "'sku':'A','received_at':46082|evaluation_error",
         "'sku':4711,'received_at':'2026-03-01T08:00:00Z'|invalid_record",
+        "'holder':'7'|APPLIED",
+        "'holder':null|APPLIED",
+        "'holder':''|invalid_record",
+        "'holder':7|invalid_record",
+        "'holder':false|invalid_record",
         "'location':12|invalid_record",
         "'location':1.5|evaluation_error"
       })

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.ScheduledCalls;
 import io.oxbow.engine.value.Values;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -130,6 +131,16 @@ class ImportRuleTest {
     headquarters.assertRejected(
         "put_records", "'records':{'stock/A':{'available':'5'}}", "evaluation_error", details);
     assertImport("'reservation/r':{'sku':'A','quantity':-5}", "invalid_record");
+  }
+
+  @Test
+  void importedOrderLineNeedsAKnownPartition() throws Exception {
+    ExpectedFailure.expectFailure(
+        "imported-order-line-unknown-partition",
+        () ->
+            assertImport(
+                "'reservation/r':{'lines':[{'partition':'regoin','sku':'A','quantity':2}]}",
+                "invalid_record"));
   }
 
   @Test

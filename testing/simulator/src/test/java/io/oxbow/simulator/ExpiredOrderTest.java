@@ -172,6 +172,47 @@ final class ExpiredOrderTest extends RecoveryTestBase {
     assertReservationIsRecovered();
   }
 
+  /** Only node c, whose log has its backlog before the receipt, is up while a new disk copies. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateCommitOfAPeerKeepsTheOrderAfterTheOtherNodesRestart(boolean replacesDisks) {
+    network.isolate(List.of(NODE_C));
+    fleet.simulation.runFor(10_000);
+    fleet.submitWrite(NODE_C, createReceipt("backlog", 1, 1), 0);
+    commitFillers("before", 3);
+    fleet.commitWrite(NODE_A, RECEIPT);
+    fleet.waitUntil(() -> fleet.readStock(OTHER_NODE, ReadView.COMMITTED) == 600);
+    WriteRequest reservation = createReservation("b", 1, 600);
+    fleet.commitWrite(OTHER_NODE, reservation);
+    network.healAll();
+    fleet.simulation.runFor(45_000);
+    fleet.commitWrite(NODE_A, createReservation("rest", 1, 1));
+    for (List<String> nodes : List.of(List.of(NODE_A, NODE_B), List.of(NODE_B, NODE_A))) {
+      fleet.killNodes(nodes);
+      if (replacesDisks) {
+        fleet.wipeNode(nodes.getFirst());
+      }
+      for (String node : nodes) {
+        fleet.startNodes(List.of(node));
+        fleet.simulation.runFor(30_000);
+      }
+    }
+    expireVerdicts(NODE_A, RECEIPT);
+    expireVerdicts(OTHER_NODE, reservation);
+    assertThat(runbook.waitForCommonStock()).isZero();
+
+    recoverGroup(600);
+
+    long stock = runbook.waitForCommonStock();
+    if (replacesDisks) {
+      assertThat(stock).isIn(0L, 600L);
+      ExpectedFailure.expectFailure(
+          "late-commit-delays-expired-write", () -> assertThat(stock).isZero());
+    } else {
+      assertThat(stock).isZero();
+    }
+  }
+
   /** Node c returns after the receipt has committed, and so receives only the reservation. */
   @Test
   void writeFollowsATentativeWriteThatAnotherNodeMissed() {

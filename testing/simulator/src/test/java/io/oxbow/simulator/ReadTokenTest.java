@@ -68,15 +68,9 @@ final class ReadTokenTest extends SessionTestBase {
 
   @Test
   void writeIsNotShownWithoutTheSuspendedWriteThatItFollowed() {
-    List<WriteSubmission> follower =
-        List.of(new WriteSubmission(createReceipt("follower", 1, 100), 1, true));
     transferFromPartitionThatIsThenRemoved(
         () -> {
-          List<WriteResult> _ =
-              scanner.requestValue(
-                  NODE_A,
-                  (service, responder) ->
-                      service.submitWrites(scanner.getContext(), follower, 0, responder));
+          submitFollower();
           assertThat(readStock(NODE_A)).isEqualTo(105L);
         });
 
@@ -86,6 +80,55 @@ final class ReadTokenTest extends SessionTestBase {
     Object available = stock == null ? 0L : stock.get("available");
     ExpectedFailure.expectFailure(
         "suspended-write-leaves-follower", () -> assertThat(available).isIn(0L, 105L));
+  }
+
+  @Test
+  void followerOfASuspendedWriteIsNotHiddenWhileItsSuccessorShows() {
+    transferFromPartitionThatIsThenRemoved(
+        () -> {
+          submitFollower();
+          scanner.logWrite(NODE_A, createReceipt("follower", 2, 1000));
+          assertThat(readStock(NODE_A)).isEqualTo(1105L);
+        });
+
+    Map<String, Object> stock =
+        new ScriptedScanner(cluster).readRecord(NODE_A, PARTITION, "stock/A");
+
+    assertThat(stock == null ? 0L : stock.get("available")).isIn(0L, 1100L, 1105L);
+  }
+
+  /**
+   * Node c's transfer sorts before the follower, which never saw it, and arrives after the read.
+   */
+  @Test
+  void suspendedWriteThatArrivesLateHidesNoFollowerFromItsReader() {
+    String region = SimulatedCluster.OPTIONAL_PARTITION;
+    startCluster(CommitSettings.DEFAULTS);
+    commitAtHeadquarters("put_site", cluster.describeSite("site-001", true, List.of()));
+    commitAtHeadquarters("receive_stock", Map.of("partition", region, "sku", "A", "quantity", 10));
+    isolateNodes(List.of(NODE_C));
+    blockUploads();
+    Map<String, ?> transfer =
+        Map.of("partition", region, "sku", "A", "quantity", 5, "to_partition", PARTITION);
+    new ScriptedScanner(cluster)
+        .logWrite(NODE_C, WriteRequest.createCall("late", 1, "transfer_stock", transfer));
+    for (int sequence = 1; sequence <= 5; sequence++) {
+      scanner.logWrite(NODE_A, WriteRequest.createCall("other", sequence, "noop", Map.of()));
+    }
+    submitFollower();
+    scanner.logWrite(NODE_A, WriteRequest.createCall("s", 1, "transfer_stock", transfer));
+    commitAtHeadquarters("put_site", cluster.describeSite("site-001", false, List.of()));
+    scanner = new ScriptedScanner(cluster);
+    assertThat(readStock(NODE_A)).isEqualTo(100L);
+    long tentativeCount = cluster.findService(NODE_A).getStatus().tentativeCount();
+
+    cluster.getSimulation().getNetwork().heal(NODE_A, NODE_C);
+    cluster.getSimulation().getNetwork().heal(NODE_B, NODE_C);
+    cluster.getSimulation().runFor(10_000);
+
+    assertThat(cluster.findService(NODE_A).getStatus().tentativeCount())
+        .isGreaterThan(tentativeCount);
+    assertThat(scanner.readRecord(NODE_A, PARTITION, "stock/A")).containsEntry("available", 100L);
   }
 
   @Test
@@ -205,6 +248,16 @@ final class ReadTokenTest extends SessionTestBase {
     scanner.token = SessionToken.EMPTY;
     assertThat(scanner.readRecord(NODE_C, PARTITION, "reservation/s60")).isNotNull();
     assertThat(sendRead(NODE_A).refusal()).isNotNull();
+  }
+
+  private void submitFollower() {
+    List<WriteSubmission> follower =
+        List.of(new WriteSubmission(createReceipt("follower", 1, 100), 1, true));
+    List<WriteResult> _ =
+        scanner.requestValue(
+            NODE_A,
+            (service, responder) ->
+                service.submitWrites(scanner.getContext(), follower, 0, responder));
   }
 
   /** Leaves the scanner with the token of a read that showed the transfer. */

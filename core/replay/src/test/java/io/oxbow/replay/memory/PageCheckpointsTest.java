@@ -121,6 +121,17 @@ final class PageCheckpointsTest {
     assertThat(disk.listFiles(DIRECTORY)).isEmpty();
   }
 
+  /** Release 0.5.0, which wrote version 3, deferred writes that a view now runs. */
+  @Test
+  void checkpointOfAnEarlierReleaseIsDiscarded() {
+    saveCheckpoint();
+    String path = DIRECTORY + "/manifest";
+    disk.replaceSmallFile(path, 3, disk.readSmallFile(path, 1, Byte.MAX_VALUE));
+
+    assertThat(restartCache()).isFalse();
+    assertThat(disk.listFiles(DIRECTORY)).isEmpty();
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"TRUNCATION", "DELETION"})
   void incompletePageFileDiscardsTheCheckpoint(SimulatedDisk.Damage damage) {

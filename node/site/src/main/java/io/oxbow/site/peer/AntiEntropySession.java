@@ -8,6 +8,7 @@ import io.oxbow.replication.wire.Block;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.PeerStatus;
 import io.oxbow.replication.wire.Position;
+import io.oxbow.replication.wire.SnapshotRequired;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Release;
 import io.oxbow.site.SiteSettings;
@@ -151,9 +152,22 @@ public final class AntiEntropySession {
         link.close();
       }
       isRelayDue = !peer.isSameSite();
-    } else if (!message.hasSnapshotRequired() || routing.acceptsSnapshot(peer)) {
+    } else if (!message.hasSnapshotRequired() || acceptsOffer(message.getSnapshotRequired())) {
       handoff.handleMessage(link, message);
     }
+  }
+
+  /**
+   * A peer with a newer subscription may have an older CSN. It serves no transfer until it has this
+   * node's CSN, and this node would take nothing from its uplink meanwhile. The peer offers again.
+   */
+  private boolean acceptsOffer(SnapshotRequired offer) {
+    Position own = replica.getCommitLog().getPosition();
+    Position target = offer.getTarget();
+    return routing.acceptsSnapshot(peer)
+        && (offer.getPrefetch()
+            || target.getHistoryId() != own.getHistoryId()
+            || Math.max(target.getCsn(), peer.getPosition().getCsn()) >= own.getCsn());
   }
 
   void handleTick(long elapsedMillis) {

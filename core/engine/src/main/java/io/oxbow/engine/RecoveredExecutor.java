@@ -61,6 +61,7 @@ public final class RecoveredExecutor {
   private final Map<String, Long> changeCsnsByKey;
   private final NavigableSet<Long> changeCsns;
   private final boolean opensVersions;
+  private final boolean grantsScheduledRights;
   private final Map<Long, Catalog> catalogsByNextChangeCsn = new HashMap<>();
   private final Map<Grant, Catalog> catalogsByGrant = new HashMap<>();
   private final Map<Removal, Catalog> catalogsByRemoval = new HashMap<>();
@@ -69,9 +70,11 @@ public final class RecoveredExecutor {
 
   /**
    * {@code changeCsnsByKey} has the CSNs that the {@link #listChanges changes} had in the lost
-   * history. {@code opensVersions} is false for a step that release 0.5.0 or earlier logged.
+   * history. Both flags are false for a step that release 0.5.0 or earlier logged.
    */
-  public RecoveredExecutor(Map<String, Long> changeCsnsByKey, boolean opensVersions) {
+  public RecoveredExecutor(
+      Map<String, Long> changeCsnsByKey, boolean opensVersions, boolean grantsScheduledRights) {
+    this.grantsScheduledRights = grantsScheduledRights;
     this.opensVersions = opensVersions;
     this.changeCsnsByKey = changeCsnsByKey;
     changeCsns = new TreeSet<>(changeCsnsByKey.values());
@@ -226,34 +229,71 @@ public final class RecoveredExecutor {
     if (mustHideCutoff(cutoffOrder, former, write, Catalog.VERSION_CLOSED, reader)) {
       former = removeRecords(former, listLaterVersionKeys(former, write));
     }
-    if (isScheduledRun(write)
-        && result != null
-        && !Execution.FORBIDDEN.equals(Values.toJavaMap(result).get("rejection"))) {
+    boolean wasPermittedCall = isScheduledRun(write) && result != null && !isForbiddenCall(result);
+    if (wasPermittedCall) {
       // The catalog does not show when a partition got its owner, but no owner stopped this call.
       former = ownerlessCatalogs.computeIfAbsent(former, RecoveredExecutor::removeOwners);
     }
     Execution execution = executor.execute(former, write, reader);
-    SiteRecord site = former.getAcceptingOrRetiredSite(write);
-    if (!execution.isForbidden() || site == null) {
+    Write forbidden = execution.isForbidden() ? write : null;
+    if (grantsScheduledRights && wasPermittedCall && forbidden == null) {
+      forbidden = findForbiddenCall(former, write, execution);
+    }
+    SiteRecord site = forbidden == null ? null : former.getAcceptingOrRetiredSite(forbidden);
+    if (forbidden == null || site == null) {
       return execution;
     }
     Set<String> used = new TreeSet<>(Objects.requireNonNullElse(partitions, List.of()));
     used.addAll(
-        Objects.requireNonNullElse(ArgumentPartitions.listPartitions(former, write), List.of()));
+        Objects.requireNonNullElse(
+            ArgumentPartitions.listPartitions(former, forbidden), List.of()));
     used.removeIf(partition -> partition.startsWith("_"));
     Catalog granting =
         catalogsByGrant.computeIfAbsent(
             new Grant(former, site.name(), used), grant -> addRights(grant, site));
     Execution granted = executor.execute(granting, write, reader);
-    return granted.getOutcome() == Outcome.CONFLICT
-        ? granted
-        : granted.withCause(
-            ExceptionCause.create(
-                "right_removed",
-                "a recovery ran the write, because it had committed with a right that site '"
-                    + site.name()
-                    + "' lacks in the restored catalog",
-                Map.of("accepted_csn", write.getAcceptedCsn())));
+    if (granted.getOutcome() == Outcome.CONFLICT
+        || findForbiddenCall(granting, write, granted) != null) {
+      return granted;
+    }
+    ExceptionCause cause =
+        ExceptionCause.create(
+            "right_removed",
+            "a recovery ran the write, because it had committed with a right that site '"
+                + site.name()
+                + "' lacks in the restored catalog",
+            Map.of("accepted_csn", write.getAcceptedCsn()));
+    boolean isListedAtSite = isScheduledRun(write) && currentCatalog.getSite(site.name()) != null;
+    return granted.withCause(isListedAtSite ? cause.withReplicaSet(site.replicaSet()) : cause);
+  }
+
+  /** {@code result} is that of a write that ran a scheduled call. */
+  private static boolean isForbiddenCall(byte[] result) {
+    return Execution.FORBIDDEN.equals(Values.toJavaMap(result).get("rejection"));
+  }
+
+  /**
+   * Returns the scheduled call of {@code run}, as a write of the call's site, if {@code execution}
+   * has rejected it as forbidden. The run itself applies even then.
+   */
+  private static @Nullable Write findForbiddenCall(
+      Catalog catalog, Write run, Execution execution) {
+    byte[] result = execution.getDetail();
+    if (!isScheduledRun(run) || result == null || !isForbiddenCall(result)) {
+      return null;
+    }
+    ValueNode call = ValueNode.decode("result", result);
+    return NestedCall.createWrite(
+        catalog,
+        run,
+        NestedCall.getId(run),
+        new Caller(
+            call.getField("principal").getString(),
+            run.getCredentialId(),
+            run.getRole(),
+            call.getField("site").getString()),
+        call.getField("procedure").getString(),
+        Objects.requireNonNull(MapValues.splitMap(result).get("args")));
   }
 
   /** {@code code} is that of the rejection which the cutoff causes. */

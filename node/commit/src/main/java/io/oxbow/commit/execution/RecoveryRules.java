@@ -50,7 +50,8 @@ final class RecoveryRules {
         rules.getCatalogChangesList().stream()
             .filter(isSelected)
             .collect(Collectors.toMap(CatalogChange::getKey, CatalogChange::getCsn)),
-        rules.getOpensVersions());
+        rules.getOpensVersions(),
+        rules.getGrantsScheduledRights());
   }
 
   /**
@@ -60,14 +61,19 @@ final class RecoveryRules {
   void prepareWrite(RecoveredWrite recovered) {
     PendingWrite pending = recovered.pending();
     Verdict previous = recovered.previousVerdict();
-    if (previous == null || previous.outcome() == Outcome.CONFLICT) {
+    boolean hadCommitted =
+        previous == null
+            ? recovered.report().getHadCommitted()
+            : previous.outcome() != Outcome.CONFLICT;
+    if (!hadCommitted) {
       return;
     }
-    long orderCsn = Math.max(previous.csn(), recovered.report().getOrderCsn());
+    long previousCsn = previous == null ? 0 : previous.csn();
+    long orderCsn = Math.max(previousCsn, recovered.report().getOrderCsn());
     boolean isArchived = recovered.report().getArchived();
     boolean precededRestore =
         Histories.getGeneration(pending.write.getAcceptedCsn())
-                < Histories.getGeneration(previous.csn())
+                < Histories.getGeneration(previousCsn)
             && (!pending.write.getSite().equals(Catalog.HEADQUARTERS)
                 || RecoveredExecutor.isScheduledRun(pending.write));
     RecoveredExecutor catalogs = isArchived ? archivedCatalogs : formerCatalogs;
@@ -83,8 +89,8 @@ final class RecoveryRules {
                       catalog,
                       write,
                       orderCsn,
-                      previous.detail(),
-                      previous.partitions(),
+                      previous == null ? null : previous.detail(),
+                      previous == null ? null : previous.partitions(),
                       getCutoffOrder(recovered.report()),
                       reader);
           return recovered.addChangeCause(addCutoffCauses(execution, recovered.report()));

@@ -42,7 +42,10 @@ record ReplayPlanner(
     long nextCsn =
         writes.isEmpty() ? Long.MAX_VALUE : RecoveryRecords.getSortCsn(writes.getFirst());
     ReplayRules.Builder rules =
-        ReplayRules.newBuilder().addAllIncompleteReplicaSets(incompleteSets).setOpensVersions(true);
+        ReplayRules.newBuilder()
+            .addAllIncompleteReplicaSets(incompleteSets)
+            .setOpensVersions(true)
+            .setGrantsScheduledRights(true);
     if (!previousStep.isEmpty()) {
       rules.addAllStalledReplicaSets(keys.readTotals(view).getStalledReplicaSetsList());
       rules.addAllStalledPartitions(keys.readTotals(view).getStalledPartitionsList());

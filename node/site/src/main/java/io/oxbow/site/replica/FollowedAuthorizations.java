@@ -1,6 +1,7 @@
 package io.oxbow.site.replica;
 
 import io.oxbow.engine.RecoveredExecutor;
+import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
 import io.oxbow.replication.KnownRestores;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * Decides which writes of the {@link AbandonedEntries} were given up. The others preceded the fork
@@ -64,12 +66,26 @@ final class FollowedAuthorizations {
    * peer gave it up. This node lagged then, and so did not abandon it.
    */
   boolean isGivenUpByPeer(Write write) {
+    return streamLaterAuthorizations(write)
+        .anyMatch(restore -> !mayHaveExpired(write, restore.forkCsn()));
+  }
+
+  /**
+   * Returns whether an authorization may have discarded the evidence of a rejection of {@code
+   * write}.
+   */
+  boolean mayBeGivenUp(Stamp stamp, Write write) {
+    return entries.containsWrite(stamp, followed, _ -> false)
+        || entries.containsLegacyEntry(stamp)
+        || streamLaterAuthorizations(write).findAny().isPresent();
+  }
+
+  private Stream<RestoreRecord> streamLaterAuthorizations(Write write) {
     return followed.stream()
         .map(Restore::record)
         .filter(
             restore ->
-                restore.abandonsLostWrites() && write.getAcceptedCsn() < restore.getStartCsn())
-        .anyMatch(restore -> !mayHaveExpired(write, restore.forkCsn()));
+                restore.abandonsLostWrites() && write.getAcceptedCsn() < restore.getStartCsn());
   }
 
   private boolean mayKeepWrite(Restore restore, Stamp stamp, Write write, boolean isLastOfEntry) {

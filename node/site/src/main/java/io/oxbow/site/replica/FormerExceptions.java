@@ -2,6 +2,7 @@ package io.oxbow.site.replica;
 
 import com.google.protobuf.ByteString;
 import io.oxbow.engine.Histories;
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
@@ -15,6 +16,7 @@ import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,11 +37,17 @@ final class FormerExceptions {
   private static final Set<Object> CUTOFF_CODES =
       Set.of("credential_revoked", "version_closed", "right_removed");
 
+  /** The releases that accepted earlier formats kept no {@link UnpredictedVerdicts}. */
+  private static final int MIN_TRACKED_WRITE_VERSION = 3;
+
   private final SetReader set;
   private final LongPredicate isLost;
 
   /** The CSNs of the lost entries whose verdicts have expired. Loaded at the first use. */
   private @Nullable Map<WriteKey, Long> expiredCsns;
+
+  /** The lost entries of duplicates whose first verdict is unknown. Loaded with those CSNs. */
+  private final Set<WriteKey> unverifiableWrites = new HashSet<>();
 
   FormerExceptions(SetReader set, LongPredicate isLost) {
     this.set = set;
@@ -59,6 +67,18 @@ final class FormerExceptions {
     }
     RecordKey key = new UnpredictedVerdicts(set.records().getReplicaSet()).createKey(write);
     return UnpredictedVerdicts.decodeVerdict(write, set.state().readValue(key));
+  }
+
+  /**
+   * Returns whether {@code write}, whose verdict has expired and is not listed, had committed: its
+   * sequence was decided in this history, and nothing contradicts its prediction.
+   */
+  boolean showsCommit(Write write) {
+    return write.getFormatVersion() >= MIN_TRACKED_WRITE_VERSION
+        && write.getPredictedOutcome() != Outcome.CONFLICT
+        && findExpiredVerdict(write) == null
+        && !unverifiableWrites.contains(WriteKey.fromWrite(write))
+        && set.readLastSequence(write.getSessionKey()) >= write.getSequence();
   }
 
   /** Returns the cause {@code verdict_changed} of the entry at {@code csn}, or no bytes. */
@@ -112,8 +132,9 @@ final class FormerExceptions {
         if (isLost.test(record.version())) {
           ExceptionRecord entry = ExceptionRecord.decode(record.getLiveValue());
           Write write = entry.write();
-          if (entry.showsVerdict()
-              && set.findVerdict(write.getSessionKey(), write.getSequence()) == null) {
+          if (!entry.showsVerdict()) {
+            unverifiableWrites.add(WriteKey.fromWrite(write));
+          } else if (set.findVerdict(write.getSessionKey(), write.getSequence()) == null) {
             csns.putIfAbsent(WriteKey.fromWrite(write), SetRecords.getKeyNumber(record.key()));
           }
         }

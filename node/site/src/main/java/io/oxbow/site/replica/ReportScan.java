@@ -253,6 +253,8 @@ public final class ReportScan implements AutoCloseable {
       report
           .setVerdict(ReportCodec.encodeVerdict(listed))
           .setReusesSequence(listed != null && listed.hasReason("sequence_reused"))
+          .setHadCommitted(
+              exceptions.showsCommit(write) && !followedAuthorizations.mayBeGivenUp(stamp, write))
           .setWasRejected(listed == null && write.getPredictedOutcome() == Outcome.CONFLICT)
           .setOrderCsn(estimates.estimateCsn(stamp, write, listed, receivedCsn, records.isCopy()))
           .setRunVersion(Long.MAX_VALUE);

@@ -7,6 +7,7 @@ import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static io.oxbow.simulator.RestoreRunbook.THIRD_SITE;
+import static io.oxbow.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.ExceptionProcedures;
@@ -181,6 +182,33 @@ final class ExceptionIdentityTest {
 
     assertThat(listStates()).isEqualTo(expected);
     assertThat(runbook.waitForCommonStock()).isEqualTo(40);
+  }
+
+  @Test
+  void entryWithAChangedVerdictStaysOpenThroughASecondRecovery() {
+    fleet.cutSite(SITE);
+    // The restore loses this receipt. So the site predicts 100 units, gets 120, and then 100.
+    fleet.commitWrite("hq-1", createReceipt("hq", 1, 20));
+    Map<String, ?> arguments =
+        Map.of(
+            "partition", "global",
+            "sku", "bolt",
+            "reservation_id", "r",
+            "quantity", 150,
+            "min_quantity", 1);
+    fleet.submitWrite(NODE_A, WriteRequest.createCall("picker", 1, "reserve_stock", arguments), 0);
+    healNetwork();
+    commitChange(ExceptionProcedures.RESOLVE, listEntries(), true);
+    assertThat(listStates()).containsExactly("resolved");
+    recoverGroup(600);
+    assertThat(listStates()).containsExactly("open");
+
+    recoverGroup(600);
+
+    List<String> states = listStates();
+    assertThat(states).hasSize(1);
+    expectFailure(
+        "second-recovery-applies-old-resolution", () -> assertThat(states).containsExactly("open"));
   }
 
   @Test

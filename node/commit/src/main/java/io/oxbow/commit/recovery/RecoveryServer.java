@@ -77,6 +77,8 @@ public final class RecoveryServer implements MessageLink.Handler {
     List<SiteRecord> lateSites = coordinator == null ? null : coordinator.findLateRetiredSites();
     for (SiteRecord site : lateSites == null ? List.<SiteRecord>of() : lateSites) {
       names.add(site.name());
+      // Headquarters may have made a reservation for that site.
+      names.add(Catalog.HEADQUARTERS);
       if (catalog.isReplicaSetRetired(site.replicaSet())) {
         names.add(site.replicaSet());
       }

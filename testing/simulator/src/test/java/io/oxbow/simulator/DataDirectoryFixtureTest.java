@@ -83,7 +83,7 @@ class DataDirectoryFixtureTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.1.0, 15", "0.2.0, 30", "0.3.0, 33", "0.4.0, 33", "0.5.0, 39"})
+  @CsvSource({"0.1.0, 15", "0.2.0, 30", "0.3.0, 33", "0.4.0, 33", "0.5.0, 39", "0.6.0, 39"})
   void restoresTheBackupOfARelease(String release, long receiptCsn) throws IOException {
     verifyBackup(Path.of("src/test/backups", release + ".zip"), receiptCsn);
   }

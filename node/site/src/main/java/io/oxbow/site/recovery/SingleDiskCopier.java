@@ -12,7 +12,10 @@ import io.oxbow.site.log.SingleDiskRange;
 import io.oxbow.site.peer.PeerState;
 import io.oxbow.site.replica.Replica;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,9 @@ public final class SingleDiskCopier implements MessageLink.Handler {
 
   /** The first precedes any failure of a peer that has not been detected yet. */
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+
+  /** Each peer's {@link PeerState#getLinkCount} at the previous tick. */
+  private final Map<String, Long> linkCountsByPeer = new HashMap<>();
 
   private SingleDiskRange range;
   private @Nullable MessageLink link;
@@ -126,10 +132,16 @@ public final class SingleDiskCopier implements MessageLink.Handler {
             .filter(
                 peer -> peer.isAcknowledging() && peer.getPosition().getHistoryId() == historyId)
             .toList();
-    if (peers.isEmpty()) {
-      extendRange();
-    } else {
+    // A peer may restart before its failure is detected, and miss what has committed meanwhile.
+    boolean hasContinuousPeer = false;
+    for (PeerState peer : parts.sitePeers()) {
+      Long previous = linkCountsByPeer.put(peer.getIdentity().name(), peer.getLinkCount());
+      hasContinuousPeer |= peers.contains(peer) && Objects.equals(previous, peer.getLinkCount());
+    }
+    if (hasContinuousPeer) {
       startCopy(peers);
+    } else {
+      extendRange();
     }
   }
 

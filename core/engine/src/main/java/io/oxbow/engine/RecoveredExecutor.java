@@ -51,12 +51,16 @@ public final class RecoveredExecutor {
     BY_CSN,
     /** The write has committed, so they do not reject it. */
     NOT_REJECTED,
-    PRECEDES
+    PRECEDES,
+    /** As {@link #NOT_REJECTED}, but the CSN is an estimate, so the version counts as open. */
+    ESTIMATED
   }
 
   private record Grant(Catalog catalog, String site, Set<String> partitions) {}
 
   private record Removal(Catalog catalog, List<RecordKey> keys) {}
+
+  private record Opening(Catalog catalog, RecordKey versionStateKey) {}
 
   private final Map<String, Long> changeCsnsByKey;
   private final NavigableSet<Long> changeCsns;
@@ -65,6 +69,7 @@ public final class RecoveredExecutor {
   private final Map<Long, Catalog> catalogsByNextChangeCsn = new HashMap<>();
   private final Map<Grant, Catalog> catalogsByGrant = new HashMap<>();
   private final Map<Removal, Catalog> catalogsByRemoval = new HashMap<>();
+  private final Map<Opening, Catalog> catalogsByOpening = new HashMap<>();
   private final Map<Catalog, Catalog> ownerlessCatalogs = new HashMap<>();
   private Catalog currentCatalog = Catalog.EMPTY;
 
@@ -78,6 +83,10 @@ public final class RecoveredExecutor {
     this.opensVersions = opensVersions;
     this.changeCsnsByKey = changeCsnsByKey;
     changeCsns = new TreeSet<>(changeCsnsByKey.values());
+  }
+
+  public static boolean isProcedureChange(String change) {
+    return change.startsWith(Catalog.PROCEDURE_PREFIX);
   }
 
   /** Returns the changes that a catalog record shows, with their CSNs. */
@@ -223,6 +232,12 @@ public final class RecoveredExecutor {
       // The position of a write whose verdict has expired is inexact.
       former = catalog;
     }
+    if (cutoffOrder == CutoffOrder.ESTIMATED && write.getProcedureVersion() != 0) {
+      RecordKey key = VersionState.createKey(write.getProcedure(), write.getProcedureVersion());
+      former =
+          catalogsByOpening.computeIfAbsent(
+              new Opening(former, key), RecoveredExecutor::openVersion);
+    }
     if (mustHideCutoff(cutoffOrder, former, write, Execution.FORBIDDEN, reader)) {
       former = removeRecords(former, listRevocationKeys(former, write));
     }
@@ -299,7 +314,7 @@ public final class RecoveredExecutor {
   /** {@code code} is that of the rejection which the cutoff causes. */
   private static boolean mustHideCutoff(
       CutoffOrder order, Catalog catalog, Write write, String code, RecordReader reader) {
-    if (order != CutoffOrder.NOT_REJECTED) {
+    if (order == CutoffOrder.BY_CSN || order == CutoffOrder.PRECEDES) {
       return order == CutoffOrder.PRECEDES;
     }
     CutoffRule rule =
@@ -353,6 +368,7 @@ public final class RecoveredExecutor {
       catalogsByNextChangeCsn.clear();
       catalogsByGrant.clear();
       catalogsByRemoval.clear();
+      catalogsByOpening.clear();
       ownerlessCatalogs.clear();
     }
     Long nextChangeCsn = changeCsns.higher(csn);
@@ -405,6 +421,12 @@ public final class RecoveredExecutor {
   private static Catalog addRights(Grant grant, SiteRecord site) {
     Catalog.Builder builder = grant.catalog().toBuilder();
     putSite(builder, addWriteRights(site, grant.partitions()));
+    return builder.build();
+  }
+
+  private static Catalog openVersion(Opening opening) {
+    Catalog.Builder builder = opening.catalog().toBuilder();
+    builder.applyRecord(opening.versionStateKey(), 0, VersionState.encode(/* isOpen= */ true));
     return builder.build();
   }
 

@@ -11,6 +11,7 @@ import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.PendingRestore;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.value.Values;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
@@ -29,6 +30,19 @@ final class ExpiredCommitRecoveryTest extends RecoveryTestBase {
   private static final RequestContext ANA =
       new RequestContext(RunContext.createCaller("ana"), SessionToken.EMPTY);
   private static final WriteRequest RECEIPT = createReceipt("a", 1, 50);
+  private static final String LOAN_DEFINITION =
+      """
+      {"name": "borrow", "parameters": {"partition": "partition", "id": "string"}, "update": [
+        {"put": {"partition": "partition", "key": "'loan/' + id", "value": {"version": %s}}}]}
+      """;
+
+  /** Its effect shows in the stock that every node must have. */
+  private static final String RULE_DEFINITION =
+      """
+      {"name": "loan_rule", "rule": {"prefix": "loan/", "procedures": ["borrow"]},
+       "parameters": {"partition": "partition", "id": "string"}, "update": [
+        {"put": {"partition": "partition", "key": "'stock/bolt'", "value": {"available": 99}}}]}
+      """;
 
   @BeforeEach
   void startFleetWithShortRetention() {
@@ -100,6 +114,39 @@ final class ExpiredCommitRecoveryTest extends RecoveryTestBase {
     runbook.waitForCommonStock();
     assertThat(listWrites()).contains("unknown a 1");
     assertThat(listExceptions(NODE_A)).isEmpty();
+  }
+
+  @Test
+  void writeOfASupersededVersionMeetsItsRecordRuleAgain() {
+    registerDefinition(LOAN_DEFINITION.formatted("1"));
+    registerDefinition(RULE_DEFINITION);
+    runbook.waitForCommonStock();
+    fleet.cutSite(SITE);
+    Map<String, ?> arguments = Map.of("partition", "global", "id", "f1");
+    submitAsAna(NODE_A, WriteRequest.createCall("a", 1, "borrow", arguments));
+    supersedeLoanVersion();
+    network.healAll();
+    expireReceipt(NODE_A);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(99);
+    PendingRestore restore = restoreGroup();
+    registerDefinition(LOAN_DEFINITION.formatted("1"));
+    registerDefinition(RULE_DEFINITION);
+    supersedeLoanVersion();
+
+    recoverHistory(restore, 600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(99);
+    assertThat(listWrites()).contains("unknown a 1");
+  }
+
+  private void supersedeLoanVersion() {
+    registerDefinition(LOAN_DEFINITION.formatted("2"));
+    commitCall("hq-1", "open_procedure_version", Map.of("name", "borrow", "version", 1));
+  }
+
+  private void registerDefinition(String json) {
+    Map<String, ?> definition = Values.toJavaMap(Values.fromJson(json));
+    commitCall("hq-1", "register_procedure", Map.of("definition", definition));
   }
 
   /** With {@code hasLateCopy}, another site uploads the receipt after its verdict has expired. */

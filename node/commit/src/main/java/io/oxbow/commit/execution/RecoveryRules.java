@@ -33,6 +33,9 @@ final class RecoveryRules {
   private final RecoveredExecutor formerCatalogs;
   private final RecoveredExecutor archivedCatalogs;
 
+  /** An estimated position may be too early, and must not hide a record rule from its write. */
+  private final RecoveredExecutor estimatedCatalogs;
+
   /** Runs one recovered write in place of {@link WriteExecutor#execute}. */
   interface Rerun {
     Execution execute(WriteExecutor executor, Catalog catalog, RecordReader reader);
@@ -42,6 +45,8 @@ final class RecoveryRules {
     incompleteSets = Set.copyOf(rules.getIncompleteReplicaSetsList());
     formerCatalogs = createExecutor(rules, _ -> true);
     archivedCatalogs = createExecutor(rules, CatalogChange::getPrecedesFork);
+    estimatedCatalogs =
+        createExecutor(rules, change -> !RecoveredExecutor.isProcedureChange(change.getKey()));
   }
 
   private static RecoveredExecutor createExecutor(
@@ -76,7 +81,8 @@ final class RecoveryRules {
                 < Histories.getGeneration(previousCsn)
             && (!pending.write.getSite().equals(Catalog.HEADQUARTERS)
                 || RecoveredExecutor.isScheduledRun(pending.write));
-    RecoveredExecutor catalogs = isArchived ? archivedCatalogs : formerCatalogs;
+    RecoveredExecutor catalogs =
+        previous == null ? estimatedCatalogs : isArchived ? archivedCatalogs : formerCatalogs;
     pending.rerun =
         (executor, catalog, storeReader) -> {
           RecordReader reader = ExceptionRetry.createRecoveryReader(pending.write, storeReader);
@@ -91,7 +97,7 @@ final class RecoveryRules {
                       orderCsn,
                       previous == null ? null : previous.detail(),
                       previous == null ? null : previous.partitions(),
-                      getCutoffOrder(recovered.report()),
+                      previous == null ? CutoffOrder.ESTIMATED : getCutoffOrder(recovered.report()),
                       reader);
           return recovered.addChangeCause(addCutoffCauses(execution, recovered.report()));
         };

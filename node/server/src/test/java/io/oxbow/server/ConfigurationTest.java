@@ -52,8 +52,8 @@ final class ConfigurationTest extends FleetTestBase {
     Path file = fleet.directory.resolve("topology.json");
     String valid = Files.readString(file);
     Map.of(
-            valid.replace("\"format_version\" : 2", "\"format_version\" : 3"),
-                "format_version is 3",
+            valid.replace("\"format_version\" : 3", "\"format_version\" : 4"),
+                "format_version is 4",
             valid.replace("site-002-a", SITE_NODE), "node site-001-a is listed twice",
             valid.replace("\"site\" : \"site-002\"", "\"site\" : \"x\""), "is not in sites",
             valid.replace("hq-1", "../hq"), "node name is \"../hq\"")

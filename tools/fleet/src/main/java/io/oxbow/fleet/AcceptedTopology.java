@@ -87,6 +87,7 @@ final class AcceptedTopology {
     Map<String, Topology.Node> nodes = new LinkedHashMap<>();
     source.nodes().stream()
         .filter(node -> source.revision() == accepted.revision() || !wasRemoved(node))
+        .filter(node -> !isReplacementWitness(node))
         .forEach(node -> nodes.put(node.name(), node));
     List<String> keptNames = new ArrayList<>();
     for (Topology.Node node : accepted.nodes()) {
@@ -108,9 +109,22 @@ final class AcceptedTopology {
           "keeping the entries of %s: removing or moving a node needs a revision above %d, which `oxbow admin apply-topology` writes to the file"
               .formatted(keptNames, accepted.revision()));
     }
+    boolean takesBackupDirectory =
+        accepted.backupDirectory() == null
+            || (source.backupDirectory() != null && source.revision() == accepted.revision());
     return new Topology(
-            accepted.clusterId(), List.copyOf(nodes.values()), List.copyOf(sites.values()))
+            accepted.clusterId(),
+            takesBackupDirectory ? source.backupDirectory() : accepted.backupDirectory(),
+            List.copyOf(nodes.values()),
+            List.copyOf(sites.values()))
         .withRevision(accepted.revision());
+  }
+
+  /** The number of witnesses is fixed, so adding this one removes another. */
+  private boolean isReplacementWitness(Topology.Node node) {
+    return node.isWitness()
+        && !accepted.listWitnesses().isEmpty()
+        && accepted.findNode(node.name()) == null;
   }
 
   private boolean isLocal(Topology.Node node) {

@@ -84,6 +84,16 @@ public final class JvmOptions {
           "-XX:Tier4CompileThreshold=3750",
           "-XX:Tier4BackEdgeThreshold=10000");
 
+  /** It holds only the commands in flight, and its pauses delay verdicts. */
+  private static final List<String> WITNESS =
+      List.of(
+          "-XX:+UseSerialGC",
+          "-Xms96m",
+          "-Xmx1g",
+          "-Xmn64m",
+          "-XX:MetaspaceSize=64m",
+          "-XX:CICompilerCount=2");
+
   /** Its buffers are off the heap, so young collections stay short. */
   private static final List<String> PROXY =
       List.of(
@@ -120,6 +130,10 @@ public final class JvmOptions {
             ? List.of("-Xms" + heapMegabytes + "m", "-XX:+AlwaysPreTouch")
             : List.of(GROWING_COMMIT_HEAP));
     return combineOptions(options, overrides);
+  }
+
+  public static List<String> forWitness(List<String> overrides) {
+    return combineOptions(WITNESS, overrides);
   }
 
   public static List<String> forProxy() {

@@ -49,7 +49,16 @@ public final class MachineSupervisor {
       @Nullable Integer linkProxyOffset,
       Map<String, String> settings,
       List<String> siteJvmOptions,
-      List<String> commitJvmOptions) {}
+      List<String> commitJvmOptions,
+      List<String> witnessJvmOptions) {
+
+    List<String> getJvmOptions(Topology.Node node) {
+      if (node.isWitness()) {
+        return witnessJvmOptions;
+      }
+      return node.isCommitNode() ? commitJvmOptions : siteJvmOptions;
+    }
+  }
 
   private static final class Child {
     private final Topology.Node node;
@@ -162,12 +171,15 @@ public final class MachineSupervisor {
     child.startTimeNanos = System.nanoTime();
     try {
       checkKeyFiles(node);
-      List<String> jvmOptions =
-          node.isCommitNode() ? machine.commitJvmOptions() : machine.siteJvmOptions();
       List<Topology.Node> nodes = children.values().stream().map(each -> each.node).toList();
       Process process =
           NodeLauncher.createCommand(
-                  processes, node, nodes, writeConfiguration(node), null, jvmOptions)
+                  processes,
+                  node,
+                  nodes,
+                  writeConfiguration(node),
+                  null,
+                  machine.getJvmOptions(node))
               .redirectOutput(Redirect.INHERIT)
               .start();
       child.process = process.toHandle();

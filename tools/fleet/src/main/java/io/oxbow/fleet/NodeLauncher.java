@@ -30,7 +30,9 @@ public final class NodeLauncher {
                 NodeConfiguration.read(configurationFile).settings(),
                 computeMemoryShareBytes(machineNodes),
                 machineNodes.size() == 1 ? addCollectorThreads(extraJvmOptions) : extraJvmOptions)
-            : JvmOptions.forSiteNode(addCacheOptions(extraJvmOptions));
+            : node.isWitness()
+                ? JvmOptions.forWitness(extraJvmOptions)
+                : JvmOptions.forSiteNode(addCacheOptions(extraJvmOptions));
     ProcessBuilder builder =
         processes.createCommand(
             node.name(),

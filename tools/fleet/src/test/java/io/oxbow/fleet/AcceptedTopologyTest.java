@@ -68,8 +68,26 @@ class AcceptedTopologyTest {
     assertThat(logLines).hasSize(2);
   }
 
+  @Test
+  void onlyAHigherRevisionRemovesOrReplacesAWitness() throws IOException {
+    Node[] original = {LOCAL, REMOTE, createWitness(1), createWitness(2), createWitness(3)};
+    Node[] replaced = {LOCAL, REMOTE, createWitness(1), createWitness(2), createWitness(4)};
+    assertThat(offerFile(2, original)).containsExactly(original);
+    assertThat(offerFile(2, LOCAL, REMOTE)).containsExactlyInAnyOrder(original);
+    assertThat(offerFile(2, replaced)).containsExactlyInAnyOrder(original);
+    assertThat(logLines).hasSize(2).allMatch(line -> line.contains("revision"));
+    assertThat(offerFile(3, replaced)).containsExactly(replaced);
+  }
+
+  private static Node createWitness(int number) {
+    return new Node("witness-" + number, Topology.WITNESS_SITE, "witness" + number, 1, 2);
+  }
+
   private List<Node> offerFile(long revision, Node... nodes) throws IOException {
-    new Topology("fleet", List.of(nodes), List.of()).withRevision(revision).write(getSourceFile());
+    Path backupDirectory = nodes[nodes.length - 1].isWitness() ? directory : null;
+    new Topology("fleet", backupDirectory, List.of(nodes), List.of())
+        .withRevision(revision)
+        .write(getSourceFile());
     return startSupervisor();
   }
 

@@ -19,17 +19,28 @@ import org.jspecify.annotations.Nullable;
  * Running nodes reload it when it changes.
  *
  * @param revision the catalog's revision from which the file was edited; 0 if it states none
- * @param nodes all nodes; those of site {@value #COMMIT_SITE} form the commit group
- * @param sites all sites but {@value #COMMIT_SITE}
+ * @param unprotected confirms that the fleet has no witnesses; implied before format version 3
+ * @param backupDirectory where the commit group writes its scheduled backups, or null for none
+ * @param nodes all nodes; those of site {@value #COMMIT_SITE} form the commit group, and those of
+ *     site {@value #WITNESS_SITE} are its witnesses
+ * @param sites all sites but these two
  */
 public record Topology(
     int formatVersion,
     String clusterId,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long revision,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unprotected,
+    @Nullable Path backupDirectory,
     List<Node> nodes,
     List<Site> sites) {
-  /** Version 1 has no revision. */
-  public static final int FORMAT_VERSION = 2;
+  /** Version 1 has no revision, and version 2 no witnesses and no backup directory. */
+  public static final int FORMAT_VERSION = 3;
+
+  /** The site of the witnesses. */
+  public static final String WITNESS_SITE = "witness";
+
+  /** The number of witnesses in a fleet that has any. */
+  public static final int WITNESS_COUNT = 3;
 
   /** The site of the commit nodes. */
   public static final String COMMIT_SITE = "hq";
@@ -55,10 +66,19 @@ public record Topology(
       return site.equals(COMMIT_SITE);
     }
 
-    /** Returns {@code "commit"} or {@code "site"}. */
+    @JsonIgnore
+    public boolean isWitness() {
+      return site.equals(WITNESS_SITE);
+    }
+
+    @JsonIgnore
+    public boolean isSiteNode() {
+      return !isCommitNode() && !isWitness();
+    }
+
     @JsonIgnore
     public String getRole() {
-      return isCommitNode() ? "commit" : "site";
+      return getRoleOfSite(site);
     }
 
     /** Returns the base URL of the HTTP API, without a trailing slash. */
@@ -98,11 +118,14 @@ public record Topology(
       if (name.equals(COMMIT_SITE) || replicaSet.equals(COMMIT_SITE)) {
         throw new ConfigurationException(COMMIT_SITE + " is reserved for the commit group");
       }
+      if (name.equals(WITNESS_SITE)) {
+        throw new ConfigurationException(WITNESS_SITE + " is reserved for the witnesses");
+      }
     }
   }
 
   public Topology {
-    if (formatVersion != 1) {
+    if (formatVersion != 1 && formatVersion != 2) {
       ConfigurationFiles.checkFormatVersion(formatVersion, FORMAT_VERSION);
     }
     if (revision < 0) {
@@ -112,14 +135,46 @@ public record Topology(
     nodes = List.copyOf(requireField(nodes, "nodes"));
     sites = List.copyOf(requireField(sites, "sites"));
     checkReferences(nodes, sites);
+    checkProtection(formatVersion, unprotected, backupDirectory, nodes);
   }
 
+  /** Creates a topology without a backup directory, and therefore without witnesses. */
   public Topology(String clusterId, List<Node> nodes, List<Site> sites) {
-    this(FORMAT_VERSION, clusterId, 0, nodes, sites);
+    this(clusterId, null, nodes, sites);
   }
 
+  /** Creates a topology that is unprotected if {@code nodes} has no witness. */
+  public Topology(
+      String clusterId, @Nullable Path backupDirectory, List<Node> nodes, List<Site> sites) {
+    this(
+        FORMAT_VERSION,
+        clusterId,
+        0,
+        nodes.stream().noneMatch(Node::isWitness),
+        backupDirectory,
+        nodes,
+        sites);
+  }
+
+  /** Keeps format version 2, which nodes of release 0.6.0 can read. */
   public Topology withRevision(long newRevision) {
-    return new Topology(FORMAT_VERSION, clusterId, newRevision, nodes, sites);
+    return new Topology(
+        Math.max(2, formatVersion),
+        clusterId,
+        newRevision,
+        unprotected,
+        backupDirectory,
+        nodes,
+        sites);
+  }
+
+  /** Returns {@code "commit"}, {@code "witness"} or {@code "site"}. */
+  public static String getRoleOfSite(String site) {
+    return switch (site) {
+      case COMMIT_SITE -> "commit";
+      case WITNESS_SITE -> "witness";
+      default -> "site";
+    };
   }
 
   /** Throws if {@code next} is of another cluster, or states an earlier revision than this one. */
@@ -160,6 +215,10 @@ public record Topology(
     return nodes.stream().filter(Node::isCommitNode).toList();
   }
 
+  public List<Node> listWitnesses() {
+    return nodes.stream().filter(Node::isWitness).toList();
+  }
+
   public List<String> listNodeNames(String site) {
     return nodes.stream().filter(node -> node.site().equals(site)).map(Node::name).toList();
   }
@@ -184,13 +243,39 @@ public record Topology(
       checkUnique(nodeKeys, "node " + node.name());
       checkUnique(nodeKeys, "address " + node.host() + ":" + node.httpPort());
       checkUnique(nodeKeys, "address " + node.host() + ":" + node.nodePort());
-      if (!node.isCommitNode() && !siteNames.contains("site " + node.site())) {
+      if (node.isSiteNode() && !siteNames.contains("site " + node.site())) {
         throw new ConfigurationException(
             "node " + node.name() + " names site " + node.site() + ", which is not in sites");
       }
     }
     if (nodes.stream().noneMatch(Node::isCommitNode)) {
       throw new ConfigurationException("nodes has no commit node (site " + COMMIT_SITE + ")");
+    }
+  }
+
+  private static void checkProtection(
+      int formatVersion, boolean unprotected, @Nullable Path backupDirectory, List<Node> nodes) {
+    long witnessCount = nodes.stream().filter(Node::isWitness).count();
+    if (formatVersion < 3) {
+      if (witnessCount > 0 || unprotected || backupDirectory != null) {
+        throw new ConfigurationException(
+            "witnesses, backup_directory and unprotected need format_version 3, but it is "
+                + formatVersion);
+      }
+    } else if (unprotected && witnessCount > 0) {
+      throw new ConfigurationException("unprotected is true, but nodes has witnesses; remove it");
+    } else if (!unprotected && witnessCount != WITNESS_COUNT) {
+      throw new ConfigurationException(
+          ("nodes has %d witnesses (site %s), expected %d. To run without any, set"
+                  + " \"unprotected\": true; losing the commit nodes' disks then loses writes")
+              .formatted(witnessCount, WITNESS_SITE, WITNESS_COUNT));
+    } else if (!unprotected && backupDirectory == null) {
+      throw new ConfigurationException(
+          "backup_directory is missing; witnesses truncate their logs only behind a backup");
+    }
+    if (backupDirectory != null && !backupDirectory.isAbsolute()) {
+      throw new ConfigurationException(
+          "backup_directory is " + backupDirectory + ", expected an absolute path");
     }
   }
 

@@ -10,6 +10,7 @@ import io.oxbow.service.NodeService;
 import io.oxbow.service.Responder;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,18 +33,24 @@ public record ApiContext(
 
   /** Returns the base URL of each commit node, by name. */
   Map<String, String> getCommitUrls() {
-    Map<String, String> urls = new LinkedHashMap<>();
-    for (Topology.Node node : topology.get().listCommitNodes()) {
-      urls.put(node.name(), node.formatUrl(tls != null));
-    }
-    return urls;
+    return selectUrls(Topology.Node::isCommitNode);
+  }
+
+  /** Returns the base URL of each witness, by name. */
+  Map<String, String> getWitnessUrls() {
+    return selectUrls(Topology.Node::isWitness);
   }
 
   /** Returns the base URL of each site node, by name. A site node gives only its own site's. */
   Map<String, String> getSiteUrls() {
+    return selectUrls(
+        node -> node.isSiteNode() && (self.isCommitNode() || node.site().equals(self.site())));
+  }
+
+  private Map<String, String> selectUrls(Predicate<Topology.Node> filter) {
     Map<String, String> urls = new LinkedHashMap<>();
     for (Topology.Node node : topology.get().nodes()) {
-      if (!node.isCommitNode() && (self.isCommitNode() || node.site().equals(self.site()))) {
+      if (filter.test(node)) {
         urls.put(node.name(), node.formatUrl(tls != null));
       }
     }

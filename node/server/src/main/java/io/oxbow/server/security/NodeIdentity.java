@@ -46,8 +46,7 @@ public record NodeIdentity(
     }
     String name = attributes.get("CN");
     String site = attributes.get("OU");
-    String expectedRole = Topology.COMMIT_SITE.equals(site) ? "commit" : "site";
-    if (name == null || site == null || !expectedRole.equals(attributes.get("T"))) {
+    if (name == null || site == null || !Topology.getRoleOfSite(site).equals(attributes.get("T"))) {
       throw new CertificateException("certificate subject " + subject + " does not name a node");
     }
     return new NodeIdentity(

@@ -56,6 +56,9 @@ public final class MachineCommand implements Callable<Integer> {
   @Option(names = "--commit-jvm-option", paramLabel = "OPTION", description = "For commit nodes.")
   private List<String> commitJvmOptions = new ArrayList<>();
 
+  @Option(names = "--witness-jvm-option", paramLabel = "OPTION", description = "For witnesses.")
+  private List<String> witnessJvmOptions = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     MachineSupervisor supervisor =
@@ -70,7 +73,8 @@ public final class MachineCommand implements Callable<Integer> {
                 linkProxyOffset,
                 settings,
                 siteJvmOptions,
-                commitJvmOptions),
+                commitJvmOptions,
+                witnessJvmOptions),
             message -> command.commandLine().getErr().println("oxbow: " + message));
     supervisor.superviseNodes(
         () -> Runtime.getRuntime().addShutdownHook(new Thread(supervisor::stopNodes)));

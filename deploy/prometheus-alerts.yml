@@ -1,5 +1,5 @@
 # Example alerts. They expect every node as a target with the labels `site` and `instance`.
-# A scrape from another machine needs a reader's token (authorization.credentials_file) and the
+# A scrape needs a reader's token (authorization.credentials_file) and the
 # fleet CA (tls_config.ca_file).
 groups:
   - name: oxbow-commit-group

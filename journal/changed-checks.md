@@ -84,3 +84,10 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 - The simulator has no HTTP layer, so `RestoreReader` applies `ForkCheck` itself.
 - A scanner may drop its read guarantees after a disk loss that took no write which it had read. Its pending writes' predictions then also escape the check of `conflict_reported`.
 - About one new seed in 300 failed while the fixes of 0.3.0 were made, so more seeds will probably find more bugs.
+
+## Release 0.7.0
+
+| Check | Change | Reason |
+| --- | --- | --- |
+| Tests that revoke a client, and the simulator's `PermissionChanges` | They name the former default | `revoke` has no default for pending writes |
+| `ExceptionApiTest`, `CommandLineTest`, `InterfaceFidelityTest` | They pass a digest with a filter, and check the refusal without one | A filter needs a digest |

@@ -96,9 +96,12 @@ def measure_exceptions(cluster: Cluster, size: int) -> Json:
         page.update(node.send_request(f"/v1/exceptions?after={after}"))
 
     def change_all(action: str) -> None:
-        through = node.send_request("/v1/status")["csn"]
-        while node.send_request(f"/v1/exceptions/{action}?through={through}&search={size}-&wait_ms=60000", {})["has_more"]:
-            pass
+        state = "open" if action == "resolve" else "resolved"
+        summary = node.send_request(f"/v1/exceptions/groups?state={state}&search={size}-&limit=1")
+        path = f"/v1/exceptions/{action}?through={summary['last_csn']}&search={size}-&wait_ms=60000&digest="
+        reply = node.send_request(path + summary["digest"], {})
+        while reply["has_more"]:
+            reply = node.send_request(path + reply["remaining_digest"], {})
 
     timings = {"first_page": measure_millis(list_page, 1)}
     timings["first_page_winners"] = sum(entry["explanation"].get("winning_site") == "site-002" for entry in page["exceptions"])

@@ -13,9 +13,10 @@ public record CredentialSelector(boolean isPrincipal, String name) {
 
   /**
    * Refuses the validated {@code write} if it has no {@link #FORCE} and names a credential that
-   * fails {@code isKnown}. Only the accepting node checks this, so no verdict depends on it.
+   * fails {@code isKnown}, or if it leaves open a choice that has no safe default. Only the
+   * accepting node checks this, so no verdict depends on it.
    */
-  public static void checkName(Write write, Predicate<CredentialSelector> isKnown)
+  public static void checkCall(Write write, Predicate<CredentialSelector> isKnown)
       throws WriteRefusedException {
     BuiltInProcedure procedure =
         write.getProcedureVersion() == 0 ? BuiltInProcedure.find(write) : null;
@@ -30,6 +31,15 @@ public record CredentialSelector(boolean isPrincipal, String name) {
               selector.isPrincipal ? "args.principal" : "args.credential_id",
               "is '%s', which this node does not know; check its spelling, or set force to true"
                   .formatted(selector.name)));
+    }
+    if (procedure instanceof CatalogProcedures.Revoke
+        && !(selector.isPrincipal && selector.name.startsWith(Catalog.NODE_PRINCIPAL_PREFIX))
+        && !arguments.getField("since").isPresent()
+        && !arguments.getField("all_pending_writes").isPresent()) {
+      throw WriteValidator.createRefusal(
+          new InvalidFieldException(
+              "args.all_pending_writes",
+              "is required without since: true rejects the writes that have no verdict yet, and false runs them"));
     }
   }
 

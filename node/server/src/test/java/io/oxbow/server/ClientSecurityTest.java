@@ -322,6 +322,9 @@ final class ClientSecurityTest extends FleetTestBase {
       TestClient.Reply reply =
           new TestClient(http, scanner.node(), true, scanner.bearerToken()).get("/v1/status");
       assertThat(reply.getStatus()).isEqualTo(200);
+      assertThat(new TestClient(http, scanner.node(), true, null).get("/metrics").getStatus())
+          .as("metrics from loopback without a token")
+          .isEqualTo(401);
       X509Certificate certificate =
           (X509Certificate) reply.response().sslSession().orElseThrow().getPeerCertificates()[0];
       return certificate.getSerialNumber().toString(16);

@@ -146,7 +146,12 @@ final class ExceptionApiTest extends FleetTestBase {
   @Test
   void bulkResolutionLeavesLaterExceptionsOpen() throws Exception {
     supervisor.post("/v1/exceptions/resolve", "{}").assertProblem(ErrorCode.INVALID);
-    supervisor.post("/v1/exceptions/resolve?through=2", "{\"note\":\"done\"}");
+    for (String action : List.of("resolve", "reopen")) {
+      supervisor
+          .post("/v1/exceptions/" + action + "?through=2", "{}")
+          .assertProblem(ErrorCode.INVALID);
+    }
+    supervisor.post(createResolvePath(2), "{\"note\":\"done\"}");
 
     assertThat(service.submissions)
         .extracting(submission -> Values.toJson(submission.request().args()))
@@ -265,7 +270,7 @@ final class ExceptionApiTest extends FleetTestBase {
   @Test
   void repeatedRequestIdGetsTheChangeOfItsFirstRequest() throws Exception {
     service.acceptsResends = true;
-    String path = "/v1/exceptions/resolve?through=2";
+    String path = createResolvePath(2);
     String body = "{\"request_id\":\"%s\"}".formatted("f0".repeat(16));
     JsonNode firstReply = supervisor.post(path, body).parseBody(JsonNode.class);
     service.exceptions.clear();
@@ -295,13 +300,16 @@ final class ExceptionApiTest extends FleetTestBase {
     assertThat(resolveWithRequestId("sid", 1)).isNotEqualTo(session);
   }
 
+  private String createResolvePath(long throughCsn) throws Exception {
+    String digest = fetchJson(supervisor, "/groups?through=" + throughCsn).path("digest").asText();
+    return "/v1/exceptions/resolve?through=" + throughCsn + "&digest=" + digest;
+  }
+
   /** Returns the session of the request's write. */
   private String resolveWithRequestId(String principal, long throughCsn) throws Exception {
     service.submissions.clear();
     createClient(principal, Role.SUPERVISOR)
-        .post(
-            "/v1/exceptions/resolve?through=" + throughCsn,
-            "{\"request_id\":\"%s\"}".formatted("f0".repeat(16)));
+        .post(createResolvePath(throughCsn), "{\"request_id\":\"%s\"}".formatted("f0".repeat(16)));
     return service.submissions.getFirst().request().session();
   }
 

@@ -119,7 +119,9 @@ final class PermissionChanges implements Participant {
       default -> {
         String principal = getPrincipalName(principals.getLast());
         administrator.submitCall(
-            "revoke", Map.of("principal", principal), replaceLast(principals, "revocations"));
+            "revoke",
+            Map.of("principal", principal, "all_pending_writes", false),
+            replaceLast(principals, "revocations"));
       }
     }
   }

@@ -91,7 +91,7 @@ final class CutoffExceptionRecoveryTest extends RecoveryTestBase {
   }
 
   private void revokePrincipal() {
-    commitCall("hq-1", "revoke", Map.of("principal", "ana"));
+    commitCall("hq-1", "revoke", Map.of("principal", "ana", "all_pending_writes", false));
   }
 
   private void applyChange(LaterChange change) {

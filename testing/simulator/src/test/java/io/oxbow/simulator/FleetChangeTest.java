@@ -54,7 +54,7 @@ final class FleetChangeTest {
   void deadNodeBlocksTheSealUntilItIsRemovedAndRevoked() {
     startSite(SITE, SITE, NODES);
     simulation.getNode(NODES.getLast()).kill();
-    commitCall("revoke", Map.of("principal", "lost"));
+    commitCall("revoke", Map.of("principal", "lost", "all_pending_writes", false));
     assertThat(findPendingSeal().get("blocking_nodes")).isEqualTo(List.of(NODES.getLast()));
     putSite(SITE, SITE, "north", NODES.subList(0, 2));
     assertThat(findPendingSeal().get("blocking_nodes")).isEqualTo(List.of(NODES.getLast()));
@@ -89,7 +89,7 @@ final class FleetChangeTest {
   @Test
   void siteWithoutRegisteredNodesServesAndIsSealedOnceItHasThem() {
     startSite(SITE, SITE, List.of());
-    commitCall("revoke", Map.of("principal", "lost"));
+    commitCall("revoke", Map.of("principal", "lost", "all_pending_writes", false));
     assertThat(createScanner().logWrite(NODE, createReceipt()).singleDisk()).isFalse();
     assertThat(findPendingSeal().get("sites_without_nodes")).isEqualTo(List.of(SITE));
     putSite(SITE, SITE, "north", NODES);

@@ -647,7 +647,8 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
   @Test
   void undoneWriteCannotBeRepeatedBeforeTheRecovery() {
     startFleetWithArchive(archive);
-    WriteRequest mistake = commitCall("hq-1", "revoke", Map.of("principal", "ana"));
+    WriteRequest mistake =
+        commitCall("hq-1", "revoke", Map.of("principal", "ana", "all_pending_writes", false));
     PendingRestore restore = restoreWithUndo(archive, lastCsn);
 
     assertRefusedAsNotReady(mistake);

@@ -202,7 +202,8 @@ final class RestoreTest {
 
   /** No other write commits before the authorization. */
   private static WriteRequest createCatalogChange(String session) {
-    return WriteRequest.createCall(session, 1, "revoke", Map.of("principal", session));
+    return WriteRequest.createCall(
+        session, 1, "revoke", Map.of("principal", session, "all_pending_writes", false));
   }
 
   /** Each receipt has its own bit of the stock, and every other bit shows a repeated one. */

@@ -104,7 +104,8 @@ class ScheduledCallTest extends FreightFleetTestBase {
         NODE_A,
         (service, responder) -> service.submitWrites(scanner, reservation, 2000, responder));
     WriteRequest revocation =
-        WriteRequest.createCall("admin", 1, "revoke", Map.of("principal", "ben"));
+        WriteRequest.createCall(
+            "admin", 1, "revoke", Map.of("principal", "ben", "all_pending_writes", false));
     fleet.commitWrite("hq-1", revocation);
     assertThat(readAvailableStock()).isEqualTo(7);
     runFor(15_000);

@@ -165,7 +165,11 @@ class CommandLineTest {
     runForJson(retry, entries.at("/1/csn"), directory);
     runForJson("write noop --site site-001 --wait 60s --dir %s", directory);
     runForJson(retry, entries.at("/2/csn"), directory);
-    runForJson("exceptions resolve --all --site site-001 --dir %s", directory);
+    String resolve = "exceptions resolve --all --site site-001 --dir %s";
+    String digest =
+        runForJson("exceptions groups --site site-001 --dir %s", directory).path("digest").asText();
+    assertThat(Commands.runForError(resolve, directory)).contains("nothing was resolved", digest);
+    runForJson(resolve + " --digest " + digest, directory);
     runForJson("write noop --site site-001 --wait 60s --dir %s", directory);
 
     assertThat(stale.output() + stale.errors()).contains("is not the holding that site-001 saw");

@@ -40,7 +40,11 @@ abstract class CredentialScenarios extends SecureScenarios {
     List<WriteReply> earlier =
         scanners.stream().map(scanner -> scanner.sendWrite(NOOP, Duration.ZERO)).toList();
     Instant since = Instant.now().plusMillis(1);
-    fleet.runAdmin("admin revoke --principal lost");
+    for (String options : List.of("", " --keep-pending-writes --all-pending-writes")) {
+      assertThat(fleet.runForError("admin revoke --principal lost" + options))
+          .contains("nothing was revoked: choose");
+    }
+    fleet.runAdmin("admin revoke --principal lost --keep-pending-writes");
     fleet.runAdmin("admin revoke --principal stolen --since " + since);
     String repetition = "admin revoke --principal stolen --since %s --dir %s --timeout 60s";
     assertThat(
@@ -132,7 +136,9 @@ abstract class CredentialScenarios extends SecureScenarios {
     assertThat(fleet.runForError("admin revoke --principal hq-1")).contains("node:hq-1");
     assertThat(fleet.runForError("admin reinstate --principal gun-2")).contains("no revocation");
 
-    fleet.runAdmin("admin revoke --credential-id " + first.credentialId().toUpperCase(Locale.ROOT));
+    fleet.runAdmin(
+        "admin revoke --keep-pending-writes --credential-id "
+            + first.credentialId().toUpperCase(Locale.ROOT));
     fleet.waitForRefusal(first, SECOND_SITE, "revoked");
     assertThat(listStates("gun-1")).containsExactly("revoked");
     assertThat(listStates("gun-2")).containsExactly("valid");
@@ -175,9 +181,19 @@ abstract class CredentialScenarios extends SecureScenarios {
         assertRefused(
             () -> client.sendWrite(ProcedureCall.of(procedure, mistyped), TIMEOUT), "spelling");
       }
-      commitWrite(client, ProcedureCall.of(procedure, Map.of("principal", "forklift")));
-      commitWrite(client, ProcedureCall.of(procedure, Map.of("credential_id", id)));
-      commitWrite(client, ProcedureCall.of(procedure, Map.of("principal", "spare", "force", true)));
+      for (Map<String, ?> arguments :
+          List.<Map<String, ?>>of(
+              Map.of("principal", "forklift"),
+              Map.of("credential_id", id),
+              Map.of("principal", "spare", "force", true))) {
+        ProcedureCall call = ProcedureCall.of(procedure, arguments);
+        if (procedure.equals("revoke")) {
+          assertRefused(() -> client.sendWrite(call, TIMEOUT), "all_pending_writes");
+          commitWrite(client, call.withArgument("all_pending_writes", false));
+        } else {
+          commitWrite(client, call);
+        }
+      }
     }
   }
 
@@ -188,7 +204,7 @@ abstract class CredentialScenarios extends SecureScenarios {
 
     assertThat(fleet.runForError("admin revoke --credential-id 00AB00CD00EF0012"))
         .contains("--force");
-    fleet.runAdmin("admin revoke --credential-id 00AB00CD00EF0012 --force");
+    fleet.runAdmin("admin revoke --credential-id 00AB00CD00EF0012 --force --keep-pending-writes");
     fleet.waitForRefusal(token, SECOND_SITE, "revoked");
     fleet.runAdmin("admin reinstate --credential-id 00AB00CD00EF0012");
     fleet.waitForAcceptance(token, SECOND_SITE);

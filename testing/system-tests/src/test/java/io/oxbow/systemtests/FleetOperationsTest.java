@@ -111,7 +111,7 @@ class FleetOperationsTest {
             .path("credential_id")
             .asText();
     assertThat(runWithToken("get depot/stock/A --site depot", tokenFile).exitCode()).isZero();
-    runAdmin("admin revoke --credential-id " + credentialId);
+    runAdmin("admin revoke --keep-pending-writes --credential-id " + credentialId);
     waitUntil(
         "the site refuses the token",
         () ->

@@ -323,13 +323,13 @@ class JavaClientTest implements SessionListener {
         .isEqualTo("insufficient_stock");
     assertThatThrownBy(() -> client.dryRunWrite(new Freight("site-002").receiveStock(name, 1)))
         .hasMessageContaining("forbidden");
-    assertThat(
-            Commands.runForJson(
-                    "write receive_stock partition=region-01 sku=%s quantity=9 --dry-run --dir %s",
-                    name, directory)
-                .at("/changes/0/key")
-                .asText())
-        .isEqualTo("stock/" + name);
+    var printedRun =
+        Commands.runForJson(
+            "write receive_stock partition=region-01 sku=%s quantity=9 --dry-run --dir %s",
+            name, directory);
+    assertThat(printedRun.at("/changes/0/key").asText()).isEqualTo("stock/" + name);
+    assertThat(printedRun.path("outcome").asText()).isEqualTo("applied");
+    assertThat(printedRun.has("reason")).isFalse();
     cluster.heal(SITE);
     assertThat(client.getRecord("region-01", "stock/" + name, View.LATEST).orElseThrow().value())
         .hasToString("{\"addition_count\":2,\"available\":5}");

@@ -240,7 +240,7 @@ public final class CommitWrites {
             Catalog.HEADQUARTERS,
             clock.getWallClockMillis(),
             submission.firstAcceptance());
-    CredentialSelector.checkName(write, context.isKnownName());
+    CredentialSelector.checkCall(write, context.isKnownName());
     if (payload.getLength() + Integer.BYTES + write.getLength() > Admission.MAX_SECTION_BYTES) {
       return new Refusal(
           payload.getLength() == 0 ? ErrorCode.TOO_LARGE : ErrorCode.OVERLOADED,

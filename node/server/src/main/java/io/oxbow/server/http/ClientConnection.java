@@ -8,8 +8,6 @@ interface ClientConnection {
 
   String getRemoteHost();
 
-  boolean isFromLoopback();
-
   /** Charges the connection to the first principal that uses it, or returns false. */
   boolean tryAssignPrincipal(String principal);
 

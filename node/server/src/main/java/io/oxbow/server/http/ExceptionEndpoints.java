@@ -170,6 +170,11 @@ final class ExceptionEndpoints {
           "through", "pass csns or through, so that no exception changes that you have not seen");
     }
     Long expectedDigest = ExceptionRequests.parseHash(exchange.getQuery(), "digest");
+    if (csns == null && expectedDigest == null) {
+      throw ProblemException.createInvalid(
+          "digest",
+          "pass csns, or the digest of the group or summary that you saw, since a filter may select other exceptions by now");
+    }
     ExceptionSelection selection = new ExceptionSelection();
     ExceptionScan scan =
         requests

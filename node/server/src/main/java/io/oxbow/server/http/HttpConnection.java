@@ -100,12 +100,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Reque
   }
 
   @Override
-  public boolean isFromLoopback() {
-    return socket.remoteAddress() instanceof InetSocketAddress address
-        && address.getAddress().isLoopbackAddress();
-  }
-
-  @Override
   public boolean tryAssignPrincipal(String principal) {
     if (isAnonymous && socket.isActive()) {
       FairBudget.Lease assigned = server.budgets().connections.createLease(principal, this::abort);

@@ -78,7 +78,8 @@ final class RequestDispatcher {
     Route route = match.route();
     counters.countRequest(route);
     Role role = route.requiredRole;
-    if (role == null || (route == Route.GET_METRICS && exchange.getConnection().isFromLoopback())) {
+    // A node without TLS listens on loopback only. With TLS, a loopback client may be a proxy.
+    if (role == null || (route == Route.GET_METRICS && api.tls() == null)) {
       exchange.setParameters(match.pathParameters(), QueryParameters.EMPTY);
       serveRequest(exchange, route);
       return;

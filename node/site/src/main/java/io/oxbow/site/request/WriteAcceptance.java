@@ -442,7 +442,7 @@ public final class WriteAcceptance {
             support.identity().siteName(),
             support.environment().getClock().getWallClockMillis(),
             submission.firstAcceptance());
-    CredentialSelector.checkName(write, context.isKnownName());
+    CredentialSelector.checkCall(write, context.isKnownName());
     // A peer may get the write before the commits that it follows.
     return submission.writesFollowReads() ? write.withFollowedReads() : write;
   }

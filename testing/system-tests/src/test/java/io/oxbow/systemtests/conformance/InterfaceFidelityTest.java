@@ -142,12 +142,24 @@ class InterfaceFidelityTest {
         .isEqualTo("applied");
     assertThat(runForError("exceptions retry %s" + options, csn, clusterDirectory))
         .contains("already resolved");
+    String resolvedDigest =
+        runForJson("exceptions groups --state resolved" + options, clusterDirectory)
+            .path("digest")
+            .asText();
     assertThat(
-            runForJson("exceptions reopen --all" + options, clusterDirectory).path("count").asInt())
+            runForJson(
+                    "exceptions reopen --all --digest " + resolvedDigest + options,
+                    clusterDirectory)
+                .path("count")
+                .asInt())
         .as("all resolved entries but the retried one")
         .isEqualTo(2_982);
+    String openDigest =
+        runForJson("exceptions groups" + options, clusterDirectory).path("digest").asText();
     assertThat(
-            runForJson("exceptions resolve --all --note done" + options, clusterDirectory)
+            runForJson(
+                    "exceptions resolve --all --note done --digest " + openDigest + options,
+                    clusterDirectory)
                 .path("count")
                 .asInt())
         .isEqualTo(EXCEPTION_COUNT - 1);

@@ -101,6 +101,11 @@ final class RevocationCommands {
         description = "Rejects every write that has no verdict yet.")
     private boolean rejectsAllPendingWrites;
 
+    @Option(
+        names = "--keep-pending-writes",
+        description = "Runs and lists the writes that have no verdict yet, a thief's included.")
+    private boolean keepsPendingWrites;
+
     @Option(names = "--force", description = "Revokes a name that the inventory lacks.")
     private boolean isForced;
 
@@ -112,6 +117,9 @@ final class RevocationCommands {
       if (names.isEmpty()) {
         checkUnrecordedName(catalog);
         names = subject.credential.listSpellings();
+      }
+      if (!isNode(entries)) {
+        checkPendingWritesChoice();
       }
       boolean isRepeated = names.stream().allMatch(name -> subject.isRevoked(catalog, name));
       Map<String, Object> options = new HashMap<>();
@@ -140,6 +148,15 @@ final class RevocationCommands {
           isRepeated ? "Repeated the revocation of" : "Revoked",
           consequence);
       return ExitCode.OK;
+    }
+
+    private void checkPendingWritesChoice() {
+      if (keepsPendingWrites == (since != null || rejectsAllPendingWrites)) {
+        throw new CommandException(
+            "nothing was revoked: choose one treatment of the writes that have no verdict yet."
+                + " --since TIME rejects those from the time of the loss on, --all-pending-writes"
+                + " rejects all, and --keep-pending-writes runs all, a thief's included");
+      }
     }
 
     private boolean isNode(List<CredentialInventory.Entry> entries) {

@@ -154,7 +154,7 @@ public final class ExceptionsCommand {
         names = "--digest",
         paramLabel = "HEX",
         description =
-            "From 'groups'. Changes nothing if the matches differ from those shown there.")
+            "From 'groups'; required without CSNs. Changes nothing if the matches differ from those shown there.")
     @Nullable String digest;
 
     @Mixin Filter filter = new Filter();
@@ -175,6 +175,15 @@ public final class ExceptionsCommand {
         ExceptionGroupsReply matches = client.getExceptionGroups(selection, state, 0, 1);
         selection = selection.withLastCsn(matches.lastCsn());
         maxCount = matches.countsByReplicaSet().values().stream().mapToLong(Long::longValue).sum();
+        if (maxCount == 0) {
+          throw createNoMatchError(client, verb);
+        }
+        if (digest == null) {
+          throw new CommandException(
+              "nothing was %s: --group and --all need --digest, as `oxbow exceptions groups` shows it. The filter now selects %s with the digest %s"
+                  .formatted(
+                      verb, ExceptionText.formatCount(maxCount, "exception"), matches.digest()));
+        }
       }
       long count = 0;
       boolean isTentative = false;
@@ -189,8 +198,7 @@ public final class ExceptionsCommand {
         batches.addAll(reply.changed());
       } while (reply.hasMore() && count < maxCount);
       if (count == 0) {
-        throw new CommandException(
-            filter.describeNoMatch(client, "exceptions that match and can be " + verb));
+        throw createNoMatchError(client, verb);
       }
       output.printResult(
           ExceptionText.formatCount(count, "exception")
@@ -199,6 +207,11 @@ public final class ExceptionsCommand {
               + (isTentative ? " at this site; headquarters has yet to commit that" : ""),
           ApiJson.MAPPER.valueToTree(
               new ExceptionChangeReply(count, isTentative, false, expectedDigest, batches)));
+    }
+
+    private CommandException createNoMatchError(OxbowClient client, String verb) {
+      return new CommandException(
+          filter.describeNoMatch(client, "exceptions that match and can be " + verb));
     }
   }
 

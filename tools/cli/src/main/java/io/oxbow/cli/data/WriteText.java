@@ -61,7 +61,8 @@ public final class WriteText {
                   change.partition(), change.key(), change.deleted() ? "deleted" : change.value()));
     }
     output.printResult(
-        lines.stream().map(TextTable::escapeControls).collect(Collectors.joining("\n")), run);
+        lines.stream().map(TextTable::escapeControls).collect(Collectors.joining("\n")),
+        ApiJson.MAPPER.valueToTree(run));
   }
 
   static String formatName(Enum<?> constant) {

@@ -109,6 +109,7 @@ abstract class BuiltInProcedure {
               new TopologyProcedures.ApplyTopology(),
               new TopologyProcedures.PutSite(),
               new TopologyProcedures.RemoveSite(),
+              new FeatureVersion.Finalize(),
               new Seal.MarkApplied())) {
         procedures.put(procedure.name, procedure);
       }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>{@code topology}: a {@link TopologyRecord}.
+ *   <li>{@code feature_version}: the {@link FeatureVersion}.
  *   <li>{@code site/NAME} and {@code retired_site/NAME}: a {@link SiteRecord}.
  *   <li>{@code procedure/NAME/VERSION}: a {@link ProcedureRecord}.
  *   <li>{@code procedure_state/NAME/VERSION}: the {@link VersionState} of a superseded version.
@@ -222,6 +223,15 @@ public final class Catalog {
     return versionTag;
   }
 
+  public int getFeatureVersion() {
+    return records.featureVersion;
+  }
+
+  /** Returns whether every node can read the formats of {@link FeatureVersion#CURRENT}. */
+  public boolean isUpgradeFinalized() {
+    return records.featureVersion >= FeatureVersion.CURRENT;
+  }
+
   public Owners getOwners() {
     return owners;
   }
@@ -403,6 +413,7 @@ public final class Catalog {
     private final Map<String, Long> recordVersions = new TreeMap<>();
     private TopologyRecord topology = TopologyRecord.EMPTY;
     private Restores restores = Restores.NONE;
+    private int featureVersion = FeatureVersion.PREVIOUS;
 
     private Builder() {}
 
@@ -445,6 +456,8 @@ public final class Catalog {
             value == null ? null : SiteRecord.decode(value, version));
       } else if (name.startsWith(RestoreRecord.KEY_PREFIX) && value != null) {
         restores = restores.withRecord(value);
+      } else if (name.equals(FeatureVersion.KEY)) {
+        featureVersion = FeatureVersion.decode(value);
       } else if (name.equals(TOPOLOGY_KEY)) {
         topology =
             value == null
@@ -502,6 +515,7 @@ public final class Catalog {
       copy.recordVersions.putAll(recordVersions);
       copy.topology = topology;
       copy.restores = restores;
+      copy.featureVersion = featureVersion;
       copy.revokedCredentials.putAll(revokedCredentials);
       copy.revokedPrincipals.putAll(revokedPrincipals);
       return copy;

@@ -9,6 +9,7 @@ import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Link;
 import io.oxbow.runtime.LinkActivity;
 import io.oxbow.runtime.LinkListener;
+import io.oxbow.runtime.LinkProtocol;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Setting;
 import java.util.HashMap;
@@ -105,6 +106,16 @@ public final class MessageLink {
 
   public String getPeerSite() {
     return link.getPeerSite();
+  }
+
+  /** See {@link Link#getProtocolVersion}. */
+  public int getProtocolVersion() {
+    return link.getProtocolVersion();
+  }
+
+  /** Returns whether the peer knows the message types that this release has added. */
+  public boolean hasCurrentProtocol() {
+    return getProtocolVersion() >= LinkProtocol.CURRENT;
   }
 
   public boolean isOpen() {

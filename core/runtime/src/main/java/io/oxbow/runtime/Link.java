@@ -14,6 +14,9 @@ public interface Link {
   /** Returns the authenticated site of the node at the other end; "hq" for a commit node. */
   String getPeerSite();
 
+  /** Returns the negotiated {@link LinkProtocol} version. It is valid from {@code onOpen} on. */
+  int getProtocolVersion();
+
   /** Queues {@code message}, which must not be modified afterwards. A closed link drops it. */
   void send(byte[] message);
 

@@ -10,6 +10,7 @@ import io.oxbow.runtime.Channel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -77,10 +78,18 @@ final class HintTest {
     assertBacklogsRanOnce();
   }
 
-  /** Without a delay between the members, a block can overtake its hint. */
   @Test
   void lateHintsChangeNoRecord() {
     startGroup(Integer.MAX_VALUE);
+    AtomicInteger hintCount = new AtomicInteger();
+    group
+        .simulation
+        .getNetwork()
+        .interceptMessages(
+            Channel.HINTS,
+            (message, send) ->
+                group.simulation.schedule(
+                    hintCount.incrementAndGet() % 8 == 0 ? 500 : 0, () -> send.accept(message)));
     addBacklogs();
     assertBacklogsRanOnce();
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;
+import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.EventLoop;
@@ -211,6 +212,15 @@ final class LinkTest extends FleetTestBase {
   }
 
   @Test
+  void acceptsANodeOfThePreviousProtocol() throws Exception {
+    startCommitNode(null);
+
+    assertThat(sendHello(6, "test", 5, SITE_NODE, COMMIT_NODE)).isEmpty();
+
+    assertThat(accepted.expectOpen().getProtocolVersion()).isEqualTo(6);
+  }
+
+  @Test
   void recordsTheAddressOfACommitNodeThatItHasNeverDialed() throws Exception {
     startSiteNode();
     List<Topology.Node> nodes = new ArrayList<>(fleet.topology.nodes());
@@ -405,8 +415,9 @@ final class LinkTest extends FleetTestBase {
       output.writeInt(hello.getLength());
       output.write(hello.toByteArray());
       DataInputStream input = new DataInputStream(socket.getInputStream());
-      byte[] reply = input.readNBytes(input.readInt());
-      return new String(reply, 2, reply.length - 2, US_ASCII);
+      ByteReader reply = new ByteReader(input.readNBytes(input.readInt()));
+      reply.expectVersion(6, "reply to a node of release 0.6.0");
+      return reply.readString();
     }
   }
 }

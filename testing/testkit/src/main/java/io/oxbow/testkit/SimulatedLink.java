@@ -56,6 +56,13 @@ final class SimulatedLink implements Link {
   }
 
   @Override
+  public int getProtocolVersion() {
+    return Math.min(
+        simulation.getNode(nodeName).getProtocolVersion(),
+        simulation.getNode(peerName).getProtocolVersion());
+  }
+
+  @Override
   public void send(byte[] message) {
     if (message.length > MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException(

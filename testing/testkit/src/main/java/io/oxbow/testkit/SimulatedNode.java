@@ -2,6 +2,7 @@ package io.oxbow.testkit;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.LinkProtocol;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ public final class SimulatedNode {
   private final SimulatedMetrics metrics = new SimulatedMetrics();
   private @Nullable SimulatedProcess process;
   private @Nullable Consumer<Throwable> failureHandler;
+  private int protocolVersion = LinkProtocol.CURRENT;
   private boolean powered = true;
   private boolean diskBlocked;
   private long wallClockOffsetMillis;
@@ -46,6 +48,15 @@ public final class SimulatedNode {
 
   public String getSite() {
     return site;
+  }
+
+  public int getProtocolVersion() {
+    return protocolVersion;
+  }
+
+  /** Sets the highest link protocol of the node. Call it while the node has no links. */
+  public void setProtocolVersion(int version) {
+    protocolVersion = version;
   }
 
   public SimulatedDisk getDisk() {

@@ -152,6 +152,10 @@ public final class Admission {
     AdmissionTerm started = new AdmissionTerm(environment, term, settings, components, reports);
     leadership = started;
     leaderTerm = term;
+    if (components.state().getApplied().csn() == 0) {
+      byte[] payload = FoundingWrite.createPayload(environment.getClock().getWallClockMillis());
+      var _ = started.submitSection(Command.Kind.DIRECT, 0, payload);
+    }
     sessionsByLink.replaceAll((link, _) -> started.openSession(link.getPeerName(), link::send));
     var _ = new Loopback(started);
   }

@@ -35,7 +35,9 @@ public final class MemberReadiness {
     if (readyIndex == Long.MAX_VALUE && log.isCaughtUp()) {
       readyIndex = log.getStatus().deliveredIndex();
     }
-    return state.getApplied().index() >= readyIndex
+    // A new group has no feature version until its first write.
+    return state.getApplied().csn() > 0
+        && state.getApplied().index() >= readyIndex
         && log.getStatus().phase() != LogStatus.Phase.REMOVED;
   }
 }

@@ -79,21 +79,22 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
       }
       link.deliverMessage(context.channel(), message);
     } else {
-      String refusal = Hello.decodeReply(message);
+      HelloReply reply = HelloReply.decode(message);
       NodeIdentity identity = readPeerIdentity(context);
       RevocationReports reports = network.getRevocationReports();
       boolean isCommitNode = identity != null && identity.site().equals(Topology.COMMIT_SITE);
-      if (refusal.endsWith(PeerPolicy.REVOKED_SUFFIX)) {
+      if (reply.kind() == LinkRefusedException.Kind.REVOKED) {
         network.getPolicy().checkPeer(link.getPeerName(), identity);
         reports.recordRefusal(isCommitNode, System.nanoTime());
       }
-      if (!refusal.isEmpty()) {
-        throw new LinkRefusedException("refused by the other end: " + refusal);
+      if (!reply.refusal().isEmpty()) {
+        throw new LinkRefusedException(
+            reply.kind(), "refused by the other end: " + reply.refusal());
       }
       network.getPolicy().checkPeer(link.getPeerName(), identity);
       reports.recordOpen(isCommitNode);
       var _ = context.channel().closeFuture().addListener(_ -> reports.recordClose(isCommitNode));
-      openLink(context, link, identity);
+      openLink(context, link, identity, reply.version());
     }
   }
 
@@ -109,28 +110,34 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
   private void handleHello(ChannelHandlerContext context, byte[] message) {
     NodeIdentity identity;
     SocketLink accepted;
+    Hello hello;
     try {
       identity = readPeerIdentity(context);
-      accepted = network.acceptLink(Hello.decode(message), identity, decoder);
+      hello = Hello.decode(message);
+      accepted = network.acceptLink(hello, identity, decoder);
     } catch (LinkRefusedException | MalformedDataException e) {
       isRefused = true;
       network.reportLinkFailure(describePeer(context), e);
       var _ =
-          writeMessage(context, Hello.encodeReply(String.valueOf(e.getMessage())))
+          writeMessage(context, HelloReply.createRefusal(e).encode())
               .addListener(ChannelFutureListener.CLOSE);
       return;
     }
-    var _ = writeMessage(context, Hello.encodeReply(""));
+    int version = hello.negotiateVersion();
+    var _ = writeMessage(context, HelloReply.createAcceptance(version).encode());
     // A listener must not get onClose for an accepted link that it never saw open.
     if (context.channel().isActive()) {
       link = accepted;
       accepted.attachSocket(context.channel());
-      openLink(context, accepted, identity);
+      openLink(context, accepted, identity, version);
     }
   }
 
   private void openLink(
-      ChannelHandlerContext context, SocketLink opened, @Nullable NodeIdentity identity) {
+      ChannelHandlerContext context,
+      SocketLink opened,
+      @Nullable NodeIdentity identity,
+      int version) {
     cancelTimer();
     isOpen = true;
     Runnable recheckPeer =
@@ -149,7 +156,7 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
                 RECHECK_INTERVAL_MILLIS,
                 RECHECK_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
-    opened.open(context.channel());
+    opened.open(context.channel(), version);
   }
 
   private void cancelTimer() {

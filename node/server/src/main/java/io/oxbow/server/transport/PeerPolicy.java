@@ -23,9 +23,6 @@ record PeerPolicy(
     Supplier<Catalog> catalog,
     @Nullable Supplier<TlsContexts> tlsContexts) {
 
-  /** Ends the refusal of a revoked node, which recognizes it. */
-  static final String REVOKED_SUFFIX = " is revoked";
-
   /** Returns the verified identity behind {@code tls}, or null for a plaintext link. */
   static @Nullable NodeIdentity readIdentity(@Nullable SslHandler tls) {
     if (tls == null) {
@@ -93,7 +90,12 @@ record PeerPolicy(
             Catalog.NODE_PRINCIPAL_PREFIX + name, identity.credentialId(), Role.SCANNER, site);
     if (catalog.get().isRevoked(caller)) {
       throw new LinkRefusedException(
-          "certificate " + identity.credentialId() + " of node " + name + REVOKED_SUFFIX);
+          LinkRefusedException.Kind.REVOKED,
+          "certificate "
+              + identity.credentialId()
+              + " of node "
+              + name
+              + HelloReply.REVOKED_SUFFIX);
     }
     return site;
   }

@@ -44,6 +44,7 @@ final class SocketLink implements Link {
   private final AtomicLong undeliveredBytes = new AtomicLong();
   private final AtomicLong handshakeStepCount = new AtomicLong();
   private volatile @Nullable Channel socket;
+  private volatile int protocolVersion;
   private volatile boolean isOpen;
   private volatile boolean isClosed;
 
@@ -70,6 +71,11 @@ final class SocketLink implements Link {
   @Override
   public String getPeerSite() {
     return peerSite;
+  }
+
+  @Override
+  public int getProtocolVersion() {
+    return protocolVersion;
   }
 
   @Override
@@ -155,7 +161,8 @@ final class SocketLink implements Link {
   }
 
   /** Ends the handshake: sends what was queued, and tells the listener. */
-  void open(Channel channel) {
+  void open(Channel channel, int negotiatedVersion) {
+    protocolVersion = negotiatedVersion;
     decoder.allowFullSizeMessages();
     isOpen = true;
     flushMessages(channel);

@@ -7,6 +7,7 @@ import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Link;
 import io.oxbow.runtime.LinkListener;
 import io.oxbow.runtime.Network;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,11 @@ final class ShapedNetwork implements Network {
     @Override
     public String getPeerSite() {
       return Catalog.HEADQUARTERS;
+    }
+
+    @Override
+    public int getProtocolVersion() {
+      return Objects.requireNonNull(socket).getProtocolVersion();
     }
 
     @Override

@@ -1,0 +1,43 @@
+package io.oxbow.commit.admission;
+
+import io.oxbow.engine.Caller;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.FeatureVersion;
+import io.oxbow.engine.Role;
+import io.oxbow.engine.WriteRefusedException;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.WriteValidator;
+import io.oxbow.runtime.ByteWriter;
+import java.util.Map;
+
+/**
+ * The first write of a new commit group. No node of an earlier release belongs to its fleet, so it
+ * raises the {@link FeatureVersion}. It goes through the log, from which a member with an empty
+ * disk gets its state.
+ */
+final class FoundingWrite {
+  private static final Caller CALLER =
+      new Caller("node:founder", "founder", Role.ADMIN, Catalog.HEADQUARTERS);
+
+  private FoundingWrite() {}
+
+  /** Returns the payload of a direct section. */
+  static byte[] createPayload(long timeMillis) {
+    WriteRequest request =
+        WriteRequest.createCall(
+            "founding",
+            1,
+            FeatureVersion.FINALIZE_PROCEDURE,
+            Map.of("feature_version", FeatureVersion.CURRENT));
+    ByteWriter payload = new ByteWriter(256);
+    try {
+      payload.writeBytes(
+          new WriteValidator()
+              .validate(Catalog.EMPTY, request, CALLER, Catalog.HEADQUARTERS, timeMillis)
+              .getEncoded());
+    } catch (WriteRefusedException e) {
+      throw new IllegalStateException("the founding write is invalid", e);
+    }
+    return payload.toByteArray();
+  }
+}

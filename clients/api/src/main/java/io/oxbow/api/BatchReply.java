@@ -22,6 +22,8 @@ public record BatchReply(List<Result> results) {
         @JsonProperty("reason") @Nullable Reason reason,
         @JsonProperty("conflict_scope") WriteReply.@Nullable ConflictScope conflictScope,
         @JsonProperty("observations") @Nullable String observations,
+        @JsonProperty("changed") boolean changed,
+        @JsonProperty("predicted") WriteReply.@Nullable Prediction predicted,
         @JsonProperty("error") @Nullable Problem error) {
       return error != null
           ? new Result(null, error)
@@ -36,7 +38,9 @@ public record BatchReply(List<Result> results) {
                   result,
                   reason,
                   conflictScope,
-                  observations),
+                  observations,
+                  changed,
+                  predicted),
               null);
     }
   }

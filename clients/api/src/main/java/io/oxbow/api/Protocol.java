@@ -21,6 +21,12 @@ public final class Protocol {
    */
   public static final int MAX_SESSION_BYTES = 160;
 
+  /**
+   * The limit on a write's JSON, which the clients check before they send it. With its ordering
+   * fields, such a write fits the default {@code http.max_body_bytes}.
+   */
+  public static final int MAX_WRITE_BYTES = 3584 << 10;
+
   /** The most elements of a write's {@code requires}, and of its {@code skip}. */
   public static final int MAX_WRITE_REFERENCES = 1024;
 

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param previous the preceding write; by default, the session's previous sequence
  * @param skip the refused writes between the preceding write and this one
  * @param observations in a retry, those of the write's first acknowledgement
+ * @param version the procedure's version; by default, the newest open one that accepts {@code args}
  */
 public record WriteBody(
     @Nullable String session,
@@ -32,7 +33,40 @@ public record WriteBody(
     @Nullable Boolean first,
     @Nullable WriteReference previous,
     @Nullable List<WriteReference> skip,
-    @Nullable String observations) {
+    @Nullable String observations,
+    @Nullable Integer version) {
+  /** Creates a write that names no version. */
+  public WriteBody(
+      @Nullable String session,
+      @Nullable Long sequence,
+      String procedure,
+      @Nullable JsonNode args,
+      @Nullable List<WriteReference> dependencies,
+      @Nullable String onPredictedConflict,
+      @Nullable Integer minCopies,
+      @Nullable Long acknowledgedSequence,
+      @Nullable Boolean writesFollowReads,
+      @Nullable Boolean first,
+      @Nullable WriteReference previous,
+      @Nullable List<WriteReference> skip,
+      @Nullable String observations) {
+    this(
+        session,
+        sequence,
+        procedure,
+        args,
+        dependencies,
+        onPredictedConflict,
+        minCopies,
+        acknowledgedSequence,
+        writesFollowReads,
+        first,
+        previous,
+        skip,
+        observations,
+        null);
+  }
+
   /** Creates a write that has not been acknowledged. */
   public WriteBody(
       @Nullable String session,
@@ -95,6 +129,25 @@ public record WriteBody(
 
   public static WriteBody of(String session, long sequence, String procedure, JsonNode args) {
     return new WriteBody(session, sequence, procedure, args, null, null, null, null, null);
+  }
+
+  /** Returns this write with {@code newVersion} as its {@link #version}. */
+  public WriteBody withVersion(@Nullable Integer newVersion) {
+    return new WriteBody(
+        session,
+        sequence,
+        procedure,
+        args,
+        dependencies,
+        onPredictedConflict,
+        minCopies,
+        acknowledgedSequence,
+        writesFollowReads,
+        first,
+        previous,
+        skip,
+        observations,
+        newVersion);
   }
 
   /** Returns the sequences of {@link #dependencies}. */

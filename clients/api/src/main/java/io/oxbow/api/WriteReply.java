@@ -1,5 +1,6 @@
 package io.oxbow.api;
 
+import com.fasterxml.jackson.annotation.JsonGetter;
 import com.fasterxml.jackson.databind.JsonNode;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param reason present if the outcome is a conflict
  * @param conflictScope present while the status is tentative
  * @param observations in a tentative acknowledgement, opaque text that a retry should send
+ * @param changed whether this is a verdict whose outcome or result differs from the acknowledgement
+ * @param predicted what was acknowledged; present if and only if {@code changed}
  */
 public record WriteReply(
     String session,
@@ -22,7 +25,36 @@ public record WriteReply(
     @Nullable JsonNode result,
     @Nullable Reason reason,
     @Nullable ConflictScope conflictScope,
-    @Nullable String observations) {
+    @Nullable String observations,
+    boolean changed,
+    @Nullable Prediction predicted) {
+  /** Creates a prediction, or a verdict that equals its prediction. */
+  public WriteReply(
+      String session,
+      long sequence,
+      Status status,
+      @Nullable Long csn,
+      @Nullable Durability durability,
+      Outcome outcome,
+      @Nullable JsonNode result,
+      @Nullable Reason reason,
+      @Nullable ConflictScope conflictScope,
+      @Nullable String observations) {
+    this(
+        session,
+        sequence,
+        status,
+        csn,
+        durability,
+        outcome,
+        result,
+        reason,
+        conflictScope,
+        observations,
+        false,
+        null);
+  }
+
   /** Creates a reply without observations. */
   public WriteReply(
       String session,
@@ -36,6 +68,9 @@ public record WriteReply(
       @Nullable ConflictScope conflictScope) {
     this(session, sequence, status, csn, durability, outcome, result, reason, conflictScope, null);
   }
+
+  /** The outcome and result with which a site acknowledged a write. */
+  public record Prediction(Outcome outcome, @Nullable JsonNode result) {}
 
   /** Who can make the verdict differ from the prediction. */
   public enum ConflictScope {
@@ -65,5 +100,30 @@ public record WriteReply(
 
   public boolean hasVerdict() {
     return status != Status.TENTATIVE;
+  }
+
+  /**
+   * Returns this verdict with {@code differing} as its {@link #predicted}, or unchanged for null.
+   */
+  public WriteReply withPredicted(@Nullable Prediction differing) {
+    return new WriteReply(
+        session,
+        sequence,
+        status,
+        csn,
+        durability,
+        outcome,
+        result,
+        reason,
+        conflictScope,
+        observations,
+        differing != null,
+        differing);
+  }
+
+  /** As in the API, only a verdict's JSON has the field. */
+  @JsonGetter("changed")
+  @Nullable Boolean getChangedField() {
+    return hasVerdict() ? changed : null;
   }
 }

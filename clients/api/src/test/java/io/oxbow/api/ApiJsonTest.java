@@ -25,6 +25,28 @@ final class ApiJsonTest {
   }
 
   @Test
+  void changedVerdictKeepsItsPredictionAloneAndInABatch() throws Exception {
+    String json =
+        """
+        {"session":"s","sequence":1,"status":"committed","csn":9,"outcome":"merged",
+         "result":{"quantity":2},"changed":true,
+         "predicted":{"outcome":"applied","result":{"quantity":5}}}
+        """;
+
+    WriteReply verdict = ApiJson.MAPPER.readValue(json, WriteReply.class);
+    BatchReply batch = ApiJson.MAPPER.readValue("{\"results\":[" + json + "]}", BatchReply.class);
+
+    assertThat(verdict.changed()).isTrue();
+    assertThat(verdict.predicted().result().path("quantity").asInt()).isEqualTo(5);
+    assertThat(batch.results().get(0).write()).isEqualTo(verdict);
+    assertThat(ApiJson.MAPPER.readTree(ApiJson.MAPPER.writeValueAsString(verdict)))
+        .isEqualTo(ApiJson.MAPPER.readTree(json));
+    assertThat(ApiJson.MAPPER.writeValueAsString(verdict.withPredicted(null)))
+        .contains("\"changed\":false")
+        .doesNotContain("predicted");
+  }
+
+  @Test
   void referenceIsASequenceOrAnId() throws Exception {
     String json =
         """

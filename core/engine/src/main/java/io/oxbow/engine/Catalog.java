@@ -454,7 +454,7 @@ public final class Catalog {
             name,
             RETIRED_SITE_PREFIX,
             value == null ? null : SiteRecord.decode(value, version));
-      } else if (name.startsWith(RestoreRecord.KEY_PREFIX) && value != null) {
+      } else if (RestoreRecord.isKeyName(name) && value != null) {
         restores = restores.withRecord(value);
       } else if (name.equals(FeatureVersion.KEY)) {
         featureVersion = FeatureVersion.decode(value);

@@ -1,6 +1,7 @@
 package io.oxbow.engine;
 
 import io.oxbow.engine.value.Values;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
@@ -9,17 +10,45 @@ import java.util.Objects;
  * The {@link Catalog}'s entry for one restore from a backup.
  *
  * @param historyId the history that the restore started
- * @param forkCsn the backup's CSN. Later CSNs below {@link #getStartCsn} name lost commits.
- * @param authorized whether an admin has let the sites follow the history
- * @param recoveryTimeoutSeconds how long the recovery from the sites waits for unreachable nodes;
- *     negative if no admin has started one
+ * @param forkCsn the last CSN that the restore kept. Later CSNs below {@link #getStartCsn} name
+ *     lost commits, if any were issued.
+ * @param authorized whether the sites may follow the history
+ * @param recoveryTimeoutSeconds how long a recovery of release 0.6.0 or earlier waited for
+ *     unreachable nodes; negative if no admin started one
  */
 public record RestoreRecord(
-    int generation, long historyId, long forkCsn, boolean authorized, long recoveryTimeoutSeconds) {
+    int generation,
+    long historyId,
+    long forkCsn,
+    boolean authorized,
+    long recoveryTimeoutSeconds,
+    Kind kind) {
   static final String KEY_PREFIX = "restore/";
 
+  /** Sites of release 0.6.0 ignore this prefix, and so accept their earlier session tokens. */
+  private static final String EXACT_KEY_PREFIX = "start/";
+
+  /** What is known of the commits after the fork point. */
+  public enum Kind {
+    /** Release 0.6.0 or earlier restored, without a {@link StartRecord}. */
+    LEGACY,
+    /** No commit is known to be lost. */
+    EXACT,
+    /** Commits may be lost. Forked nodes resubmit once the record is authorized. */
+    GAP
+  }
+
+  /** A record of kind {@link Kind#LEGACY}. */
   public RestoreRecord(int generation, long historyId, long forkCsn, boolean authorized) {
-    this(generation, historyId, forkCsn, authorized, -1);
+    this(generation, historyId, forkCsn, authorized, -1, Kind.LEGACY);
+  }
+
+  static boolean isKeyName(String name) {
+    return name.startsWith(KEY_PREFIX) || name.startsWith(EXACT_KEY_PREFIX);
+  }
+
+  public boolean isExact() {
+    return kind == Kind.EXACT;
   }
 
   /** Returns whether each site node reports its lost writes before it follows the history. */
@@ -29,15 +58,17 @@ public record RestoreRecord(
 
   /** Returns whether an admin gave up the commits after the fork point. */
   public boolean abandonsLostWrites() {
-    return authorized && !isRecovered();
+    return kind == Kind.LEGACY && authorized && !isRecovered();
   }
 
+  /** Returns this record with the admin's consent to a gap, after which it is not exact. */
   public RestoreRecord authorize() {
-    return new RestoreRecord(generation, historyId, forkCsn, true, recoveryTimeoutSeconds);
+    return new RestoreRecord(
+        generation, historyId, forkCsn, true, recoveryTimeoutSeconds, isExact() ? Kind.GAP : kind);
   }
 
   RestoreRecord withRecovery(long timeoutSeconds) {
-    return new RestoreRecord(generation, historyId, forkCsn, authorized, timeoutSeconds);
+    return new RestoreRecord(generation, historyId, forkCsn, authorized, timeoutSeconds, kind);
   }
 
   /** Returns the execution that stores this record, and has it as its result. */
@@ -50,7 +81,9 @@ public record RestoreRecord(
   }
 
   public RecordKey createKey() {
-    return createKey(generation);
+    return isExact()
+        ? RecordKey.of(Catalog.SYSTEM_PARTITION, EXACT_KEY_PREFIX + generation)
+        : createKey(generation);
   }
 
   public static RecordKey createKey(int generation) {
@@ -58,27 +91,35 @@ public record RestoreRecord(
   }
 
   public byte[] encode() {
-    return Values.fromJava(
-        Map.of(
-            "generation",
-            generation,
-            "history_id",
-            HexFormat.of().toHexDigits(historyId),
-            "fork_csn",
-            forkCsn,
-            "authorized",
-            authorized,
-            "recovery_timeout_seconds",
-            recoveryTimeoutSeconds));
+    Map<String, Object> fields = new HashMap<>();
+    fields.put("generation", generation);
+    fields.put("history_id", HexFormat.of().toHexDigits(historyId));
+    fields.put("fork_csn", forkCsn);
+    fields.put("authorized", authorized);
+    if (kind == Kind.LEGACY) {
+      fields.put("recovery_timeout_seconds", recoveryTimeoutSeconds);
+    } else {
+      // With a negative timeout, a site node of release 0.6.0 would release its forked peers.
+      fields.put("recovery_timeout_seconds", 0);
+      fields.put("exact", isExact());
+    }
+    return Values.fromJava(fields);
   }
 
   public static RestoreRecord decode(byte[] value) {
     var fields = Values.toJavaMap(value);
+    Kind kind =
+        fields.get("exact") instanceof Boolean isExact
+            ? (isExact ? Kind.EXACT : Kind.GAP)
+            : Kind.LEGACY;
     return new RestoreRecord(
         Math.toIntExact((Long) Objects.requireNonNull(fields.get("generation"))),
         HexFormat.fromHexDigitsToLong((String) Objects.requireNonNull(fields.get("history_id"))),
         (Long) Objects.requireNonNull(fields.get("fork_csn")),
         (Boolean) Objects.requireNonNull(fields.get("authorized")),
-        (Long) Objects.requireNonNull(fields.get("recovery_timeout_seconds")));
+        kind == Kind.LEGACY
+            ? (Long) Objects.requireNonNull(fields.get("recovery_timeout_seconds"))
+            : -1,
+        kind);
   }
 }

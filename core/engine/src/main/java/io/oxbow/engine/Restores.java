@@ -22,7 +22,8 @@ public final class Restores {
   public Restores withRecord(byte[] value) {
     RestoreRecord record = RestoreRecord.decode(value);
     NavigableMap<Long, RestoreRecord> records = new TreeMap<>(recordsByStartCsn);
-    records.put(record.getStartCsn(), record);
+    // An exact record keeps its key after a gap has been confirmed, and must not replace that.
+    records.merge(record.getStartCsn(), record, (old, added) -> added.isExact() ? old : added);
     return new Restores(records);
   }
 
@@ -53,6 +54,44 @@ public final class Restores {
       }
     }
     return generations;
+  }
+
+  /**
+   * Returns whether the log of this history leads through the state at {@code csn}, or will once it
+   * has advanced that far. A node, token or cursor for which this is false is <i>forked</i>.
+   */
+  public boolean containsCsn(long csn) {
+    return findFork(csn) == null;
+  }
+
+  /**
+   * Like {@link #containsCsn}, for a node that follows {@code historyId}. It is also false for a
+   * generation that this history lacks, and for another founding. A founded history records no id,
+   * so for a CSN of generation 0 without any restore the caller compares the ids itself.
+   */
+  public boolean containsPosition(long historyId, long csn) {
+    int generation = Histories.getGeneration(csn);
+    RestoreRecord start = recordsByStartCsn.get(Histories.getStartCsn(generation));
+    RestoreRecord latest = findLatest();
+    boolean isAncestor =
+        generation == 0
+            ? latest == null || Histories.haveCommonAncestor(historyId, latest.historyId())
+            : start != null && start.historyId() == historyId;
+    return isAncestor && containsCsn(csn);
+  }
+
+  /** Returns whether the history contains {@code csn}, and every restore since then is exact. */
+  public boolean isExactSince(long csn) {
+    return containsCsn(csn)
+        && recordsByStartCsn.tailMap(csn, false).values().stream().allMatch(RestoreRecord::isExact);
+  }
+
+  /** Returns the last restore that may have lost commits, or null if none may have. */
+  public @Nullable RestoreRecord findLatestInexact() {
+    return recordsByStartCsn.descendingMap().values().stream()
+        .filter(record -> !record.isExact())
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns the restore that lost the commit at {@code csn}, or null if the history holds it. */

@@ -184,10 +184,9 @@ public record Seal(
       List<String> nodes = listNodes(catalog, site.replicaSet());
       Seal seal = readFrom(reader, site.replicaSet());
       long round = arguments.getField("round").getLong(Long.MIN_VALUE, Long.MAX_VALUE);
-      // A restore repeats the numbers of the rounds that it lost, and recovers their markers.
-      boolean precedesRestore =
-          catalog.getRestores().findFirstAfter(write.getAcceptedCsn()) != null;
-      if (nodes.isEmpty() || round != seal.round() || precedesRestore) {
+      // After a gap, the numbers of the lost rounds repeat, and their markers are resubmitted.
+      boolean precedesGap = !catalog.getRestores().isExactSince(write.getAcceptedCsn());
+      if (nodes.isEmpty() || round != seal.round() || precedesGap) {
         return Execution.NO_CHANGE;
       }
       return Execution.createApplied(

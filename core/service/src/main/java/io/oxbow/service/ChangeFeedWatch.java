@@ -28,8 +28,8 @@ final class ChangeFeedWatch {
     this.context = context;
     this.request = request;
     this.responder = responder;
-    // After a restore, a copy may hold lost commits whatever its position.
-    RestoreRecord restore = service.getCatalog().getRestores().findLatest();
+    // After a gap, a copy may hold lost commits whatever its position.
+    RestoreRecord restore = service.getCatalog().getRestores().findLatestInexact();
     sourceId = request.computeSourceId(restore == null ? 0 : restore.historyId());
   }
 

@@ -15,13 +15,16 @@ public final class ForkCheck {
 
   /**
    * Returns the restore that may have lost a write that {@code token} covers, or null. A write that
-   * was tentative when the token was issued may have committed after the fork point.
+   * was tentative when the token was issued is in the log or is resubmitted, except after a restore
+   * of release 0.6.0 or earlier, which may have discarded it.
    */
   public static @Nullable RestoreRecord findFork(Restores restores, SessionToken token) {
     RestoreRecord restore = restores.findFirstAfter(token.csn());
-    return restore != null && (token.csn() > restore.forkCsn() || hasTentativeWrites(token))
+    return restore != null
+            && restore.kind() == RestoreRecord.Kind.LEGACY
+            && hasTentativeWrites(token)
         ? restore
-        : null;
+        : restores.findFork(token.csn());
   }
 
   private static boolean hasTentativeWrites(SessionToken token) {

@@ -127,7 +127,11 @@ final class CommandLogger {
           case DecodedSection.Recovery recovery ->
               List.of(
                   recovery.writes().stream().map(DecodedSection.RecoveredWrite::pending).toList());
-          case DecodedSection.Expiry _, DecodedSection.Indexing _, DecodedSection.Malformed _ ->
+          case DecodedSection.Expiry _,
+              DecodedSection.Indexing _,
+              DecodedSection.Start _,
+              DecodedSection.Inert _,
+              DecodedSection.Malformed _ ->
               List.of();
         };
     VerdictDeltas verdicts = new VerdictDeltas(fromCsn);

@@ -10,6 +10,7 @@ import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecoveredExecutor;
+import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.WriteRefusedException;
@@ -122,6 +123,15 @@ final class CommandPass {
               }
               yield new SectionResult(Status.COMPLETED, 0);
             }
+            case DecodedSection.Start start -> {
+              RestoreRecord restore = start.record().createRestoreRecord(csn);
+              csn = restore.getStartCsn();
+              recorder.setCatalog(
+                  MaintenanceSteps.applyExecution(
+                      records, recorder.getCatalog(), restore.createUpdate(), csn));
+              yield new SectionResult(Status.COMPLETED, 0);
+            }
+            case DecodedSection.Inert _ -> new SectionResult(Status.COMPLETED, 0);
             case DecodedSection.Malformed malformed -> {
               logMalformed(malformed);
               yield new SectionResult(Status.SKIPPED, 0);

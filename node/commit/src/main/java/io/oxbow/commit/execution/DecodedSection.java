@@ -9,6 +9,7 @@ import io.oxbow.engine.Histories;
 import io.oxbow.engine.IndexStep;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.StartRecord;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
 import io.oxbow.replication.Blocks;
@@ -47,6 +48,11 @@ sealed interface DecodedSection {
   record Direct(Source source, List<PendingWrite> writes) implements DecodedSection {}
 
   record Indexing(IndexStep step) implements DecodedSection {}
+
+  record Start(StartRecord record) implements DecodedSection {}
+
+  /** A section that execution passes over. */
+  record Inert() implements DecodedSection {}
 
   record Expiry(List<Effect> replacements) implements DecodedSection {}
 
@@ -136,6 +142,8 @@ sealed interface DecodedSection {
         case DIRECT -> new Direct(source, prepareWrites(section.decodeWrites(), prepare));
         case EXPIRY -> decodeExpiry(input);
         case INDEX -> new Indexing(IndexStep.decode(input));
+        case START -> new Start(StartRecord.decode(input));
+        case DIGEST -> new Inert();
         case RECOVERY -> decodeRecovery(source, RecoveryStep.parseFrom(section.payload()), prepare);
       };
     } catch (InvalidProtocolBufferException | MalformedDataException e) {

@@ -96,7 +96,13 @@ final class MaintenanceSteps {
 
   /** Returns the catalog after the step. */
   static Catalog runIndexStep(WorkingSet records, Catalog catalog, IndexStep step, long csn) {
-    Execution execution = step.execute(catalog, key -> records.readNow(records.getSlot(key)));
+    return applyExecution(
+        records, catalog, step.execute(catalog, key -> records.readNow(records.getSlot(key))), csn);
+  }
+
+  /** Writes the effects of {@code execution} at {@code csn}, and returns the catalog after them. */
+  static Catalog applyExecution(
+      WorkingSet records, Catalog catalog, Execution execution, long csn) {
     for (int index = 0; index < execution.getEffectCount(); index++) {
       records.write(
           records.getSlot(execution.getEffectKey(index)), csn, execution.getEffectValue(index));

@@ -1,6 +1,8 @@
 package io.oxbow.commit.log;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.StartRecord;
 import io.oxbow.engine.Write;
 import io.oxbow.replication.Blocks;
 import io.oxbow.replication.wire.Block;
@@ -10,20 +12,37 @@ import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One entry of the replicated log.
  *
  * @param timeMillis the leader's wall clock, which dates the verdicts for retention
  * @param memoryBytes the limit of its {@code MemoryBudget}, which all members must agree on
- * @param formatVersion 1 or 2 if release 0.1.0 or 0.2.0 logged it; it must keep its effects
+ * @param formatVersion below 4 if release 0.6.0 or earlier logged it; it must keep its effects
  */
 public record Command(
     long timeMillis, long memoryBytes, List<Section> sections, int formatVersion) {
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
+  private static final long START_MEMORY_BYTES = 1 << 20;
 
   public Command(long timeMillis, long memoryBytes, List<Section> sections) {
     this(timeMillis, memoryBytes, sections, FORMAT_VERSION);
+  }
+
+  /** Returns the command with which the generation of {@code record} starts. */
+  public static Command createStart(StartRecord record, long timeMillis) {
+    return new Command(
+        timeMillis,
+        START_MEMORY_BYTES,
+        List.of(new Section(Kind.START, Catalog.HEADQUARTERS, 0, record.encode())));
+  }
+
+  /** Returns the record of a command that starts a generation, or null for any other. */
+  public @Nullable StartRecord findStartRecord() {
+    return sections.size() == 1 && sections.getFirst().kind() == Kind.START
+        ? StartRecord.decode(new ByteReader(sections.getFirst().payload()))
+        : null;
   }
 
   /** What a section's payload is. The index of each constant is its stored code. */
@@ -37,7 +56,11 @@ public record Command(
     /** A {@code RecoveryStep}, whose writes name their own replica sets. */
     RECOVERY,
     /** An {@link io.oxbow.engine.IndexStep}. */
-    INDEX;
+    INDEX,
+    /** A {@link StartRecord}, which is its command's only section. */
+    START,
+    /** A digest of earlier verdicts, which only a replay compares. It takes no CSN. */
+    DIGEST;
 
     private static final List<Kind> BY_CODE = List.of(values());
   }
@@ -53,7 +76,7 @@ public record Command(
                   .<Write>mapMulti((entry, sink) -> entry.decodeWellFormedWrites().forEach(sink))
                   .toList();
           case DIRECT -> decodeDirectWrites(new ByteReader(payload));
-          case EXPIRY, INDEX -> List.of();
+          case EXPIRY, INDEX, START, DIGEST -> List.of();
           case RECOVERY ->
               RecoveryStep.parseFrom(payload).getReplay().getWritesList().stream()
                   .map(report -> Write.wrap(report.getWrite().toByteArray()))
@@ -69,6 +92,7 @@ public record Command(
         case UPLOAD -> Blocks.peekWriteCount(payload);
         case DIRECT -> countDirectWrites(new ByteReader(payload));
         case EXPIRY, INDEX, RECOVERY -> 1;
+        case START, DIGEST -> 0;
       };
     }
 

@@ -3,6 +3,7 @@ package io.oxbow.freight;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.FeatureVersion;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.SiteRecord;
@@ -102,8 +103,8 @@ public final class FreightPack {
 
   /** Builds a catalog with the pack and {@code sites} in memory, for tests and benchmarks. */
   public static Catalog createCatalog(List<SiteRecord> sites) {
-    Catalog catalog = Catalog.EMPTY;
-    long csn = 0;
+    Catalog catalog = FeatureVersion.createFinalizedCatalog();
+    long csn = 1;
     for (WriteRequest request : getRegistrationRequests()) {
       catalog = applyRequest(catalog, request, ++csn);
     }

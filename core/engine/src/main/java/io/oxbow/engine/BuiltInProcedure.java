@@ -49,7 +49,7 @@ abstract class BuiltInProcedure {
     checkArguments(catalog, write);
   }
 
-  /** Returns whether {@link CredentialSelector#checkName} applies. */
+  /** Returns whether {@link CredentialSelector#checkCall} applies. */
   boolean needsKnownCredential() {
     return false;
   }

@@ -30,7 +30,7 @@ final class CatalogProcedures {
 
     /** Returns whether release 0.1.0 logged {@code write}, which must replay with its effects. */
     static boolean isVersion1(Write write) {
-      return write.getFormatVersion() == 1;
+      return !write.hasFeature(WriteFeature.CUTOFFS);
     }
 
     @Override

@@ -192,7 +192,7 @@ public final class ExceptionProcedures {
             && resolution.retrySession() == null
             && (digests.isEmpty() || digests.get(index).equals(formatDigest(resolution)))) {
           effects.put(location.createResolutionKey(), null);
-          if (write.getFormatVersion() >= 3) {
+          if (write.hasFeature(WriteFeature.ATOMIC_RETRIES)) {
             effects.put(location.createPreviousResolutionKey(), resolution.encode());
           }
         }
@@ -246,7 +246,8 @@ public final class ExceptionProcedures {
     Execution executeOnList(String replicaSet, Write write, RecordReader reader) {
       ValueNode arguments = decodeArguments(write);
       String session = arguments.getField("retry_session").getString();
-      if (write.getFormatVersion() >= 3 && ExceptionRetry.parseSessionCsn(session) != 0) {
+      if (write.hasFeature(WriteFeature.ATOMIC_RETRIES)
+          && ExceptionRetry.parseSessionCsn(session) != 0) {
         return Execution.NO_CHANGE;
       }
       RecordKey lockKey = findLocation(replicaSet, arguments, reader).createRetryLockKey();

@@ -33,6 +33,10 @@ record NestedCall(
         WriteRequest.createCall(id.session(), id.sequence(), procedure, args)
             .withVersion(record == null ? 0 : record.version());
     return Write.create(
-        request, caller, caller.sites().getFirst(), enclosing.getAcceptTimeMillis());
+        request,
+        caller,
+        caller.sites().getFirst(),
+        enclosing.getAcceptTimeMillis(),
+        enclosing.getFormatVersion());
   }
 }

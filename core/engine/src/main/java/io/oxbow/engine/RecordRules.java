@@ -4,6 +4,7 @@ import io.oxbow.engine.expression.AbortException;
 import io.oxbow.engine.expression.EvaluationException;
 import io.oxbow.engine.expression.ExecutionLimits;
 import io.oxbow.engine.procedure.Procedure;
+import io.oxbow.engine.procedure.ProgramFeature;
 import io.oxbow.engine.procedure.RuleScope;
 import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.Values;
@@ -25,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class RecordRules implements RecordReader {
   /** A rule sees an inline write as a call of this procedure. */
   private static final String IMPORT_PROCEDURE = "put_records";
-
-  /** Logged writes, whose rules have an earlier program format, must keep their verdicts. */
-  private static final int MIN_REFUNDING_FORMAT_VERSION = 5;
 
   private final Catalog catalog;
   private final Write write;
@@ -91,7 +89,7 @@ final class RecordRules implements RecordReader {
           throw AbortException.createLimitExceeded(
               "the record rules' step count", ExecutionLimits.MAX_RULE_STEPS);
         }
-        if (rule.procedure().getFormatVersion() >= MIN_REFUNDING_FORMAT_VERSION) {
+        if (rule.procedure().hasFeature(ProgramFeature.REFUNDED_RULE_BYTES)) {
           refundReplacedEffects(ruleExecution);
         }
         addEffects(ruleExecution);
@@ -100,13 +98,12 @@ final class RecordRules implements RecordReader {
     return Execution.createSuccess(execution.getOutcome(), execution.getResult(), effects);
   }
 
-  /** Logged writes keep their verdicts, since their rules have a program format below 3. */
   private Execution runRule(
       ProcedureRecord record, byte[] arguments, RecordKey key, Transaction transaction) {
     Procedure rule = record.procedure();
     transaction.restart(this);
     rule.bindArguments(transaction.getFrame(), arguments, 0, arguments.length);
-    if (rule.getFormatVersion() < 3) {
+    if (!rule.hasFeature(ProgramFeature.RULE_CONTEXT)) {
       return transaction.runProcedure(rule);
     }
     transaction.getContext().beginRule(record, key);

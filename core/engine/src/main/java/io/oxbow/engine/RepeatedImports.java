@@ -2,6 +2,7 @@ package io.oxbow.engine;
 
 import io.oxbow.engine.expression.AbortException;
 import io.oxbow.engine.expression.ExecutionLimits;
+import io.oxbow.engine.procedure.ProgramFeature;
 import io.oxbow.engine.procedure.RuleScope;
 import io.oxbow.engine.value.MapValues;
 import java.util.ArrayList;
@@ -16,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * changed such a value, so the rules run on it in a transaction whose effects are discarded.
  */
 final class RepeatedImports {
-  /** Logged writes, whose rules have an earlier program format, must keep their verdicts. */
-  private static final int MIN_RULE_FORMAT_VERSION = 4;
 
   private final Catalog catalog;
   private final Write write;
@@ -71,7 +70,7 @@ final class RepeatedImports {
     for (ProcedureRecord record : catalog.getLatestProcedures()) {
       RuleScope scope = record.procedure().getRule();
       if (scope != null
-          && record.procedure().getFormatVersion() >= MIN_RULE_FORMAT_VERSION
+          && record.procedure().hasFeature(ProgramFeature.REPEATED_IMPORTS)
           && key.getKey().startsWith(scope.prefix())) {
         scopes.add(scope);
       }

@@ -130,7 +130,8 @@ final class RowMapper implements RecordReader {
   }
 
   private void checkLimits(Write write, int entryCount, long maxByteCount, long maxCostSteps) {
-    boolean hasTooManyEntries = entryCount > MAX_ENTRY_EFFECTS && write.getFormatVersion() >= 3;
+    boolean hasTooManyEntries =
+        entryCount > MAX_ENTRY_EFFECTS && write.hasFeature(WriteFeature.INDEX_ENTRY_LIMIT);
     boolean isWithinLimits =
         !hasTooManyEntries
             && readByteCount <= maxByteCount
@@ -162,7 +163,7 @@ final class RowMapper implements RecordReader {
   }
 
   private boolean mayAffectBody(Write write, RecordKey key, byte @Nullable [] record) {
-    if (write.getFormatVersion() == 1) {
+    if (!write.hasFeature(WriteFeature.SPLIT_RECORDS)) {
       // A command that release 0.1.0 logged must read and store the same rows again.
       return findKey(key) >= 0 && SplitRecords.isHead(key, readRow(key));
     }

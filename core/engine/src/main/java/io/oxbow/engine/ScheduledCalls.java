@@ -308,7 +308,7 @@ public final class ScheduledCalls {
      */
     private static WriteId getNestedId(Write write) {
       String key = getKey(write).getKey();
-      return write.getFormatVersion() >= 3
+      return write.hasFeature(WriteFeature.STABLE_SCHEDULED_IDS)
           ? new WriteId("schedule." + key.substring(key.lastIndexOf('/') + 1), 1)
           : NestedCall.getId(write);
     }

@@ -41,7 +41,7 @@ public record SiteHistory(
    * without a trace. After a restore, it can instead be of a site that the backup lacked.
    */
   boolean isOfEarlierSite(Write write) {
-    return write.getFormatVersion() == 1
+    return !write.hasFeature(WriteFeature.CUTOFFS)
         && registrationCsn > 0
         && Histories.getGeneration(registrationCsn) == 0;
   }

@@ -9,6 +9,7 @@ import io.oxbow.engine.expression.RecordAccess;
 import io.oxbow.engine.procedure.Completion;
 import io.oxbow.engine.procedure.PartitionNames;
 import io.oxbow.engine.procedure.Procedure;
+import io.oxbow.engine.procedure.ProgramFeature;
 import io.oxbow.engine.value.CounterShift;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.RecordHead;
@@ -52,9 +53,6 @@ final class Transaction implements RecordAccess {
 
   /** A counter's length affects the cost, so a traced execution must be far from every limit. */
   private static final int MAX_TRACED_STEPS = 10_000;
-
-  /** Programs of an earlier format keep their limit of records and the cost of finding one. */
-  private static final int MIN_HASHING_FORMAT_VERSION = 5;
 
   /** Beyond this many entries, a later program finds them by hash, at the cost of this many. */
   private static final int MAX_SEARCHED_ENTRIES = 32;
@@ -147,7 +145,7 @@ final class Transaction implements RecordAccess {
 
   /** Runs the body of {@code procedure}, whose arguments are bound. */
   Execution runProcedure(Procedure procedure) {
-    hashesEntries = procedure.getFormatVersion() >= MIN_HASHING_FORMAT_VERSION;
+    hashesEntries = procedure.hasFeature(ProgramFeature.HASHED_ENTRIES);
     Completion completion = procedure.run(frame);
     frame.checkColdCost();
     return switch (completion) {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * context:    presence flags, [accepted CSN], [awaited CSN], [link], [retry],
  *             [first site], [observed values]
  * prediction: 0 or outcome code + 1, then the result or the binding reason
+ * extensions: a tag and bytes for each present {@link WriteExtension}, by ascending tag
  * </pre>
  *
  * <p>A field in brackets is present only if its flag is set. Version 1 has no required ids and no
@@ -41,7 +42,10 @@ public final class Write {
   /** The most writes of other sessions that a write requires, and the most that it skips. */
   public static final int MAX_REFERENCE_COUNT = 1024;
 
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
+
+  /** The last version that a site of the previous release can read. */
+  private static final int PREVIOUS_FORMAT_VERSION = 4;
 
   // Flags of the content.
   private static final int REJECT_ON_PREDICTED_CONFLICT = 1;
@@ -151,6 +155,7 @@ public final class Write {
         hasField(HAS_OBSERVED) ? reader.skip(reader.readLength()) : reader.getPosition();
     predictionStart = reader.getPosition();
     skipPrediction(reader);
+    skipExtensions(reader, formatVersion);
 
     checkRange("role", roleRank, ROLES_BY_RANK.length - 1);
     checkRange(
@@ -236,12 +241,26 @@ public final class Write {
     return isFallback;
   }
 
+  /** Returns the newest format version that every node with {@code catalog} can read. */
+  public static int selectFormatVersion(Catalog catalog) {
+    return catalog.isUpgradeFinalized() ? FORMAT_VERSION : PREVIOUS_FORMAT_VERSION;
+  }
+
+  /** Encodes {@code request} in the newest format version. */
+  public static Write create(
+      WriteRequest request, Caller caller, String site, long acceptTimeMillis) {
+    return create(request, caller, site, acceptTimeMillis, FORMAT_VERSION);
+  }
+
   /**
    * Encodes {@code request} as given, with no prediction. Nodes call {@link WriteValidator}, which
    * first checks the request and resolves its procedure version.
+   *
+   * @param formatVersion from {@link #selectFormatVersion}; a lower one counts as the lowest of
+   *     those
    */
   public static Write create(
-      WriteRequest request, Caller caller, String site, long acceptTimeMillis) {
+      WriteRequest request, Caller caller, String site, long acceptTimeMillis, int formatVersion) {
     byte[] session = SessionKey.encodeNames(caller.principal(), request.session());
     ByteWriter writer =
         new ByteWriter(
@@ -250,7 +269,7 @@ public final class Write {
                 + session.length
                 + caller.credentialId().length()
                 + request.args().length);
-    writer.writeByte(FORMAT_VERSION);
+    writer.writeByte(Math.max(formatVersion, PREVIOUS_FORMAT_VERSION));
     writer.writeByte(caller.role().getRank());
     writer.writeString(site);
     writer.writeBytes(session);
@@ -316,6 +335,42 @@ public final class Write {
     return wrap(encoded, 0, encoded.length);
   }
 
+  /** Returns a copy with {@code content} for {@code extension}, which this write lacks so far. */
+  public Write withExtension(WriteExtension extension, byte[] content) {
+    Invariants.check(
+        hasFeature(WriteFeature.EXTENSIONS) && findExtension(extension) == null,
+        "%s cannot take the extension %s",
+        this,
+        extension);
+    int position = findExtensionStart(extension.tag);
+    ByteWriter writer =
+        new ByteWriter(getLength() + 1 + ByteWriter.computeBytesLength(content.length));
+    writer.writeRaw(buffer, start, position - start);
+    writer.writeByte(extension.tag);
+    writer.writeBytes(content);
+    writer.writeRaw(buffer, position, end - position);
+    return new Write(this, writer.getBuffer(), 0);
+  }
+
+  /** Returns a copy of the content of {@code extension}, or null if it is absent. */
+  public byte @Nullable [] findExtension(WriteExtension extension) {
+    int position = findExtensionStart(extension.tag);
+    return position < end && buffer[position] == extension.tag
+        ? createReader(position + 1).readBytes()
+        : null;
+  }
+
+  /** Returns the offset of the first extension whose tag is at least {@code tag}, or the end. */
+  private int findExtensionStart(int tag) {
+    ByteReader reader = createReader(predictionStart);
+    // The prediction has the shape of an extension: one byte, and bytes after their length.
+    do {
+      var _ = reader.readByte();
+      reader.skip(reader.readLength());
+    } while (reader.hasRemaining() && buffer[reader.getPosition()] < tag);
+    return reader.getPosition();
+  }
+
   /** Returns the site that first acknowledged the write, as far as its client has said. */
   String getFirstSite() {
     return hasField(HAS_FIRST_SITE) ? createReader(firstSiteStart).readString() : getSite();
@@ -329,17 +384,20 @@ public final class Write {
   private Write copyWith(
       byte @Nullable [] observed, int predictionCode, byte @Nullable [] payload) {
     byte[] payloadBytes = payload == null ? NO_BYTES : payload;
+    int extensionsStart = findExtensionStart(0);
     ByteWriter writer =
         new ByteWriter(
             predictionStart
                 - start
                 + (observed == null ? 0 : ByteWriter.computeBytesLength(observed.length))
                 + 1
-                + ByteWriter.computeBytesLength(payloadBytes.length));
+                + ByteWriter.computeBytesLength(payloadBytes.length)
+                + end
+                - extensionsStart);
     writer.writeRaw(buffer, start, predictionStart - start);
     if (observed != null) {
       Invariants.check(
-          getFormatVersion() > 1 && !hasField(HAS_OBSERVED),
+          hasFeature(WriteFeature.CONTEXT) && !hasField(HAS_OBSERVED),
           "%s cannot take observed values",
           this);
       writer.getBuffer()[contextStart - start] = (byte) (contextFlags | HAS_OBSERVED);
@@ -347,6 +405,7 @@ public final class Write {
     }
     writer.writeByte(predictionCode);
     writer.writeBytes(payloadBytes);
+    writer.writeRaw(buffer, extensionsStart, end - extensionsStart);
     return new Write(this, writer.getBuffer(), observed == null ? 0 : observed.length);
   }
 
@@ -361,9 +420,12 @@ public final class Write {
     return predictionStart;
   }
 
-  /** Returns 1, 2, 3 or 4 for a write that release 0.1.0, 0.2.0, 0.3.0 or this one accepted. */
   public int getFormatVersion() {
     return buffer[start];
+  }
+
+  public boolean hasFeature(WriteFeature feature) {
+    return feature.isEnabledIn(getFormatVersion());
   }
 
   /** Returns the CSN of the accepting node's published view, or 0 in format version 1. */
@@ -691,8 +753,18 @@ public final class Write {
       ValueValidator.validate(
           reader.getBuffer(), payloadStart, reader.getPosition(), Values.MAX_DEPTH);
     }
-    if (reader.hasRemaining()) {
-      throw new MalformedDataException("write is followed by trailing bytes");
+  }
+
+  private static void skipExtensions(ByteReader reader, int formatVersion) {
+    for (int previousTag = 0; reader.hasRemaining(); ) {
+      int tag = reader.readByte();
+      if (tag <= previousTag
+          || tag > WriteExtension.MAX_TAG
+          || !WriteFeature.EXTENSIONS.isEnabledIn(formatVersion)) {
+        throw new MalformedDataException("write is followed by trailing bytes");
+      }
+      reader.skip(reader.readLength());
+      previousTag = tag;
     }
   }
 

@@ -253,7 +253,8 @@ final class WriteContext implements WriteAccess {
   public void addException(Frame frame, int site, int reason) {
     // No expression can test for a string, so another type counts as an unknown site.
     String replicaSet =
-        getWrite().getFormatVersion() >= 4 && !Encoding.isString(frame.getTag(site))
+        getWrite().hasFeature(WriteFeature.UNTYPED_EXCEPTION_SITE)
+                && !Encoding.isString(frame.getTag(site))
             ? null
             : findReplicaSet(frame.getString(site));
     if (causeCounts.merge(replicaSet, 1, Integer::sum) <= ExecutionLimits.MAX_CAUSES) {
@@ -324,7 +325,7 @@ final class WriteContext implements WriteAccess {
    */
   static boolean hasPartition(Catalog catalog, Write write, String name) {
     return !write.getSite().equals(Catalog.HEADQUARTERS)
-        || write.getFormatVersion() == 1
+        || !write.hasFeature(WriteFeature.PARTITION_EXISTS_CHECK)
         || catalog.hasPartition(name);
   }
 

@@ -200,8 +200,7 @@ public final class WriteExecutor {
       checkRole(write, Role.ADMIN);
       Procedure procedure = linkInline(write);
       procedure.bindArguments(transaction.getFrame(), NO_ARGUMENTS, 0, NO_ARGUMENTS.length);
-      // Release 0.2.0 ran no rules, and its logged writes must keep their effects.
-      if (write.getFormatVersion() < 3 || !RecordRules.hasRules(catalog)) {
+      if (!write.hasFeature(WriteFeature.INLINE_RULES) || !RecordRules.hasRules(catalog)) {
         return transaction.runProcedure(procedure);
       }
       rows.enableJoins();
@@ -238,7 +237,7 @@ public final class WriteExecutor {
    */
   private Execution runRetry(
       Catalog catalog, Write write, ProcedureRecord record, RecordReader reader) {
-    if (write.getFormatVersion() >= 4
+    if (write.hasFeature(WriteFeature.PRESENT_STATE_RETRIES)
         && write.getPredictedOutcome() == null
         && write.getObserved() != null) {
       context.observePresentState();

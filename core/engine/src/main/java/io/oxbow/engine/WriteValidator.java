@@ -84,7 +84,9 @@ public final class WriteValidator {
       throws WriteRefusedException {
     Function<WriteRequest, Write> createWrite =
         resolved -> {
-          Write write = Write.create(resolved, caller, site, acceptTimeMillis);
+          Write write =
+              Write.create(
+                  resolved, caller, site, acceptTimeMillis, Write.selectFormatVersion(catalog));
           return firstAcceptance == null ? write : firstAcceptance.applyTo(write, catalog, caller);
         };
     checkCaller(catalog, caller, site);

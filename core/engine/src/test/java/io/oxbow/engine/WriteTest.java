@@ -42,6 +42,25 @@ class WriteTest {
   }
 
   @Test
+  void anExtensionSurvivesAPredictionAndIsNotContent() {
+    byte[] content = new byte[200];
+    Write extended =
+        Write.wrap(
+            write
+                .withExtension(WriteExtension.CHOICE, content)
+                .withPrediction(Execution.DEFERRED)
+                .getEncoded());
+
+    assertThat(extended.findExtension(WriteExtension.CHOICE)).isEqualTo(content);
+    assertThat(extended.getPredictedOutcome()).isEqualTo(Outcome.DEFERRED);
+    assertThat(extended.getContentHash()).isEqualTo(write.getContentHash());
+    assertThat(write.findExtension(WriteExtension.CHOICE)).isNull();
+    byte[] version4 = extended.getEncoded().clone();
+    version4[0] = 4;
+    assertThatThrownBy(() -> Write.wrap(version4)).hasMessageContaining("trailing bytes");
+  }
+
+  @Test
   void version1IsReadWithTheSameContentHash() {
     String fields =
         "0001610f7363616e6e65720073657373696f6e097363616e6e65722d3107"
@@ -49,7 +68,7 @@ class WriteTest {
             + "0300d00fd209";
     Write stored = Write.wrap(HexFormat.of().parseHex("01" + fields + "0000"));
 
-    assertThat(HexFormat.of().formatHex(write.getEncoded())).isEqualTo("04" + fields + "000000");
+    assertThat(HexFormat.of().formatHex(write.getEncoded())).isEqualTo("05" + fields + "000000");
     assertThat(write.getContentHash())
         .isEqualTo(stored.getContentHash())
         .isEqualTo(-8039421063212993466L);

@@ -168,6 +168,10 @@ public final class Procedure {
     return formatVersion;
   }
 
+  public boolean hasFeature(ProgramFeature feature) {
+    return feature.isEnabledIn(formatVersion);
+  }
+
   public boolean hasObservations() {
     return Arrays.stream(body).anyMatch(Statement.Observation.class::isInstance);
   }

@@ -2,6 +2,7 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.log.Command;
+import io.oxbow.commit.log.CommandFeature;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.Catalog;
@@ -144,7 +145,7 @@ final class CommandJob {
     return new CommandPass(
         records,
         runner,
-        new StepBudget(/* isEnforced= */ formatVersion > 1),
+        new StepBudget(CommandFeature.STEP_BUDGET.isEnabledIn(formatVersion)),
         sessions,
         new DecisionRecorder(
             records,

@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.commit.log.CommandFeature;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.ArgumentPartitions;
@@ -156,7 +157,7 @@ final class CommandSessions {
    * @param used the partitions that the write has used; null or empty if it has not run
    */
   void markPartitions(CommandWrite write, @Nullable List<String> used, Catalog catalog) {
-    if (commandVersion >= 3) {
+    if (CommandFeature.USED_PARTITION_MARKS.isEnabledIn(commandVersion)) {
       List<String> partitions =
           used == null || used.isEmpty() ? listPossiblePartitions(write.getWrite(), catalog) : used;
       for (int index = 0; index < partitions.size(); index++) {

@@ -1,6 +1,7 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.cache.Prefetching;
+import io.oxbow.commit.log.CommandFeature;
 import io.oxbow.engine.ArgumentPartitions;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionIndex;
@@ -167,7 +168,8 @@ final class CommandWriteRunner implements RecordReader {
   /** An older command must read what it did at the members that have flushed it. */
   @Override
   public boolean holdsPartition(RecordKey key) {
-    return commandVersion >= 3 || !ExceptionIndex.isIndexKey(key);
+    return CommandFeature.EXCEPTION_INDEX.isEnabledIn(commandVersion)
+        || !ExceptionIndex.isIndexKey(key);
   }
 
   /** Defers the write while speculating, so that it runs in its turn. */

@@ -5,6 +5,7 @@ import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.WriteFeature;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -115,7 +116,7 @@ final class ConflictComponents {
   private static boolean isSelfContained(
       PendingWrite pending, Execution execution, Catalog catalog) {
     return catalog.equals(pending.catalog)
-        && pending.formatVersion > 1
+        && WriteFeature.OPEN_SEQUENCES.isEnabledIn(pending.formatVersion)
         && (pending.link == null || pending.link.skipped().isEmpty())
         && pending.requiredIds.isEmpty()
         && pending.excessSteps == 0

@@ -1,6 +1,7 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.DecodedSection.Source;
+import io.oxbow.commit.log.CommandFeature;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Catalog;
@@ -78,7 +79,7 @@ final class ExceptionWriter {
       resolveIfRedundant(source, write, verdict);
     }
     // What a supervisor did about one verdict does not apply to another.
-    if (commandVersion >= 3
+    if (CommandFeature.EXCEPTION_INDEX.isEnabledIn(commandVersion)
         && write instanceof PendingWrite pending
         && pending.isRecovered
         && (pending.previousVerdict == null
@@ -103,7 +104,7 @@ final class ExceptionWriter {
   /** Lists a write that did not run because its sequence was used, once in each replica set. */
   void addRejectedDuplicate(Source source, PendingWrite duplicate, Verdict rejection) {
     long csn = rejection.csn();
-    if (commandVersion >= 3) {
+    if (CommandFeature.EXCEPTION_INDEX.isEnabledIn(commandVersion)) {
       String id = ExceptionIndex.computeId(duplicate.write, Outcome.CONFLICT);
       indexPreviousCsn(source.replicaSet(), duplicate, id, csn);
       if (readListing(id).csnsBySet().containsKey(source.replicaSet()) || isRetried(id)) {
@@ -136,7 +137,7 @@ final class ExceptionWriter {
     ExceptionRecord record = new ExceptionRecord(write, shown, List.of());
     List<String> replicaSets = new ArrayList<>(session.getReplicaSets());
     replicaSets.addFirst(source.replicaSet());
-    if (commandVersion < 3) {
+    if (!CommandFeature.EXCEPTION_INDEX.isEnabledIn(commandVersion)) {
       if (!duplicate.isRecovered
           && write.differsFromPrediction(shown.outcome(), shown.detail())
           && write.differsFromPrediction(first.outcome(), first.detail())

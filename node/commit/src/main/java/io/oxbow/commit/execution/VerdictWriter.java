@@ -1,6 +1,7 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.DecodedSection.Source;
+import io.oxbow.commit.log.CommandFeature;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Catalog;
@@ -99,7 +100,8 @@ final class VerdictWriter {
   /** Gives replica sets their copies of a write that has run a scheduled call. */
   void addScheduledRun(
       Catalog catalog, PendingWrite pending, Execution execution, Verdict verdict) {
-    if (commandVersion < 3 || !RecoveredExecutor.isScheduledRun(pending.write)) {
+    if (!CommandFeature.RECOVERY_RECORDS.isEnabledIn(commandVersion)
+        || !RecoveredExecutor.isScheduledRun(pending.write)) {
       return;
     }
     for (ScheduledRuns keeper :
@@ -126,7 +128,9 @@ final class VerdictWriter {
             shape.outcome(),
             write.detail,
             write.contentHash,
-            commandVersion > 1 ? shape.partitions() : null);
+            CommandFeature.VERDICT_PARTITIONS.isEnabledIn(commandVersion)
+                ? shape.partitions()
+                : null);
     var _ = appendVerdict(source, write, record, verdict);
     addExceptions(
         source, write, verdict, shape.hasFlag(HintFormat.WRITE_IS_MISPREDICTED), List.of());
@@ -175,7 +179,7 @@ final class VerdictWriter {
               Map.of("csn", first.csn()));
       verdict = createVerdict(pending, rejection, csn);
       exceptions.addRejectedDuplicate(source, pending, verdict);
-    } else if (first == null && commandVersion > 1) {
+    } else if (first == null && CommandFeature.CHECKED_DUPLICATES.isEnabledIn(commandVersion)) {
       // A look-up answers "expired", since this may as well be a retry of a committed write.
       Execution unverifiable =
           Execution.createConflict(
@@ -187,12 +191,15 @@ final class VerdictWriter {
       exceptions.addRejectedDuplicate(source, pending, createVerdict(pending, unverifiable, csn));
     } else if (first != null
         && ownRun == null
-        && commandVersion > 1
+        && CommandFeature.CHECKED_DUPLICATES.isEnabledIn(commandVersion)
         && !(CommandWriteRunner.isAcceptedBy(catalog, pending.write, source.replicaSet())
             && isReadableAtSite(catalog, pending, first))) {
       verdict = first.withholdDetail();
     }
-    if (first != null && verdict != null && verdict.csn() == first.csn() && commandVersion > 1) {
+    if (first != null
+        && verdict != null
+        && verdict.csn() == first.csn()
+        && CommandFeature.CHECKED_DUPLICATES.isEnabledIn(commandVersion)) {
       // The set's own run may have a withheld result, which differs from every prediction.
       Verdict complete =
           isMispredicted(pending, verdict) ? findFirstVerdict(pending, record) : null;
@@ -205,13 +212,14 @@ final class VerdictWriter {
         exceptions.addCopyException(catalog, source, pending, record, complete, verdict, csn);
       }
       // The write is listed only once, so this set may have no exception that shows the verdict.
-      if (commandVersion >= 3 && UnpredictedVerdicts.isUnpredicted(pending.write, verdict)) {
+      if (CommandFeature.RECOVERY_RECORDS.isEnabledIn(commandVersion)
+          && UnpredictedVerdicts.isUnpredicted(pending.write, verdict)) {
         RecordKey key = new UnpredictedVerdicts(source.replicaSet()).createKey(pending.write);
         writeRecord(key, csn, UnpredictedVerdicts.encodeVerdict(verdict));
       }
     }
     // A recovery also meets a write's first copy as a duplicate, if the archive has it too.
-    if (commandVersion >= 3
+    if (CommandFeature.RECOVERY_RECORDS.isEnabledIn(commandVersion)
         && ownRun != null
         && first != null
         && (!pending.isRecovered || pending.isLaterCopy)) {
@@ -282,7 +290,7 @@ final class VerdictWriter {
         execution.getOutcome(),
         execution.getDetail(),
         pending.contentHash,
-        commandVersion > 1 ? partitions : null);
+        CommandFeature.VERDICT_PARTITIONS.isEnabledIn(commandVersion) ? partitions : null);
   }
 
   private OpenRun extendRun(Source source, CommandWrite pending, boolean expired, long csn) {

@@ -275,6 +275,7 @@ public final class CallScheduler {
     long acknowledgedSequence = lane.lastSequence;
     long csn = components.state().getApplied().csn();
     long nowMillis = environment.getClock().getWallClockMillis();
+    int formatVersion = Write.selectFormatVersion(components.state().getApplied().catalog());
     ByteWriter payload = new ByteWriter(192 * keys.size());
     for (RecordKey key : keys) {
       WriteRequest request =
@@ -282,7 +283,8 @@ public final class CallScheduler {
               .withAcknowledgedSequence(acknowledgedSequence)
               .withCsns(csn, 0);
       payload.writeBytes(
-          Write.create(request, CALLER, Catalog.HEADQUARTERS, nowMillis).getEncoded());
+          Write.create(request, CALLER, Catalog.HEADQUARTERS, nowMillis, formatVersion)
+              .getEncoded());
     }
     busySites.add(site);
     components

@@ -53,7 +53,13 @@ public final class SealMarkers {
       WriteRequest request =
           seal.createMarker(sessionKey.getSession(), sequence, identity.nodeName())
               .withCsns(prefix.getCsn(), 0);
-      Write marker = Write.create(request, caller, site.name(), clock.getWallClockMillis());
+      Write marker =
+          Write.create(
+              request,
+              caller,
+              site.name(),
+              clock.getWallClockMillis(),
+              Write.selectFormatVersion(catalog));
       replica.acceptWrite(
           session, marker, replica.predictWrite(marker), /* followsInsertion= */ false);
       replica.closeEntry();

@@ -6,6 +6,7 @@ import io.oxbow.engine.FirstAcceptance;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteFeature;
 import io.oxbow.replay.Prediction;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictRun;
@@ -110,7 +111,7 @@ public final class WriteLookup {
                 published.findFallbackPrediction(session.getKey(), sequence), first)
             : first;
     // Earlier releases reported each binding conflict at once, so its client has acted on it.
-    boolean wasReported = write.getFormatVersion() < 3;
+    boolean wasReported = !write.hasFeature(WriteFeature.CONFIRMED_CONFLICTS);
     // The client of such a write takes any conflict for final.
     boolean isUnconfirmed =
         current.outcome() == Outcome.CONFLICT

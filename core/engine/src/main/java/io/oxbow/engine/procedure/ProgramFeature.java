@@ -1,0 +1,26 @@
+package io.oxbow.engine.procedure;
+
+/**
+ * What each format version of a {@link Procedure}'s program enables. A registered version must keep
+ * its verdicts, so a change of an operator, its semantics or its metering gets a constant here.
+ */
+public enum ProgramFeature {
+  /** A record rule has observations of its own, and its evaluation errors name the record. */
+  RULE_CONTEXT(3),
+  /** A record rule takes part in recognizing a repeated import. */
+  REPEATED_IMPORTS(4),
+  /** Beyond the first few, the used records are found by hash, and twice as many are allowed. */
+  HASHED_ENTRIES(5),
+  /** A value that a record rule replaces no longer counts towards the rules' byte limit. */
+  REFUNDED_RULE_BYTES(5);
+
+  private final int firstVersion;
+
+  ProgramFeature(int firstVersion) {
+    this.firstVersion = firstVersion;
+  }
+
+  boolean isEnabledIn(int formatVersion) {
+    return formatVersion >= firstVersion;
+  }
+}

@@ -1,0 +1,33 @@
+package io.oxbow.commit.log;
+
+/**
+ * What each format version of a {@link Command} enables. A member that executes a logged command
+ * again must produce the effects that the other members have stored, so a change of those effects
+ * gets a constant here. Releases 0.1.0, 0.2.0 and 0.6.0 logged versions 1, 2 and 3.
+ */
+public enum CommandFeature {
+  /** A replica set's costly writes interrupt its section. */
+  STEP_BUDGET(2),
+  /** A verdict lists the partitions that its detail may show. */
+  VERDICT_PARTITIONS(2),
+  /**
+   * A duplicate is listed if it is unverifiable or mispredicted, and its detail can be withheld.
+   */
+  CHECKED_DUPLICATES(2),
+  /** A write leaves a session mark in each partition that it used, not only in changed ones. */
+  USED_PARTITION_MARKS(3),
+  /** The partition {@code _exceptions} records where each write is listed. */
+  EXCEPTION_INDEX(3),
+  /** Replica sets get scheduled runs, marks of copies and unpredicted verdicts. */
+  RECOVERY_RECORDS(3);
+
+  private final int firstVersion;
+
+  CommandFeature(int firstVersion) {
+    this.firstVersion = firstVersion;
+  }
+
+  public boolean isEnabledIn(int commandVersion) {
+    return commandVersion >= firstVersion;
+  }
+}

@@ -91,3 +91,5 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 | --- | --- | --- |
 | Tests that revoke a client, and the simulator's `PermissionChanges` | They name the former default | `revoke` has no default for pending writes |
 | `ExceptionApiTest`, `CommandLineTest`, `InterfaceFidelityTest` | They pass a digest with a filter, and check the refusal without one | A filter needs a digest |
+| `CommandLineTest`'s rerun and `BookingImportTest`'s resumed move | The obstacle appears between the import's check and its first write, through `InterceptingProxy`. The move's error names the day that exists, not its booking | The check now refuses such a file before it sends anything |
+| `BookingImportTest`'s files without versions, `ChunkUploaderTest` | They overwrite explicitly | An import only creates by default |

@@ -24,7 +24,8 @@ public final class PutRecords extends BuiltInProcedure {
       Map<String, byte[]> records,
       Map<String, byte[]> expectedDigests,
       boolean allowUnknownPartition,
-      boolean keepOtherFields) {
+      boolean keepOtherFields,
+      boolean createOnly) {
     static Arguments decode(Write write) {
       Map<String, byte[]> fields = MapValues.splitMap(write.getArgs());
       return new Arguments(
@@ -32,7 +33,8 @@ public final class PutRecords extends BuiltInProcedure {
           MapValues.splitMap(fields.getOrDefault("records", NULL)),
           MapValues.splitMap(fields.getOrDefault("expected_digests", NULL)),
           fields.getOrDefault("allow_unknown_partition", NULL)[0] == Encoding.TRUE,
-          fields.getOrDefault("keep_other_fields", NULL)[0] == Encoding.TRUE);
+          fields.getOrDefault("keep_other_fields", NULL)[0] == Encoding.TRUE,
+          fields.getOrDefault("create_only", NULL)[0] == Encoding.TRUE);
     }
   }
 
@@ -44,7 +46,8 @@ public final class PutRecords extends BuiltInProcedure {
         {"partition": "partition", "records": "object",
          "expected_digests": {"type": "object", "optional": true},
          "allow_unknown_partition": {"type": "bool", "optional": true},
-         "keep_other_fields": {"type": "bool", "optional": true}}
+         "keep_other_fields": {"type": "bool", "optional": true},
+         "create_only": {"type": "bool", "optional": true}}
         """);
   }
 
@@ -77,6 +80,10 @@ public final class PutRecords extends BuiltInProcedure {
         && !WriteContext.hasPartition(catalog, write, arguments.partition())) {
       throw PartitionNames.createUnknownError("args.partition", arguments.partition());
     }
+    if (arguments.createOnly() && !write.getSite().equals(Catalog.HEADQUARTERS)) {
+      FeatureVersion.requireFinalized(
+          catalog, "args.create_only", "an import at a site without --overwrite");
+    }
     arguments.records().forEach(PutRecords::checkRecord);
     if (!arguments.records().keySet().containsAll(arguments.expectedDigests().keySet())) {
       throw new InvalidFieldException("args.expected_digests", "has a key that records lacks");
@@ -99,20 +106,30 @@ public final class PutRecords extends BuiltInProcedure {
       RecordKey key = RecordKey.of(arguments.partition(), record.getKey());
       byte[] expectedDigest = arguments.expectedDigests().get(record.getKey());
       byte[] current =
-          expectedDigest != null || arguments.keepOtherFields() ? meteredReader.read(key) : null;
+          expectedDigest != null || arguments.keepOtherFields() || arguments.createOnly()
+              ? meteredReader.read(key)
+              : null;
       byte[] value = record.getValue()[0] == Encoding.NULL ? null : record.getValue();
       if (arguments.keepOtherFields() && current != null && value != null) {
         value = mergeFields(current, value);
         checkRecord(record.getKey(), value);
       }
-      if (expectedDigest != null && !hasDigest(current, expectedDigest)) {
+      boolean isUnexpected =
+          expectedDigest == null
+              ? arguments.createOnly() && current != null
+              : !hasDigest(current, expectedDigest);
+      if (isUnexpected) {
         if (repetitions.isAlreadyStored(key, value, current)) {
           continue;
         }
-        return Execution.createConflict(
-            "record_changed",
-            key + (current == null ? " was deleted" : " was changed") + " after it was read",
-            Map.of("partition", arguments.partition(), "key", record.getKey()));
+        Map<String, String> details =
+            Map.of("partition", arguments.partition(), "key", record.getKey());
+        return expectedDigest == null
+            ? Execution.createConflict("record_exists", key + " exists with another value", details)
+            : Execution.createConflict(
+                "record_changed",
+                key + (current == null ? " was deleted" : " was changed") + " after it was read",
+                details);
       }
       effects.put(key, value);
     }

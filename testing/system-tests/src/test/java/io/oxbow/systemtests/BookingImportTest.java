@@ -41,7 +41,7 @@ class BookingImportTest {
         "cluster start --dir %s --jvm-option hq=%s --jvm-option sites=%s --sites 1 --base-port 0",
         directory, TestClusters.QUICK_START_OPTION, TestClusters.QUICK_START_OPTION);
     runForJson(
-        "write put_site site=imports subscriptions=[] writable_partitions=[\"versions\",\"plain\",\"overwrite\",\"fields\",\"stale\",\"resumed\",\"cancelled\"] --dir %s",
+        "write put_site site=imports subscriptions=[] writable_partitions=[\"checked\",\"versions\",\"plain\",\"overwrite\",\"fields\",\"stale\",\"resumed\",\"cancelled\"] --dir %s",
         directory);
   }
 
@@ -52,7 +52,7 @@ class BookingImportTest {
 
   /** Each booking takes the hour of its neighbour, and those of the first dock go to a new one. */
   @ParameterizedTest
-  @CsvSource({"versions,''", "plain,''", "overwrite,' --overwrite'"})
+  @CsvSource({"versions,''", "plain,' --overwrite'", "overwrite,' --overwrite'"})
   void importMovesMoreBookingsThanAChunkHolds(String partition, String option) throws Exception {
     int dockCount = 60;
     importRecords(partition, createRecords(dockCount, "D0", 0));
@@ -109,7 +109,7 @@ class BookingImportTest {
     Map<String, ObjectNode> before = exportValues("stale");
     Path file = writeRecords("stale", createRecords(1, "D", 1));
 
-    assertThat(runForError("import %s --dir %s", file, directory))
+    assertThat(runForError("import %s --overwrite --dir %s", file, directory))
         .contains("would lose the entry of booking later");
     assertThat(exportValues("stale")).isEqualTo(before);
   }
@@ -119,8 +119,10 @@ class BookingImportTest {
     bookDock("resumed", "a", "D1", 0);
     bookDock("resumed", "b", "D2", 0);
     Path file = writeMoves("resumed", Map.of("a", "D3", "b", "D4"));
-    bookDock("resumed", "blocker", "D4", 0);
-    assertThat(runForError(CSV_IMPORT, file, directory)).contains("booking blocker");
+    assertThat(
+            Commands.runInterceptedImport(
+                CSV_IMPORT, file, directory, () -> bookDock("resumed", "blocker", "D4", 0)))
+        .contains("dock/D4/2027-03-01 exists");
     assertThat(exportValues("resumed")).doesNotContainKey("dock/D1/2027-03-01");
     cancelBooking("resumed", "blocker");
 
@@ -130,6 +132,17 @@ class BookingImportTest {
     assertThat(values.get("booking/a").path("dock").asText()).isEqualTo("D3");
     assertThat(values.get("booking/b").path("dock").asText()).isEqualTo("D4");
     assertThat(values.get("dock/D1/2027-03-01").path("bookings")).isEmpty();
+  }
+
+  @Test
+  void bookingWithoutItsEntryLoadsNoDay() throws Exception {
+    Map<String, ObjectNode> records = createRecords(60, "D0", 0);
+    records.get("booking/b59-3").put("dock", "D1");
+
+    assertThat(runForError("import %s --dir %s", writeRecords("checked", records), directory))
+        .contains("booking/b59-3");
+    assertThat(runForJson("scan checked --view latest --dir %s", directory).path("records"))
+        .isEmpty();
   }
 
   @Test

@@ -42,7 +42,7 @@ class CommandLineTest {
     directory = files.resolve("a cluster");
     startDetachedCluster("--sites 1 --base-port 0");
     runForJson(
-        "write put_site site=imports subscriptions=[] writable_partitions=[\"busy\",\"copy\",\"refused\",\"rerun\",\"resume\"] --dir %s",
+        "write put_site site=imports subscriptions=[] writable_partitions=[\"busy\",\"checked\",\"existing\",\"copy\",\"refused\",\"rerun\",\"resume\"] --dir %s",
         directory);
   }
 
@@ -364,17 +364,20 @@ class CommandLineTest {
   void rerunAfterARejectedChunkSkipsTheCommittedOnes() throws Exception {
     String write = "write --wait 60s --dir %s ";
     String load = "import %s --partition rerun --key {key} --dir %s";
-    runForJson(write + "create_pallet partition=rerun pallet_id=P location=a", directory);
-    runForJson(
-        write + "move_pallet partition=rerun pallet_id=P from=a to=b to_partition=global",
-        directory);
+    Runnable createMarker =
+        () ->
+            runForJson(
+                write
+                    + "put_records partition=rerun records={\"moved_pallet/P\":{\"to_partition\":\"global\"}}",
+                directory);
     Path input =
         Files.writeString(
             files.resolve("rerun.jsonl"),
             IntStream.range(0, 16_000)
                 .mapToObj(index -> "{\"key\":\"stock/S" + index + "\",\"available\":10}\n")
                 .collect(Collectors.joining("", "", "{\"key\":\"pallet/P\",\"location\":\"a\"}")));
-    assertThat(runForError(load, input, directory)).contains("line 16001 was rejected");
+    assertThat(Commands.runInterceptedImport(load, input, directory, createMarker))
+        .contains("line 16001 was rejected");
     List<String> skus = List.of("S1000", "S6000", "S11000");
     for (String sku : skus) {
       runForJson(write + "receive_stock partition=rerun quantity=1 sku=" + sku, directory);
@@ -390,6 +393,68 @@ class CommandLineTest {
     }
     runForJson("get rerun pallet/P --view latest --dir %s", directory);
     assertThat(runForJson(load, input, directory).path("imported_count").asInt()).isZero();
+  }
+
+  @Test
+  void rowThatBreaksARecordRuleLoadsNothing() throws Exception {
+    Path input = createStockFile("negative.csv", 3_000, 5);
+    Files.writeString(input, Files.readString(input).replace("S1500,5", "S1500,-3"));
+
+    for (String option : List.of(" --dry-run", "")) {
+      assertThat(runForError(IMPORT_STOCK + option, input, "checked", directory))
+          .contains("line 1502: ", "available");
+    }
+    assertThat(runForJson("scan checked --view latest --dir %s", directory).path("records"))
+        .isEmpty();
+  }
+
+  @Test
+  void importReplacesAnExistingRecordOnlyWithOverwrite() throws Exception {
+    String read = "get existing stock/S1500 --view latest --dir %s";
+    Runnable receipt =
+        () ->
+            runForJson(
+                "write receive_stock partition=existing sku=S1500 quantity=1 --wait 60s --dir %s",
+                directory);
+    runForJson(IMPORT_STOCK, createStockFile("existing.csv", 2_000, 5), "existing", directory);
+    runForJson(IMPORT_STOCK, createStockFile("existing.csv", 2_001, 5), "existing", directory);
+    Path longer = createStockFile("existing.csv", 3_000, 5);
+
+    assertThat(
+            Commands.runInterceptedImport(
+                IMPORT_STOCK.replace("--partition %s", "--partition existing"),
+                longer,
+                directory,
+                receipt))
+        .contains("was rejected: existing/stock/S1500 exists", "--overwrite");
+    Path longest = createStockFile("existing.csv", 4_000, 5);
+    assertThat(runForError(IMPORT_STOCK, longest, "existing", directory))
+        .contains("line 1502: existing/stock/S1500 exists");
+    assertThat(runForError("get existing stock/S3999 --view latest --dir %s", directory))
+        .contains("does not exist");
+    assertThat(runForJson(read, directory).at("/value/available").asInt()).isEqualTo(6);
+    runForJson(IMPORT_STOCK + " --overwrite", longest, "existing", directory);
+    assertThat(runForJson(read, directory).at("/value/available").asInt()).isEqualTo(5);
+  }
+
+  @Test
+  void correctedFileRepeatsNoCall() throws Exception {
+    String load = "import %s --procedure reserve_stock --partition global --dir %s";
+    String receive = "write receive_stock partition=global sku=%s quantity=9 --wait 60s --dir %s";
+    String header = "sku,reservation_id,quantity\n";
+    Path file = files.resolve("corrected.csv");
+    runForJson(receive, "K1", directory);
+    Files.writeString(file, header + "K1,k1,1\nK2,k2,1\nK1,k3,100\n");
+    assertThat(runCommand(load, file, directory).output()).contains("2 were rejected");
+    runForJson(receive, "K2", directory);
+
+    Files.writeString(file, header + "K2,k2,1\nK1,k1,1\nK1,k3,2\n");
+    for (String option : List.of(" --dry-run", "")) {
+      assertThat(runForError(load + option, file, directory))
+          .contains("line 3: ", "1 rows", "--run");
+    }
+    Files.writeString(file, header + "K2,k2,1\nK1,k3,2\n");
+    assertThat(runForJson(load, file, directory).path("imported_count").asInt()).isEqualTo(2);
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +41,20 @@ public final class Commands {
   }
 
   /** Runs a command that must succeed, with {@code --json}, and returns its last line. */
+  /** Runs an import that must fail, with {@code change} between its check and its first write. */
+  static String runInterceptedImport(String command, Path file, Path directory, Runnable change)
+      throws IOException {
+    URI nodeUrl =
+        URI.create(runForJson("cluster status --dir %s", directory).at("/nodes/0/url").asText());
+    try (InterceptingProxy proxy = new InterceptingProxy(nodeUrl, change)) {
+      return runForError(
+          command.replace("--dir %s", "--url %s --token-file %s"),
+          file,
+          proxy.getUrl(),
+          directory.resolve("admin.token"));
+    }
+  }
+
   public static JsonNode runForJson(String template, Object... values) {
     Result result = runCommand(template + " --json", values);
     assertThat(result.exitCode()).as("%s: %s", template, result).isZero();

@@ -1,5 +1,6 @@
 package io.oxbow.cli.bulk;
 
+import io.oxbow.api.StatusReply;
 import io.oxbow.cli.CommandException;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.View;
@@ -7,6 +8,7 @@ import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ProcedureRecord;
 import io.oxbow.engine.Role;
+import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.WriteValidator;
@@ -16,18 +18,24 @@ import io.oxbow.fleet.CatalogAdmin;
 
 /**
  * Checks calls before they are sent, as the node that gets them will: with its validator, its site
- * and a copy of the catalog, which only an admin can read. Owned by one thread.
+ * and a copy of the catalog, which only an admin can read. Thread-safe.
  */
 final class CallValidator {
   private static final Caller CALLER = new Caller("import", "import", Role.ADMIN, Caller.ANY_SITE);
 
-  private final WriteValidator validator = new WriteValidator();
+  @SuppressWarnings("ThreadLocalUsage") // One instance exists per command.
+  private final ThreadLocal<WriteValidator> validators =
+      ThreadLocal.withInitial(WriteValidator::new);
+
   private final Catalog catalog;
   private final String site;
+  private final long csn;
 
   CallValidator(OxbowClient client) {
     catalog = new CatalogAdmin(client).readCatalog(View.LATEST);
-    site = client.getStatus().site();
+    StatusReply status = client.getStatus();
+    site = status.site();
+    csn = status.csn();
   }
 
   ParameterList getParameters(String procedure) {
@@ -39,11 +47,21 @@ final class CallValidator {
         ValueNode.decode("definition", record.definition()).getField("parameters"));
   }
 
+  Catalog getCatalog() {
+    return catalog;
+  }
+
   /** Throws {@link InputException} if the node would refuse the canonical {@code arguments}. */
   void checkCall(long lineNumber, String procedure, byte[] arguments) {
+    var _ = createWrite(lineNumber, procedure, arguments);
+  }
+
+  /** Returns the write that the node would accept, or throws as {@link #checkCall} does. */
+  Write createWrite(long lineNumber, String procedure, byte[] arguments) {
     try {
-      WriteRequest request = WriteRequest.createCall("import", 1, procedure, arguments);
-      validator.validate(catalog, request, CALLER, site, System.currentTimeMillis());
+      WriteRequest request =
+          WriteRequest.createCall("import", lineNumber, procedure, arguments).withCsns(csn, 0);
+      return validators.get().validate(catalog, request, CALLER, site, System.currentTimeMillis());
     } catch (WriteRefusedException e) {
       throw new InputException(lineNumber, String.valueOf(e.getMessage()));
     }

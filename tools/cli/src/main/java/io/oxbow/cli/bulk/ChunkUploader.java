@@ -1,7 +1,5 @@
 package io.oxbow.cli.bulk;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -37,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class ChunkUploader {
   /** Called on any thread. */
   interface Listener {
+    /** Precedes the first attempt to send {@code chunk}. */
+    default void onSending(Chunk chunk) {}
+
     void onCommitted(Chunk chunk, boolean isFromEarlierRun);
 
     void onRejected(Chunk chunk, Reason reason);
@@ -105,6 +106,7 @@ final class ChunkUploader {
     List<PendingChunk> remaining = batch;
     batch = new ArrayList<>();
     batchBytes = 0;
+    remaining.forEach(pending -> listener.onSending(pending.chunk()));
     inFlight =
         CompletableFuture.runAsync(
             () -> {
@@ -167,11 +169,8 @@ final class ChunkUploader {
     } else if (plan.isCallPerRow()) {
       listener.onRejected(pending.chunk(), reason);
     } else {
-      String advice =
-          reason.code().equals("record_changed")
-              ? "; export that record again, or pass --overwrite"
-              : "";
-      throw createStopError(pending, "rejected: " + reason.message() + advice);
+      throw createStopError(
+          pending, "rejected: " + reason.message() + RecordImportPlan.getAdvice(reason.code()));
     }
   }
 
@@ -179,7 +178,7 @@ final class ChunkUploader {
     String format =
         plan.isCallPerRow()
             ? "the call on line %1$d was %2$s. The rows before it have their verdicts: remove the cause"
-                + " and run the same command to resume, since a changed file repeats every call"
+                + " and run the same command to resume"
             : "the chunk that starts on line %1$d was %2$s. Other chunks may have committed: the same"
                 + " command skips them, but a changed file is a new import";
     return new CommandException(
@@ -192,7 +191,7 @@ final class ChunkUploader {
         isCommitted
             ? JsonNodeFactory.instance.objectNode()
             : JsonNodeFactory.instance.rawValueNode(
-                new RawValue(new String(pending.chunk().argumentsJson(), UTF_8)));
+                new RawValue(plan.formatArguments(pending.chunk())));
     List<WriteReference> requires =
         plan.isCallPerRow() || pending.sequence() == 1
             ? null

@@ -8,7 +8,6 @@ import io.oxbow.cli.Output;
 import io.oxbow.cli.TextTable;
 import io.oxbow.client.ClientOptions;
 import io.oxbow.client.OxbowClient;
-import io.oxbow.client.View;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -64,7 +63,7 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Option(
       names = "--overwrite",
-      description = "Restores an export's values, also in records that have changed since.")
+      description = "Replaces existing records, also those that have changed since an export.")
   private boolean overwrite;
 
   @Option(
@@ -129,27 +128,71 @@ public final class ImportCommand implements Callable<Integer> {
     if (layout.hasCalls()) {
       throw new CommandException("--key " + key + " names no field, as stock/{sku} does");
     }
-    if (dryRun) {
+    if (dryRun && !connection.namesNodes()) {
       RecordSource source = createSource(layout);
-      return printRows(source, InputCheck.checkRecords(source, (_, _) -> {}));
+      return printRows(
+          source,
+          InputCheck.checkRecords(source, (_, _) -> {}),
+          "well formed. Name a cluster to check them against its record rules and stored records");
     }
     OxbowClient client = connection.createClient();
-    return importRows(
-        layout,
+    RecordImportPlan plan =
         new RecordImportPlan(
             new CallValidator(client),
             client.getStatus().clusterId(),
             overwrite,
-            allowsUnknownPartition));
+            allowsUnknownPartition);
+    try (ChunkSpool spool = new ChunkSpool();
+        ChunkSpool moves = new ChunkSpool()) {
+      ImportReport report = readChunks(layout, plan, spool);
+      String importId = spool.finishWriting(ImportUpload.createSalt(plan, runName));
+      // A resumed import was checked by its first run, and moves nothing again.
+      if (isNewImport(client, layout, plan, importId)) {
+        if (spool.hasDependentChunk()) {
+          new BookingMoves(
+                  (partitionName, prefix) ->
+                      StoredRecordCache.scanRecords(client, partitionName, prefix),
+                  allowsUnknownPartition)
+              .createChunks(spool, moves::addChunk);
+        }
+        String movesId = moves.finishWriting(importId);
+        try (StoredRecordCache records = new StoredRecordCache(client)) {
+          ChunkCheck check = new ChunkCheck(plan, createSource(layout), records);
+          check.checkChunks(moves);
+          check.checkChunks(spool);
+        }
+        if (!dryRun && !moves.isEmpty()) {
+          ImportUpload.uploadChunks(this::createUploadOptions, plan, moves, movesId, report);
+        }
+      }
+      if (dryRun) {
+        return printRows(createSource(layout), report.getRowCount(), "valid");
+      }
+      ImportUpload.uploadChunks(this::createUploadOptions, plan, spool, importId, report);
+      return printSummary(report);
+    }
   }
 
   private int importCalls(String name) throws IOException, NoSuchAlgorithmException {
-    CallImportPlan plan = new CallImportPlan(new CallValidator(connection.createClient()), name);
+    OxbowClient client = connection.createClient();
+    CallImportPlan plan = new CallImportPlan(new CallValidator(client), name);
     ImportLayout layout = plan.createLayout(new KeyTemplate(partition), types);
-    RecordSource source = createSource(layout);
-    return dryRun
-        ? printRows(source, plan.createChunks(source, _ -> {}))
-        : importRows(layout, plan);
+    try (ChunkSpool spool = new ChunkSpool()) {
+      ImportReport report = readChunks(layout, plan, spool);
+      String salt = ImportUpload.createSalt(plan, runName);
+      String importId = spool.finishWriting(salt);
+      String ledgerScope = client.getStatus().clusterId() + " " + salt;
+      if (isNewImport(client, layout, plan, importId)) {
+        CallLedger.checkNoneRepeated(ledgerScope, importId, spool);
+      }
+      if (dryRun) {
+        return printRows(createSource(layout), report.getRowCount(), "valid");
+      }
+      try (CallLedger ledger = new CallLedger(ledgerScope, importId, report)) {
+        ImportUpload.uploadChunks(this::createUploadOptions, plan, spool, importId, ledger);
+      }
+      return printSummary(report);
+    }
   }
 
   private FileFormat getFormat() {
@@ -170,7 +213,7 @@ public final class ImportCommand implements Callable<Integer> {
     };
   }
 
-  private int printRows(RecordSource source, long rowCount) throws IOException {
+  private int printRows(RecordSource source, long rowCount, String finding) throws IOException {
     source.readRecords(
         record ->
             output
@@ -178,12 +221,13 @@ public final class ImportCommand implements Callable<Integer> {
                 .append(record.partition() + "/" + record.key() + "  ")
                 .append(new String(record.value(), UTF_8) + "\n"));
     output.printResult(
-        rowCount + " records are valid.", new ImportReport.Summary(rowCount, 0, 0, 0, 0));
+        rowCount + " records are " + finding + ".", new ImportReport.Summary(rowCount, 0, 0, 0, 0));
     return ExitCode.OK;
   }
 
-  private int importRows(ImportLayout layout, ImportPlan plan)
-      throws IOException, NoSuchAlgorithmException {
+  /** Checks every row and fills {@code spool}. */
+  private ImportReport readChunks(ImportLayout layout, ImportPlan plan, ChunkSpool spool)
+      throws IOException {
     ProgressMeter meter = new ProgressMeter(output);
     RecordSource source = createSource(layout);
     RecordSource meteredSource =
@@ -195,42 +239,28 @@ public final class ImportCommand implements Callable<Integer> {
                     meter.reportProgress("Checked %,d lines", record.lineNumber());
                   }
                 });
-    try (ChunkSpool spool = new ChunkSpool()) {
-      ImportReport report =
-          new ImportReport(output, meter, plan.createChunks(meteredSource, spool::addChunk));
-      String importId = spool.finishWriting(ImportUpload.createSalt(plan, runName));
-      OxbowClient client = connection.createClient();
-      if (ImportUpload.countSentWrites(client, importId) == 0) {
-        boolean hasJsonInput =
-            getFormat() == FileFormat.JSONL
-                || layout.key() == null
-                || types.containsValue(ColumnType.JSON);
-        EarlierImports.checkNoneBegun(
-            client, createSource(layout.toLegacy()), hasJsonInput, plan, runName);
-        if (spool.hasDependentChunk()) {
-          moveBookings(client, plan, spool, importId, report);
-        }
-      }
-      ImportUpload.uploadChunks(this::createUploadOptions, plan, spool, importId, report);
-      report.printSummary();
-      return report.hasRejections() ? ExitCode.SOFTWARE : ExitCode.OK;
-    }
+    return new ImportReport(output, meter, plan.createChunks(meteredSource, spool::addChunk));
   }
 
-  /** Runs only before an import's first chunk, so that a repeated import moves nothing again. */
-  private void moveBookings(
-      OxbowClient client, ImportPlan plan, ChunkSpool spool, String importId, ImportReport report)
+  /** Throws if an earlier release has begun the import under another id. */
+  private boolean isNewImport(
+      OxbowClient client, ImportLayout layout, ImportPlan plan, String importId)
       throws IOException, NoSuchAlgorithmException {
-    try (ChunkSpool moves = new ChunkSpool()) {
-      new BookingMoves(
-              (partitionName, prefix) -> client.scanRecords(partitionName, prefix, View.TENTATIVE),
-              allowsUnknownPartition)
-          .createChunks(spool, moves::addChunk);
-      if (!moves.isEmpty()) {
-        ImportUpload.uploadChunks(
-            this::createUploadOptions, plan, moves, moves.finishWriting(importId), report);
-      }
+    if (ImportUpload.countSentWrites(client, importId) > 0) {
+      return false;
     }
+    boolean hasJsonInput =
+        getFormat() == FileFormat.JSONL
+            || layout.key() == null
+            || types.containsValue(ColumnType.JSON);
+    EarlierImports.checkNoneBegun(
+        client, createSource(layout.toLegacy()), hasJsonInput, plan, runName);
+    return true;
+  }
+
+  private static int printSummary(ImportReport report) {
+    report.printSummary();
+    return report.hasRejections() ? ExitCode.SOFTWARE : ExitCode.OK;
   }
 
   private ClientOptions createUploadOptions() {

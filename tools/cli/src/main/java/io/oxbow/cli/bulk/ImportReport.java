@@ -45,6 +45,10 @@ final class ImportReport implements ChunkUploader.Listener {
             "line " + chunk.lineNumber() + ": " + reason.code() + ": " + reason.message()));
   }
 
+  long getRowCount() {
+    return rowCount;
+  }
+
   synchronized boolean hasRejections() {
     return rejectedCount > 0;
   }
@@ -70,10 +74,7 @@ final class ImportReport implements ChunkUploader.Listener {
     }
     if (rejectedCount > 0) {
       text +=
-          String.format(
-              Locale.ROOT,
-              " %,d were rejected; import only those again, since a changed file repeats every call.",
-              rejectedCount);
+          String.format(Locale.ROOT, " %,d were rejected; import only those again.", rejectedCount);
     }
     output.printResult(
         text, new Summary(rowCount, importedCount, uneditedCount, rejectedCount, seconds));

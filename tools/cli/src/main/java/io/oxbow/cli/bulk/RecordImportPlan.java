@@ -9,9 +9,10 @@ import java.util.function.Consumer;
 
 /**
  * Stores each row as a record. A row that returns to the record from which it was exported is sent
- * only if the user edited it, and applies only if nobody else has changed that record.
+ * only if the user edited it, and applies only if nobody else has changed that record. Any other
+ * row only creates a record.
  *
- * @param overwrite whether to ignore the exported versions
+ * @param overwrite whether every row replaces the stored record
  */
 record RecordImportPlan(
     CallValidator validator, String clusterId, boolean overwrite, boolean allowsUnknownPartition)
@@ -24,6 +25,22 @@ record RecordImportPlan(
   @Override
   public boolean isCallPerRow() {
     return false;
+  }
+
+  /** Returns what the user can do about a rejection with {@code code}, to append to its message. */
+  static String getAdvice(String code) {
+    return switch (code) {
+      case "record_changed" -> "; export that record again, or pass --overwrite";
+      case "record_exists" -> "; remove that row, or pass --overwrite to replace existing records";
+      default -> "";
+    };
+  }
+
+  /** The chunks name the import, so they lack this argument, and imports of 0.6.0 can resume. */
+  @Override
+  public String formatArguments(Chunk chunk) {
+    String arguments = ImportPlan.super.formatArguments(chunk);
+    return overwrite ? arguments : "{\"create_only\":true," + arguments.substring(1);
   }
 
   @Override

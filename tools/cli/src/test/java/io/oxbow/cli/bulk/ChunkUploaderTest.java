@@ -30,7 +30,7 @@ class ChunkUploaderTest implements ChunkUploader.Listener {
       ChunkUploader uploader =
           new ChunkUploader(
               new ClientOptions(List.of(url), "token"),
-              new RecordImportPlan(null, "cluster", false, false),
+              new RecordImportPlan(null, "cluster", true, false),
               new ChunkUploader.Checkpoint("import", 0, 0),
               this);
       uploader.addChunk(new Chunk(1, 1, "{}".getBytes(UTF_8), false));

@@ -1,0 +1,15 @@
+# A corrected file of calls repeated its unchanged rows
+
+An import's sessions are named after the whole file. After one corrected row, `import --procedure receive_stock` thus added every other row's units again. The manual warned of it.
+
+`CallLedger` records the hash of each call before it is sent, and erases that of a rejected one. A new import that has a recorded call is refused, and `--run` with a new name overrides that.
+It asks and does not skip: Monday's and Tuesday's files may both receive five units of one SKU.
+
+| Where to remember the calls | Outcome |
+| --- | --- |
+| A session for each row, named after its content | Exact on every machine, but it skips Tuesday's receipt, and asking first takes a request for each row |
+| A session for each of the 32 smallest row hashes | Finds a corrected file, but misses a short file that has one old row |
+| The write log | Keeps hours, is not at sites, and must be scanned |
+| A file on the user's machine | Chosen. It is exact, but does not cover another machine or account |
+
+`CommandLineTest.correctedFileRepeatsNoCall` checks it.

@@ -40,7 +40,6 @@ public final class Commands {
     return new Result(exitCode, output.toString(), errors.toString());
   }
 
-  /** Runs a command that must succeed, with {@code --json}, and returns its last line. */
   /** Runs an import that must fail, with {@code change} between its check and its first write. */
   static String runInterceptedImport(String command, Path file, Path directory, Runnable change)
       throws IOException {
@@ -55,6 +54,7 @@ public final class Commands {
     }
   }
 
+  /** Runs a command that must succeed, with {@code --json}, and returns its last line. */
   public static JsonNode runForJson(String template, Object... values) {
     Result result = runCommand(template + " --json", values);
     assertThat(result.exitCode()).as("%s: %s", template, result).isZero();

@@ -17,6 +17,7 @@
     <module>core/replication</module>
     <module>core/service</module>
     <module>freight</module>
+    <module>node/witness</module>
     <module>node/consensus</module>
     <module>node/site</module>
     <module>node/commit</module>

@@ -19,7 +19,9 @@ public enum Channel {
   /** To the commit leader: a site node's report after a restore. */
   RECOVERY(8),
   /** Between the nodes of one site: reads whose token the sender does not cover. */
-  PEER_READS(9);
+  PEER_READS(9),
+  /** From a commit node to a witness: the committed log, claims and reads. */
+  WITNESS(10);
 
   private final int wireId;
 

@@ -108,6 +108,11 @@ public final class SegmentLog implements AutoCloseable {
     return segments.firstKey();
   }
 
+  /** Returns the position at which each segment starts, in order. The last may hold no record. */
+  public List<Long> listSegmentPositions() {
+    return List.copyOf(segments.keySet());
+  }
+
   /** Returns the position that the next record will get. */
   public long getEndPosition() {
     return endPosition;

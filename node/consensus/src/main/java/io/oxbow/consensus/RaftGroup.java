@@ -1,11 +1,13 @@
 package io.oxbow.consensus;
 
+import com.google.protobuf.ByteString;
 import io.oxbow.consensus.wire.Group;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.UnusableDirectoryException;
+import io.oxbow.witness.Lineage;
 import java.util.HashSet;
 import java.util.List;
 
@@ -22,6 +24,17 @@ public final class RaftGroup {
    * @throws UnusableDirectoryException if the disk already belongs to a group
    */
   public static void create(Disk disk, List<String> founders, long historyId, long baseIndex) {
+    createGroup(disk, founders, historyId, baseIndex, ByteString.EMPTY);
+  }
+
+  /** Like the other {@code create}, for a restore that continues the witnesses' log. */
+  public static void create(
+      Disk disk, List<String> founders, long historyId, long baseIndex, Lineage lineage) {
+    createGroup(disk, founders, historyId, baseIndex, ByteString.copyFrom(lineage.encode()));
+  }
+
+  private static void createGroup(
+      Disk disk, List<String> founders, long historyId, long baseIndex, ByteString lineage) {
     if (founders.isEmpty() || new HashSet<>(founders).size() != founders.size()) {
       throw new IllegalArgumentException("founders " + founders + " must be distinct, not none");
     }
@@ -38,6 +51,7 @@ public final class RaftGroup {
             .setHistoryId(historyId)
             .addAllFounders(founders)
             .setBaseIndex(baseIndex)
+            .setLineage(lineage)
             .build();
     MetadataFile.createWithGroup(disk, group);
   }

@@ -26,6 +26,7 @@ class ArchitectureTest {
       List.of(
           List.of("api", "runtime"),
           List.of("client", "storage", "engine"),
+          List.of("witness"),
           List.of("freight", "replay", "replication", "consensus", "checker"),
           List.of("service"),
           List.of("site", "commit"),
@@ -38,7 +39,7 @@ class ArchitectureTest {
   private static final String[] PROTOCOL_PACKAGES =
       toPackages(
           List.of(
-              "site", "commit", "consensus", "replication", "replay", "service", "client.core"));
+              "site", "commit", "consensus", "witness", "replication", "replay", "service", "client.core"));
 
   private static final Pattern THREADS =
       Pattern.compile(

@@ -1,0 +1,136 @@
+package io.oxbow.witness;
+
+import io.oxbow.witness.wire.IndexRange;
+import io.oxbow.witness.wire.Promise;
+import io.oxbow.witness.wire.Status;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The witnesses' answers to one inspection or claim. Its log is that with the highest position,
+ * (generation, index). With a quorum, that log includes every entry that two witnesses had synced.
+ */
+public final class WitnessSurvey {
+  private static final Comparator<Status> BY_POSITION =
+      Comparator.comparingInt(WitnessSurvey::getLastGeneration)
+          .thenComparingLong(Messages::getLastIndex);
+
+  private final List<String> names;
+  private final Map<String, Status> statuses;
+  private final @Nullable Promise claim;
+  private final long lastIndex;
+  private final @Nullable Lineage lineage;
+
+  WitnessSurvey(List<String> names, Map<String, Status> statuses, @Nullable Promise claim) {
+    this.names = names;
+    this.statuses = statuses;
+    this.claim = claim;
+    Status highest =
+        statuses.values().stream().max(BY_POSITION).orElse(Status.getDefaultInstance());
+    Lineage stored = Messages.getLineage(highest);
+    lastIndex = Messages.getLastIndex(highest);
+    lineage = stored == null || lastIndex == 0 ? null : stored.limitTo(lastIndex);
+  }
+
+  /** Returns whether two intact witnesses have answered, and none has refused the claim. */
+  public boolean hasQuorum() {
+    return !isRefused()
+        && statuses.values().stream().filter(Status::getIsIntact).count()
+            >= WitnessShipper.QUORUM_SIZE;
+  }
+
+  /** Returns whether a witness has promised the claimed generation, or a higher, to another. */
+  public boolean isRefused() {
+    return claim != null
+        && statuses.values().stream().anyMatch(status -> !status.getPromise().equals(claim));
+  }
+
+  /** Returns how many witnesses have answered, intact or not. */
+  public int getAnswerCount() {
+    return statuses.size();
+  }
+
+  /** Returns the highest generation that any of the witnesses has promised. */
+  public int getPromisedGeneration() {
+    return statuses.values().stream()
+        .mapToInt(status -> status.getPromise().getGeneration())
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns null if no witness has an entry. */
+  public @Nullable Lineage getLineage() {
+    return lineage;
+  }
+
+  /** Returns 0 if no witness has an entry. */
+  public long getLastIndex() {
+    return lastIndex;
+  }
+
+  /** Returns the start of the consecutive entries that end at the last one; 0 without any. */
+  public long getFirstIndex() {
+    return statuses.values().stream()
+        .flatMap(status -> status.getRangesList().stream())
+        .mapToLong(IndexRange::getFirstIndex)
+        .filter(index -> index <= lastIndex && getReachableIndex(index - 1) == lastIndex)
+        .min()
+        .orElse(0);
+  }
+
+  /** Returns the end of the consecutive entries after {@code afterIndex}, or else that index. */
+  public long getReachableIndex(long afterIndex) {
+    long index = afterIndex;
+    for (long previousIndex = -1; index > previousIndex; ) {
+      previousIndex = index;
+      for (String name : names) {
+        index = Math.max(index, findRangeEnd(name, index + 1));
+      }
+    }
+    return index;
+  }
+
+  /** Returns one clause for each witness, for an error message or a report. */
+  public String describe() {
+    return names.stream()
+        .map(name -> name + " " + describeStatus(statuses.get(name)))
+        .collect(Collectors.joining("; "));
+  }
+
+  /** Returns how far witness {@code name} has the survey's log from {@code index}; else 0. */
+  long findRangeEnd(String name, long index) {
+    Status status = statuses.get(name);
+    IndexRange range = status == null ? null : Messages.findRange(status, index);
+    Lineage stored = status == null ? null : Messages.getLineage(status);
+    if (range == null || stored == null || lineage == null || range.getFirstIndex() > index) {
+      return 0;
+    }
+    long endIndex =
+        Math.min(Math.min(range.getLastIndex(), lastIndex), stored.findCommonIndex(lineage));
+    return endIndex < index ? 0 : endIndex;
+  }
+
+  private static int getLastGeneration(Status status) {
+    Lineage stored = Messages.getLineage(status);
+    long index = Messages.getLastIndex(status);
+    return stored == null || index == 0 ? -1 : stored.findBranch(index).generation();
+  }
+
+  private static String describeStatus(@Nullable Status status) {
+    if (status == null) {
+      return "does not answer";
+    }
+    String ranges =
+        status.getRangesList().stream()
+            .map(range -> range.getFirstIndex() + " to " + range.getLastIndex())
+            .collect(Collectors.joining(" and "));
+    return "%shas promised generation %d, and has %s"
+        .formatted(
+            status.getIsIntact() ? "" : "has a new disk, ",
+            status.getPromise().getGeneration(),
+            ranges.isEmpty() ? "no entries" : "entries " + ranges);
+  }
+}

@@ -151,6 +151,14 @@ public interface NodeService extends ReadService, AutoCloseable {
   Catalog getCatalog();
 
   /**
+   * Returns the newest catalog that the node has stored, which its reads may not show yet. A
+   * revocation applies from this one on. Any thread may call this.
+   */
+  default Catalog getNewestCatalog() {
+    return getCatalog();
+  }
+
+  /**
    * Finishes the background work that an orderly stop must not cut off, and then runs {@code
    * onReady}. Any thread may call this, after the last client's request has been answered.
    */

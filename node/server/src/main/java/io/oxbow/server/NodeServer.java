@@ -285,7 +285,7 @@ public final class NodeServer {
 
   private Catalog getCatalog() {
     NodeService current = service;
-    return current == null ? Catalog.EMPTY : current.getCatalog();
+    return current == null ? Catalog.EMPTY : current.getNewestCatalog();
   }
 
   private void registerGauges(NodeService started) {

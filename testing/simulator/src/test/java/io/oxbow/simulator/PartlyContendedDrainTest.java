@@ -39,7 +39,45 @@ final class PartlyContendedDrainTest {
     assertThat(longReplayCount).isLessThan(2 * SIZE_FACTOR * shortReplayCount);
   }
 
-  private static long countReplays(int writeCount) {
+  @Test
+  void catalogChangeReplaysLittleOfATailThatDrains() {
+    int writeCount = SIZE_FACTOR * SHORT_WRITE_COUNT;
+    RecoveryCluster fleet = createBacklog(writeCount);
+    fleet.commitWrite(
+        "hq-1",
+        WriteRequest.createCall(
+            "hq", 1, "revoke", Map.of("principal", "lost", "all_pending_writes", true)));
+    SiteNode node = (SiteNode) fleet.cluster.findService(NODE_A);
+
+    fleet.simulation.getNetwork().healAll();
+    fleet.simulation.runUntil(() -> node.getNewestCatalog().isPrincipalRevoked("lost"), 60_000);
+    assertThat(node.getCatalog().isPrincipalRevoked("lost")).as("the view has it too").isFalse();
+    fleet.simulation.runUntil(() -> node.getCatalog().isPrincipalRevoked("lost"), 60_000);
+
+    assertThat(getReplayCount(fleet)).isLessThan(writeCount / 10);
+  }
+
+  @Test
+  void catalogChangeReachesTheViewOfATailThatDrainsSlowly() {
+    RecoveryCluster fleet = createBacklog(SHORT_WRITE_COUNT);
+    fleet.commitWrite(
+        "hq-1",
+        WriteRequest.createCall(
+            "hq", 1, "revoke", Map.of("principal", "lost", "all_pending_writes", true)));
+    SiteNode node = (SiteNode) fleet.cluster.findService(NODE_A);
+    for (String member : SimulatedCluster.COMMIT_NODES) {
+      for (String sender : SimulatedCluster.getNodeNames(SITE)) {
+        fleet.simulation.getNetwork().setBandwidth(sender, member, UPLINK_BYTES_PER_SECOND / 100);
+      }
+    }
+
+    fleet.simulation.getNetwork().healAll();
+    fleet.simulation.runUntil(() -> node.getCatalog().isPrincipalRevoked("lost"), 60_000);
+
+    assertThat(fleet.getStatus(NODE_A).tentativeCount()).isGreaterThan(SHORT_WRITE_COUNT * 3 / 4);
+  }
+
+  private static RecoveryCluster createBacklog(int writeCount) {
     RecoveryCluster fleet =
         new RecoveryCluster(
             1,
@@ -64,7 +102,11 @@ final class PartlyContendedDrainTest {
     for (String member : SimulatedCluster.COMMIT_NODES) {
       fleet.simulation.getNetwork().setBandwidth(NODE_A, member, UPLINK_BYTES_PER_SECOND);
     }
+    return fleet;
+  }
 
+  private static long countReplays(int writeCount) {
+    RecoveryCluster fleet = createBacklog(writeCount);
     fleet.simulation.getNetwork().healAll();
     long receiptCount = 0;
     while (fleet.getStatus(NODE_A).tentativeCount() > 0) {
@@ -74,6 +116,10 @@ final class PartlyContendedDrainTest {
       assertThat(fleet.readStock(NODE_A, ReadView.TENTATIVE) - writeCount / 3)
           .isBetween(0L, receiptCount);
     }
+    return getReplayCount(fleet);
+  }
+
+  private static long getReplayCount(RecoveryCluster fleet) {
     return ((SiteNode) fleet.cluster.findService(NODE_A))
         .readPublishedView()
         .view()

@@ -111,7 +111,7 @@ final class Authenticator implements CallerVerifier {
     if (!caller.isValidAt(site)) {
       throw createUnauthorized("the token is not valid at site " + site);
     }
-    if (api.service().getCatalog().isRevoked(caller)) {
+    if (api.service().getNewestCatalog().isRevoked(caller)) {
       throw createUnauthorized(
           "the token " + caller.credentialId() + " or its principal is revoked");
     }

@@ -329,6 +329,11 @@ public final class SiteNode implements NodeService {
   }
 
   @Override
+  public Catalog getNewestCatalog() {
+    return parts.applier.getLatestPrefix().getCatalog();
+  }
+
+  @Override
   public boolean hasSessions(String principal) {
     return deviceBlockReads.hasSessions(principal);
   }

@@ -4,6 +4,7 @@ import io.oxbow.replay.WriteRunner;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
+import io.oxbow.site.pacing.FullReplayDelay;
 import io.oxbow.site.pacing.IntervalTimer;
 import io.oxbow.site.pacing.PacingPolicy;
 import io.oxbow.site.replica.FrameApplier;
@@ -32,6 +33,7 @@ final class ViewDriver {
   private final LongPredicate mayPublishCsn;
   private final IntervalTimer applyTimer;
   private final IntervalTimer rebaseTimer;
+  private final FullReplayDelay fullReplayDelay;
 
   private boolean sliceQueued;
   private boolean tickElapsed;
@@ -56,6 +58,7 @@ final class ViewDriver {
     this.requestRound = requestRound;
     applyTimer = new IntervalTimer(environment, requestRound);
     rebaseTimer = new IntervalTimer(environment, requestRound);
+    fullReplayDelay = new FullReplayDelay(new IntervalTimer(environment, requestRound));
     mayPublishCsn = csn -> parts.durability.isCsnStable(csn) && checkRebaseDue();
   }
 
@@ -66,7 +69,7 @@ final class ViewDriver {
 
   /** Starts to apply the durable frames, if that is due. */
   void applyFrames() {
-    if (applier.isQueueFull() && isQueueCollapseDue()) {
+    if (applier.isQueueFull() && (fullReplayDelay.isActive() || isQueueCollapseDue())) {
       applier.collapseFullQueue();
     }
     if (applier.canApplyFrames()
@@ -141,12 +144,17 @@ final class ViewDriver {
     replayNanos = 0;
     unpausedReplayNanos = 0;
     rebaseTimer.restart();
+    fullReplayDelay.reset();
     // Held blocks, queued frames and replies may have been waiting for the new prefix.
     requestRound.run();
   }
 
   /** Returns whether the queued commits may enter a rebase now. */
   private boolean checkRebaseDue() {
+    boolean isFullReplay = replica.needsFullReplay(applier.getLatestPrefix());
+    if (!fullReplayDelay.checkDue(isFullReplay ? countRemainingWrites() : 0)) {
+      return false;
+    }
     return (applier.isQueueFull() && !isQueueCollapseDue())
         || rebaseTimer.checkDue(
             policy.computeRebaseIntervalMillis(

@@ -86,7 +86,10 @@ public final class FrameApplier {
   private final Metrics.Counter bodyCounter;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private final ChangeList.SegmentPool segmentPool = new ChangeList.SegmentPool();
-  private CommittedPrefix latest;
+
+  /** Volatile, because any thread may ask for its catalog. */
+  private volatile CommittedPrefix latest;
+
   private long queuedBytes;
   private boolean applying;
 

@@ -520,6 +520,14 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     return sessions.getSession(write.getSessionKey()).isSettled(write.getSequence());
   }
 
+  /** Returns whether a rebase onto {@code target} runs every write of the tail again. */
+  public boolean needsFullReplay(CommittedPrefix target) {
+    // Another lineage may hold other partitions, which decides what is deferred.
+    return !isSameLineage(prefix.getPosition(), target.getPosition())
+        // No read set shows which versions, rules, rights and indexes a write depends on.
+        || !prefix.getCatalog().hasSameRecords(target.getCatalog());
+  }
+
   private void beginRebase(FrameApplier.@Nullable Batch batch) {
     CommittedPrefix target = batch == null ? prefix : batch.prefix();
     if (batch == null
@@ -533,11 +541,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       runner.beginRebase(target, batch.changes());
     }
     List<Rebase.Insertion> insertions = new ArrayList<>();
-    boolean isFullReplay =
-        // Another lineage may hold other partitions, which decides what is deferred.
-        !isSameLineage(prefix.getPosition(), target.getPosition())
-            // No read set shows which versions, rules, rights and indexes a write depends on.
-            || !prefix.getCatalog().hasSameRecords(target.getCatalog());
+    boolean isFullReplay = needsFullReplay(target);
     boolean defersInsertions =
         batch != null && (isFullReplay || tail.getWriteCount() > maxInsertionCount);
     VersionVector insertedVector =

@@ -72,6 +72,8 @@ final class AdminCommands {
       case "backup" ->
           startBackup(values.getFirst(), values.size() > 1 ? values.get(1) : null, responder);
       case "replace-member" -> replaceMember(values.get(0), values.get(1), responder);
+      case "found-witnesses" ->
+          respondWhenDone(log.foundWitnesses().thenApply(_ -> Map.of()), responder);
       case "override-restart-rule" ->
           respondWhenDone(log.overrideRestartRule().thenApply(_ -> Map.of()), responder);
       default ->
@@ -80,7 +82,7 @@ final class AdminCommands {
                   ErrorCode.NOT_FOUND,
                   "unknown command "
                       + command
-                      + "; expected backup, replace-member or override-restart-rule"));
+                      + "; expected backup, found-witnesses, replace-member or override-restart-rule"));
     }
   }
 

@@ -92,12 +92,24 @@ public final class CommitNode implements NodeService {
   private final RecoveryReads recoveryReads;
   private final SealMonitor seals;
 
+  /** Opens a member of a fleet without witnesses. */
+  public CommitNode(
+      Environment environment,
+      Disk disk,
+      String nodeName,
+      Supplier<List<String>> commitNodeNames,
+      CommitSettings settings,
+      CallerVerifier callerVerifier) {
+    this(environment, disk, nodeName, commitNodeNames, List::of, settings, callerVerifier);
+  }
+
   /** Opens the member's state, and starts to take part in its group. It blocks on the disk. */
   public CommitNode(
       Environment environment,
       Disk disk,
       String nodeName,
       Supplier<List<String>> commitNodeNames,
+      Supplier<List<String>> witnessNames,
       CommitSettings settings,
       CallerVerifier callerVerifier) {
     Backups.checkNoIncompleteRestore(disk);
@@ -123,7 +135,8 @@ public final class CommitNode implements NodeService {
             recovered.index(),
             listenerLoop,
             stateMachine,
-            new CommitCheckpoints(disk, state, feedLog, this::getPipeline));
+            new CommitCheckpoints(disk, state, feedLog, this::getPipeline),
+            new MemberProtection(witnessNames, state));
     readiness = new MemberReadiness(log, state);
     feed =
         new FeedServer(
@@ -202,6 +215,7 @@ public final class CommitNode implements NodeService {
         .startDigests(environment, settings.digest(), nodeName, commitNodeNames);
     CommitRepair.deleteDamagedFilesWhenReady(environment, disk, readiness, readers);
     registerGauges(environment.getMetrics());
+    MemberProtection.registerGauges(environment.getMetrics(), log);
     listenerLoop.start();
   }
 
@@ -355,6 +369,7 @@ public final class CommitNode implements NodeService {
     Map<String, Object> details = new LinkedHashMap<>();
     details.put(
         "group", FleetStatus.describeGroup(log.getStatus(), log.getHealth(), applied.index()));
+    details.put("protection", MemberProtection.describeProtection(log.getProtection(), state));
     details.put("log_start_csn", feedLog.getStartCsn());
     details.put("log_bytes", feedLog.getSizeBytes());
     details.put("log_retention_bytes", feedLog.getRetentionBytes());
@@ -472,6 +487,7 @@ public final class CommitNode implements NodeService {
     }
 
     void reportResult(CommandResult result) {
+      state.getUnprotectedCsns().recordExecution(state.getApplied());
       admission.scheduleProgressReport();
       if (isLeader || !result.directResults().isEmpty()) {
         environment

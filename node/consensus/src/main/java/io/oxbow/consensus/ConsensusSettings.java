@@ -31,7 +31,8 @@ public record ConsensusSettings(
     @Setting("consensus.max_pending_entries") int maxPendingEntries,
     @Setting("consensus.marker_interval_entries") int markerIntervalEntries,
     @Setting("consensus.checkpoint_chunk_bytes") int checkpointChunkBytes,
-    @Setting("consensus.checkpoint_bytes_per_second") long checkpointBytesPerSecond) {
+    @Setting("consensus.checkpoint_bytes_per_second") long checkpointBytesPerSecond,
+    GateSettings gate) {
 
   public static final ConsensusSettings DEFAULTS =
       new ConsensusSettings(
@@ -60,5 +61,49 @@ public record ConsensusSettings(
     checkRange("consensus.checkpoint_chunk_bytes", checkpointChunkBytes, 1, 32 << 20);
     checkRange(
         "consensus.checkpoint_bytes_per_second", checkpointBytesPerSecond, 1, Long.MAX_VALUE);
+  }
+
+  /** Creates settings with the default {@link GateSettings}. */
+  public ConsensusSettings(
+      int leaderTimeoutMillis,
+      long retentionBytes,
+      long retentionMillis,
+      int segmentBytes,
+      long cacheBytes,
+      int maxBatchBytes,
+      long maxUnacknowledgedBytes,
+      int maxPendingEntries,
+      int markerIntervalEntries,
+      int checkpointChunkBytes,
+      long checkpointBytesPerSecond) {
+    this(
+        leaderTimeoutMillis,
+        retentionBytes,
+        retentionMillis,
+        segmentBytes,
+        cacheBytes,
+        maxBatchBytes,
+        maxUnacknowledgedBytes,
+        maxPendingEntries,
+        markerIntervalEntries,
+        checkpointChunkBytes,
+        checkpointBytesPerSecond,
+        GateSettings.DEFAULTS);
+  }
+
+  public ConsensusSettings withGate(GateSettings gate) {
+    return new ConsensusSettings(
+        leaderTimeoutMillis,
+        retentionBytes,
+        retentionMillis,
+        segmentBytes,
+        cacheBytes,
+        maxBatchBytes,
+        maxUnacknowledgedBytes,
+        maxPendingEntries,
+        markerIntervalEntries,
+        checkpointChunkBytes,
+        checkpointBytesPerSecond,
+        gate);
   }
 }

@@ -1,6 +1,7 @@
 package io.oxbow.consensus;
 
 import io.oxbow.consensus.wire.AppendResponse;
+import io.oxbow.consensus.wire.Gate;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ final class LeaderRole {
   private final GroupLinks links;
   private final LogSender sender;
   private final MemberReplacement replacement;
+  private final WitnessReplication witnesses;
   private final int term;
 
   /** Raft's own entry that begins the term. */
@@ -39,7 +41,9 @@ final class LeaderRole {
       RaftCore core,
       EntryLog log,
       Messenger messenger,
-      PeerReports reports) {
+      PeerReports reports,
+      WitnessReplication witnesses) {
+    this.witnesses = witnesses;
     this.context = context;
     this.core = core;
     this.log = log;
@@ -52,6 +56,10 @@ final class LeaderRole {
 
   LogSender getSender() {
     return sender;
+  }
+
+  WitnessReplication getWitnesses() {
+    return witnesses;
   }
 
   void propose(long proposalTerm, byte[] command) {
@@ -78,6 +86,7 @@ final class LeaderRole {
   void runTick() {
     sender.scheduleHeartbeats();
     replacement.runTick();
+    witnesses.runTick();
     responseTicksByMember.put(context.name(), ++tickCount);
     // On a slow link, responses wait behind a probe, so its arriving bytes stand in for them.
     for (String voter : log.getLatestMembership().getVotersList()) {
@@ -92,14 +101,19 @@ final class LeaderRole {
     }
   }
 
-  /** Makes all progress that the current state allows. */
-  void advance() {
+  /**
+   * Makes all progress that the current state allows.
+   *
+   * @param hasState whether the applied state belongs to the log
+   */
+  void advance(boolean hasState) {
     core.advanceCommitIndex(sender.getMajorityIndex());
     replacement.advanceMembership();
     while (!proposals.isEmpty() && core.tryAppend(proposals.getFirst())) {
       proposals.removeFirst();
     }
-    sender.sendUpdates(core.getCommitIndex(), core.getReadRound());
+    Gate gate = witnesses.advance(hasState);
+    sender.sendUpdates(core.getCommitIndex(), gate, core.getReadRound());
   }
 
   /** Tells the listener once that it has been given every entry of the earlier terms. */
@@ -112,6 +126,7 @@ final class LeaderRole {
 
   void end() {
     replacement.handleLeadershipEnd();
+    witnesses.close();
   }
 
   private boolean hasRespondedRecently(String member) {

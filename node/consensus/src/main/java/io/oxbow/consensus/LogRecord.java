@@ -1,9 +1,11 @@
 package io.oxbow.consensus;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.consensus.wire.Membership;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.witness.wire.Entry;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +83,20 @@ record LogRecord(
   }
 
   CommittedEntry toCommittedEntry() {
-    int commandEnd = membership == null ? bytes.length : HEADER_BYTES;
-    return new CommittedEntry(index, term, Arrays.copyOfRange(bytes, HEADER_BYTES, commandEnd));
+    return new CommittedEntry(
+        index, term, Arrays.copyOfRange(bytes, HEADER_BYTES, getCommandEnd()));
+  }
+
+  /** The result shares {@link #bytes}. */
+  Entry toWitnessEntry() {
+    return Entry.newBuilder()
+        .setTerm(term)
+        .setCommand(
+            UnsafeByteOperations.unsafeWrap(bytes, HEADER_BYTES, getCommandEnd() - HEADER_BYTES))
+        .build();
+  }
+
+  private int getCommandEnd() {
+    return membership == null ? bytes.length : HEADER_BYTES;
   }
 }

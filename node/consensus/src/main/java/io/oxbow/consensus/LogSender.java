@@ -4,6 +4,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.consensus.wire.AppendRequest;
 import io.oxbow.consensus.wire.AppendResponse;
 import io.oxbow.consensus.wire.Envelope;
+import io.oxbow.consensus.wire.Gate;
 import io.oxbow.consensus.wire.Membership;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -38,7 +39,7 @@ final class LogSender {
     /** The previous index of the next request. */
     long sentIndex;
 
-    long sentCommitIndex;
+    long sentDeliverableIndex;
     long sentReadRound;
     long durableIndex;
 
@@ -63,6 +64,7 @@ final class LogSender {
   private final int term;
   private final SortedMap<String, Follower> followers = new TreeMap<>();
   private @Nullable Membership membership;
+  private @Nullable Gate gate;
 
   LogSender(MemberContext context, EntryLog log, Messenger messenger, int term) {
     this.context = context;
@@ -134,8 +136,13 @@ final class LogSender {
     }
   }
 
-  /** Sends each follower whatever it lacks: entries, the commit index or a heartbeat. */
-  void sendUpdates(long commitIndex, long readRound) {
+  /**
+   * Sends each follower whatever it lacks: entries, the index that it may deliver, or a heartbeat.
+   *
+   * @param latestGate null without witnesses
+   */
+  void sendUpdates(long commitIndex, @Nullable Gate latestGate, long readRound) {
+    gate = latestGate;
     updateFollowers();
     for (Follower follower : followers.values()) {
       if (messenger.links().isConnected(follower.name)) {
@@ -158,10 +165,17 @@ final class LogSender {
       sendRequest(
           follower, log.readBatch(follower.sentIndex + 1, maxIndex), commitIndex, readRound);
     }
-    boolean lacksCommitIndex = follower.sentCommitIndex < Math.min(commitIndex, follower.sentIndex);
-    if (follower.heartbeatDue || (!follower.probing && lacksCommitIndex)) {
+    boolean canDeliverMore =
+        follower.sentDeliverableIndex
+            < Math.min(getDeliverableIndex(commitIndex), follower.sentIndex);
+    if (follower.heartbeatDue || (!follower.probing && canDeliverMore)) {
       sendRequest(follower, List.of(), commitIndex, readRound);
     }
+  }
+
+  /** With witnesses, a commit alone is worth no message: its release follows. */
+  private long getDeliverableIndex(long commitIndex) {
+    return gate == null ? commitIndex : Math.min(commitIndex, gate.getReleasedIndex());
   }
 
   private void sendRequest(
@@ -176,6 +190,9 @@ final class LogSender {
             .setReadRound(readRound)
             .setIsHeartbeat(follower.heartbeatDue)
             .setIsAtBase(follower.sentIndex == log.getBaseIndex());
+    if (gate != null) {
+      request.setGate(gate);
+    }
     long weightBytes = 0;
     for (LogRecord record : batch) {
       request.addRecords(UnsafeByteOperations.unsafeWrap(record.bytes()));
@@ -188,7 +205,7 @@ final class LogSender {
       follower.windowBytes += weightBytes;
     }
     follower.heartbeatDue = false;
-    follower.sentCommitIndex = commitIndex;
+    follower.sentDeliverableIndex = getDeliverableIndex(commitIndex);
     follower.sentReadRound = readRound;
   }
 

@@ -39,6 +39,8 @@ public record LogStatus(
     CATCHING_UP,
     ACTIVE,
     /** Replaced by another member. */
-    REMOVED
+    REMOVED,
+    /** The whole group has stopped for good; see {@link Protection#fenceReason}. */
+    FENCED
   }
 }

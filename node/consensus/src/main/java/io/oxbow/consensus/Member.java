@@ -37,6 +37,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   private final Messenger messenger;
   private final LogReceiver receiver;
   private final Delivery delivery;
+  private final WitnessGate gate;
   private final ReadIndexRequests readIndexRequests;
   private final CheckpointTransfers checkpoints;
   private final CheckpointCatchUp catchUp;
@@ -50,6 +51,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   private int announcedTerm;
   private @Nullable String announcedLeader;
   private long stateDurableIndex;
+  private WitnessReplication.Backups backups = WitnessReplication.Backups.NONE;
 
   /** A read index from after this start. The member has caught up once it is delivered. */
   private @Nullable CompletableFuture<Long> catchUpIndex;
@@ -79,6 +81,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     this.messenger = new Messenger(links, restartRule, group.getHistoryId());
     this.receiver = new LogReceiver(log, messenger);
     this.delivery = new Delivery(context, log, appliedIndex);
+    this.gate = new WitnessGate(context, metadata);
     this.readIndexRequests = new ReadIndexRequests(context, messenger, () -> core);
     this.checkpoints = new CheckpointTransfers(context, group.getHistoryId(), peerReports, this);
     this.catchUp =
@@ -122,15 +125,30 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     supervisor.setForwardingDelayed(isDelayed);
   }
 
+  void reportBackups(WitnessReplication.Backups latest) {
+    backups = latest;
+    if (leadership != null) {
+      leadership.getWitnesses().setBackups(latest);
+    }
+  }
+
+  void foundWitnesses(CompletableFuture<Void> result) {
+    if (leadership == null) {
+      result.completeExceptionally(createNotLeaderError("founds witnesses"));
+    } else {
+      LOG.warn("the operator lets witnesses with new disks count without their peers");
+      gate.setFounded(false);
+      result.complete(null);
+    }
+  }
+
   void requestReadIndex(CompletableFuture<Long> result) {
     readIndexRequests.add(result);
   }
 
   void replaceMember(String oldMember, String newMember, CompletableFuture<Void> result) {
     if (leadership == null) {
-      String leader = Objects.requireNonNullElse(core.getLeader(), "unknown");
-      result.completeExceptionally(
-          new ConsensusException("only the leader replaces members; the leader is " + leader));
+      result.completeExceptionally(createNotLeaderError("replaces members"));
     } else {
       leadership.replaceMember(
           oldMember, newMember, confirmations.awaitConfirmation(oldMember, result));
@@ -195,7 +213,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       }
     } else if (message.hasReport()) {
       handleReport(sender, message.getReport());
-    } else if (restartRule.isAdmitted()) {
+    } else if (restartRule.isAdmitted() && !gate.isFenced()) {
       handleRaftMessage(sender, message);
     }
   }
@@ -219,6 +237,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     // A leader without state could execute nothing, and would keep the others from leading.
     if (permitsVote(request)
         && catchUp.hasState()
+        && !gate.isFenced()
         && (!request.getIsPreVote() || supervisor.permitsCandidacy())) {
       messenger.send(peer, Envelope.newBuilder().setVoteRequest(request));
     }
@@ -238,7 +257,10 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       announcedLeader = leader;
       endLeadership();
       if (core.isLeader()) {
-        leadership = new LeaderRole(context, core, log, messenger, peerReports);
+        WitnessReplication witnesses =
+            new WitnessReplication(context, group, core, log, gate, this::scheduleAdvance);
+        witnesses.setBackups(backups);
+        leadership = new LeaderRole(context, core, log, messenger, peerReports, witnesses);
         catchUp.handleElection();
         context.incrementCounter("consensus_elections_won", "Terms that this member has led");
       }
@@ -300,6 +322,11 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
                     && peerReports.hasRecentReport(voter, Report::getCanLead));
   }
 
+  private ConsensusException createNotLeaderError(String action) {
+    String leader = Objects.requireNonNullElse(core.getLeader(), "unknown");
+    return new ConsensusException("only the leader " + action + "; the leader is " + leader);
+  }
+
   private void discardReplies(String member) {
     peerReports.removeReport(member);
     core.forgetMember(member);
@@ -311,6 +338,9 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   private void handleReport(String sender, Report report) {
     if (isNewlyCommitted(report.getCommittedMembership())) {
       saveCommittedMembership(report.getCommittedMembership());
+    }
+    if (!report.getFenceReason().isEmpty()) {
+      gate.fence(report.getFenceReason());
     }
     peerReports.recordReport(sender, report);
     restartRule.recordReport(sender, report);
@@ -361,6 +391,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
         core.handleAppendRequest(sender, request, WireFormat.decodeRecords(request));
     receiver.respond(sender, request, response);
     if (request.getTerm() == core.getTerm()) {
+      gate.recordDecision(request.hasGate() ? request.getGate() : null);
       catchUp.handleAppendRequest(sender, request, response);
     }
   }
@@ -376,13 +407,18 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     if (closed) {
       return;
     }
+    if (gate.isFenced() && core.getLeader() != null) {
+      sendReports();
+      core.abandonLeader();
+    }
     readIndexRequests.sendNextQuery();
     if (leadership != null) {
-      leadership.advance();
+      leadership.advance(!delivery.lacksState() && !delivery.isInstalling());
     }
     receiver.acknowledgeSyncedEntries(core.getTerm());
+    long releasedIndex = gate.releaseEntries(core.getCommitIndex(), delivery.getDeliveredIndex());
     if (!catchUp.isReplacingState()) {
-      delivery.deliverThrough(core.getCommitIndex());
+      delivery.deliverThrough(releasedIndex);
     }
     if (leadership != null) {
       leadership.announceIfReady(delivery.getDeliveredIndex());
@@ -432,6 +468,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
             .setTick(peerReports.getTickCount())
             .setIsDownloading(checkpoints.isFetching())
             .setHasReachedFloor(restartRule.hasReachedFloor())
+            .setFenceReason(metadata.getContent().getFenceReason())
             .setLogLost(metadata.getContent().getLogLost());
     Long neededAfterIndex = catchUp.getNeededAfterIndex(core.getCommitIndex());
     if (neededAfterIndex != null) {
@@ -446,6 +483,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
 
   private void applyRetention() {
     long limit = Math.min(stateDurableIndex, core.getCommitIndex());
+    limit = Math.min(limit, gate.getTruncationLimit(log.getSizeBytes()));
     if (leadership != null) {
       limit = Math.min(limit, leadership.getSender().getTruncationLimit());
     }
@@ -480,6 +518,12 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     return supervisor.computeQuorumWallClockMillis();
   }
 
+  Protection describeProtection() {
+    return leadership == null
+        ? gate.describeProtection(false, List.of())
+        : leadership.getWitnesses().describeProtection();
+  }
+
   LogStatus createStatus() {
     Membership membership = log.getLatestMembership();
     return new LogStatus(
@@ -499,6 +543,8 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   private Phase getPhase() {
     if (replaced || core.isRemoved()) {
       return Phase.REMOVED;
+    } else if (gate.isFenced()) {
+      return Phase.FENCED;
     } else if (!restartRule.isAdmitted()) {
       return Phase.AWAITING_REPORTS;
     } else if (catchUp.isReplacingState()) {

@@ -29,7 +29,8 @@ record MemberContext(
     EventLoop verificationLoop,
     EventLoop listenerLoop,
     LogListener listener,
-    CheckpointStore checkpointStore) {
+    CheckpointStore checkpointStore,
+    WitnessContext witnesses) {
 
   static final int HEARTBEATS_PER_LEADER_TIMEOUT = 10;
 

@@ -35,6 +35,7 @@ final class MemberHost implements ReplicatedLog {
   private volatile LogStatus status;
   private volatile MemberHealth health = MemberHealth.NO_QUORUM;
   private volatile long quorumWallClockMillis;
+  private volatile Protection protection;
 
   /** The watchdog loop's ticks since the Raft loop's last one. That loop never uses the disk. */
   private final AtomicLong missedTickCount = new AtomicLong();
@@ -47,6 +48,7 @@ final class MemberHost implements ReplicatedLog {
         new GroupLinks(context, Channel.CONSENSUS, context.raftLoop(), this::handleMessage);
     this.discovery = new GroupDiscovery(context.name(), metadata, links, appliedIndex > 0);
     this.status = createDiscoveryStatus();
+    this.protection = new WitnessGate(context, metadata).describeProtection(false, List.of());
   }
 
   static MemberHost open(MemberContext context, long appliedIndex) {
@@ -124,6 +126,23 @@ final class MemberHost implements ReplicatedLog {
   }
 
   @Override
+  public Protection getProtection() {
+    return protection;
+  }
+
+  @Override
+  public void reportBackups(long oldestIndex, long newestIndex) {
+    submitEvent(
+        current -> current.reportBackups(new WitnessReplication.Backups(oldestIndex, newestIndex)));
+  }
+
+  @Override
+  public CompletableFuture<Void> foundWitnesses() {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    return submitRequest(result, current -> current.foundWitnesses(result));
+  }
+
+  @Override
   public CompletableFuture<Void> overrideRestartRule() {
     CompletableFuture<Void> result = new CompletableFuture<>();
     return submitRequest(result, current -> current.overrideRestartRule(result));
@@ -180,6 +199,7 @@ final class MemberHost implements ReplicatedLog {
       }
       runOnMember(Member::runTick);
       health = member == null ? MemberHealth.NO_QUORUM : member.getHealth();
+      protection = member == null ? protection : member.describeProtection();
       quorumWallClockMillis = member == null ? 0 : member.computeQuorumWallClockMillis();
       missedTickCount.set(0);
       context.raftLoop().schedule(context.getHeartbeatMillis(), this::runTick);

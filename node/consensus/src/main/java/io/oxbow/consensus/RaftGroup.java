@@ -88,7 +88,8 @@ public final class RaftGroup {
       long appliedIndex,
       EventLoop listenerLoop,
       LogListener listener,
-      CheckpointStore checkpointStore) {
+      CheckpointStore checkpointStore,
+      WitnessContext witnesses) {
     MemberContext context =
         new MemberContext(
             environment,
@@ -102,7 +103,8 @@ public final class RaftGroup {
             environment.createLoop("checkpoint-verify"),
             listenerLoop,
             listener,
-            checkpointStore);
+            checkpointStore,
+            witnesses);
     return MemberHost.open(context, appliedIndex);
   }
 }

@@ -81,6 +81,21 @@ public interface ReplicatedLog {
    */
   CompletableFuture<Void> overrideRestartRule();
 
+  /** Returns the state of the witnesses' gate as of the last heartbeat interval. */
+  Protection getProtection();
+
+  /**
+   * Reports the applied indexes of the oldest and the newest verified backup that are retained, or
+   * 0 without any. While this member leads, witnesses may delete entries through the oldest.
+   */
+  void reportBackups(long oldestIndex, long newestIndex);
+
+  /**
+   * On the leader, the operator's assertion that no restore has replaced this group. Witnesses with
+   * new disks then count once they have caught up, although no other witness vouches for them.
+   */
+  CompletableFuture<Void> foundWitnesses();
+
   /** Closes the links and files. No listener call starts after the future completes. */
   CompletableFuture<Void> close();
 }

@@ -62,6 +62,8 @@ final class WireFormat {
         checkRange("previous_term", request.getPreviousTerm(), request.getTerm());
         checkIndex(request.getPreviousIndex());
         checkIndex(request.getCommitIndex());
+        checkIndex(request.getGate().getReleasedIndex());
+        checkIndex(request.getGate().getWitnessedIndex());
       }
       case APPEND_RESPONSE -> {
         AppendResponse response = envelope.getAppendResponse();

@@ -26,6 +26,9 @@ final class TestGroup {
   /** The commit nodes in the topology file of a member that starts. */
   List<String> peerNames;
 
+  /** The witnesses in the topology, which running members reload. */
+  List<String> witnessNames = List.of();
+
   private final ConsensusSettings settings;
   private final Map<String, TestMember> members = new TreeMap<>();
 
@@ -64,7 +67,8 @@ final class TestGroup {
   }
 
   void startMember(String name) {
-    members.put(name, new TestMember(getNode(name), settings, peerNames, history));
+    members.put(
+        name, new TestMember(getNode(name), settings, peerNames, () -> witnessNames, history));
   }
 
   void restartWithEmptyDisk(String name) {

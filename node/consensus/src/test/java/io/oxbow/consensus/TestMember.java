@@ -11,9 +11,10 @@ import io.oxbow.testkit.SimulatedNode;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** One process of a member, whose state is a hash of its entries. It checks what it is told. */
-final class TestMember implements LogListener, CheckpointStore {
+final class TestMember implements LogListener, CheckpointStore, WitnessContext {
   static final String STORE_NAME = "state";
   private static final byte[] STATE_KEY = {0};
   private static final int STATE_PADDING_BYTES = 2_000;
@@ -24,7 +25,9 @@ final class TestMember implements LogListener, CheckpointStore {
   private final SimulatedNode node;
   private final CommittedHistory history;
   private final long committedIndexAtStart;
+  private final Supplier<List<String>> witnessNames;
   private KeyValueStore store;
+  private boolean isUnprotected;
   private long appliedIndex;
   private long prefixHash;
   private long flushedIndex;
@@ -40,7 +43,9 @@ final class TestMember implements LogListener, CheckpointStore {
       SimulatedNode node,
       ConsensusSettings settings,
       List<String> peerNames,
+      Supplier<List<String>> witnessNames,
       CommittedHistory history) {
+    this.witnessNames = witnessNames;
     this.node = node;
     this.history = history;
     this.committedIndexAtStart = history.getLastIndex();
@@ -55,6 +60,7 @@ final class TestMember implements LogListener, CheckpointStore {
             peerNames,
             appliedIndex,
             environment.getMainLoop(),
+            this,
             this,
             this);
   }
@@ -232,6 +238,35 @@ final class TestMember implements LogListener, CheckpointStore {
   @Override
   public long getStateBytes() {
     return stateBytes;
+  }
+
+  boolean isUnprotected() {
+    return isUnprotected;
+  }
+
+  @Override
+  public List<String> listWitnesses() {
+    return witnessNames.get();
+  }
+
+  @Override
+  public int getGeneration() {
+    return 0;
+  }
+
+  @Override
+  public long getExecutedCsn() {
+    return appliedIndex;
+  }
+
+  @Override
+  public void onUnprotected(long witnessedIndex) {
+    isUnprotected = true;
+  }
+
+  @Override
+  public void onProtected() {
+    isUnprotected = false;
   }
 
   private void openStore() {

@@ -1,12 +1,14 @@
 package io.oxbow.checker;
 
-/** The store's ten promises. Each violation names one. */
+/** The store's promises. Each violation names one. */
 public enum Check {
   ALWAYS_WRITABLE("AlwaysWritable"),
   ACKNOWLEDGED_WRITE_SURVIVES("AcknowledgedWriteSurvives"),
   EXACTLY_ONE_VERDICT("ExactlyOneVerdict"),
   AT_MOST_ONCE("AtMostOnce"),
   COMMIT_IS_DURABLE("CommitIsDurable"),
+  /** Only the simulator checks it, since a history does not show the witnesses. */
+  WITNESSED_BEFORE_EXECUTION("WitnessedBeforeExecution"),
   SERIAL_EXECUTION("SerialExecution"),
   IDENTICAL_PREFIX("IdenticalPrefix"),
   SESSION_GUARANTEES("SessionGuarantees"),

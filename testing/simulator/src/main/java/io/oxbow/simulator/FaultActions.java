@@ -32,12 +32,12 @@ final class FaultActions {
     List.copyOf(repairs).forEach(Runnable::run);
     repairs.clear();
     network.healAll();
-    cluster.getNodes().forEach(this::repairNode);
+    cluster.getNodesAndWitnesses().forEach(this::repairNode);
   }
 
   /** Restarts or resumes the node, unless it has left the topology. */
   void repairNode(SimulatedNode node) {
-    if (cluster.getNodes().contains(node)) {
+    if (cluster.getNodesAndWitnesses().contains(node)) {
       node.getDisk().clearFaults();
       node.resume();
       cluster.startNode(node.getName());
@@ -101,7 +101,8 @@ final class FaultActions {
   }
 
   void healNodes(List<String> names) {
-    names.forEach(name -> cluster.getNodes().forEach(peer -> network.heal(name, peer.getName())));
+    names.forEach(
+        name -> cluster.getNodesAndWitnesses().forEach(peer -> network.heal(name, peer.getName())));
   }
 
   SimulatedNode getNode(String name) {

@@ -8,10 +8,12 @@ import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.consensus.ConsensusSettings;
+import io.oxbow.consensus.GateSettings;
 import io.oxbow.replay.ReplaySettings;
 import io.oxbow.replication.digest.DigestSettings;
 import io.oxbow.replication.snapshot.SnapshotSettings;
 import io.oxbow.site.SiteSettings;
+import io.oxbow.witness.WitnessSettings;
 import java.util.random.RandomGenerator;
 
 /**
@@ -175,7 +177,22 @@ final class RandomSettings {
         drawLimit(16, defaults.maxPendingEntries()),
         drawLimit(8, defaults.markerIntervalEntries()),
         drawLimit(2 << 10, defaults.checkpointChunkBytes()),
-        drawLimit(256 << 10, defaults.checkpointBytesPerSecond()));
+        drawLimit(256 << 10, defaults.checkpointBytesPerSecond()),
+        drawGateSettings());
+  }
+
+  private GateSettings drawGateSettings() {
+    GateSettings defaults = GateSettings.DEFAULTS;
+    return new GateSettings(
+        random.nextInt(4) == 0
+            ? GateSettings.SYNCHRONOUS
+            : drawLimit(100, defaults.maxWaitMillis()),
+        drawLimit(1 << 10, defaults.maxRetainedBytes()));
+  }
+
+  WitnessSettings drawWitnessSettings() {
+    WitnessSettings defaults = WitnessSettings.DEFAULTS;
+    return new WitnessSettings(defaults.maxLogBytes(), drawLimit(4 << 10, defaults.segmentBytes()));
   }
 
   /** Returns the default a third of the time, and otherwise up to eight times the minimum. */

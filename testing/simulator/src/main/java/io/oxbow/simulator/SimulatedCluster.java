@@ -15,6 +15,9 @@ import io.oxbow.site.SiteSettings;
 import io.oxbow.site.node.SiteNode;
 import io.oxbow.testkit.SimulatedNode;
 import io.oxbow.testkit.Simulation;
+import io.oxbow.witness.WitnessNode;
+import io.oxbow.witness.WitnessSettings;
+import io.oxbow.witness.WitnessStatus;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -37,6 +40,8 @@ final class SimulatedCluster {
   static final List<String> COMMIT_NODES =
       IntStream.rangeClosed(1, 5).mapToObj(number -> "hq-" + number).toList();
 
+  static final List<String> WITNESSES = List.of("witness-1", "witness-2", "witness-3");
+
   /** Every site holds it. */
   static final String SHARED_PARTITION = "global";
 
@@ -58,6 +63,10 @@ final class SimulatedCluster {
   private final Set<String> unregisteredNames = new HashSet<>();
 
   private final Set<String> removedNames = new HashSet<>();
+
+  private final Map<String, WitnessNode> witnesses = new LinkedHashMap<>();
+  private WitnessSettings witnessSettings = WitnessSettings.DEFAULTS;
+  private List<String> witnessNames = List.of();
 
   /** With {@code hasPeerSites}, the last two sites form one replica set. */
   SimulatedCluster(
@@ -84,7 +93,11 @@ final class SimulatedCluster {
     for (SimulatedNode first : simulation.getNodes()) {
       for (SimulatedNode second : simulation.getNodes()) {
         if (!first.getSite().equals(second.getSite())) {
-          simulation.getNetwork().setDelayMillis(first.getName(), second.getName(), 25);
+          boolean isWitnessLink =
+              witnessNames.contains(first.getName()) || witnessNames.contains(second.getName());
+          simulation
+              .getNetwork()
+              .setDelayMillis(first.getName(), second.getName(), isWitnessLink ? 5 : 25);
         }
       }
     }
@@ -116,8 +129,34 @@ final class SimulatedCluster {
     simulation.getNode(name).kill();
   }
 
-  /** Returns the nodes in the topology. */
+  /** Adds {@link #WITNESSES} to the topology, and starts them. Members may already run. */
+  void addWitnesses(WitnessSettings settings) {
+    witnessSettings = settings;
+    witnessNames = WITNESSES;
+    WITNESSES.forEach(name -> simulation.addNode(name, WitnessNode.SITE));
+    setWanDelays();
+    WITNESSES.forEach(this::startNode);
+  }
+
+  /** Returns the witnesses in the topology: none or {@link #WITNESSES}. */
+  List<String> getWitnessNames() {
+    return witnessNames;
+  }
+
+  /** Returns the status of the witness's latest process, or null unless that has opened its log. */
+  @Nullable WitnessStatus findWitnessStatus(String name) {
+    WitnessNode witness = witnesses.get(name);
+    return witness == null ? null : witness.getStatus();
+  }
+
+  /** Returns the members and site nodes in the topology, which serve clients. */
   List<SimulatedNode> getNodes() {
+    return getNodesAndWitnesses().stream()
+        .filter(node -> !witnessNames.contains(node.getName()))
+        .toList();
+  }
+
+  List<SimulatedNode> getNodesAndWitnesses() {
     return simulation.getNodes().stream()
         .filter(node -> !removedNames.contains(node.getName()))
         .toList();
@@ -176,11 +215,18 @@ final class SimulatedCluster {
       return;
     }
     services.remove(name);
+    witnesses.remove(name);
     Environment environment = node.start();
     environment.getMainLoop().execute(() -> startService(node, environment));
   }
 
   private void startService(SimulatedNode node, Environment environment) {
+    if (witnessNames.contains(node.getName())) {
+      witnesses.put(
+          node.getName(),
+          new WitnessNode(environment, node.getDisk(), node.getName(), witnessSettings));
+      return;
+    }
     CompletableFuture<Void> restore =
         GenerationClaimant.completeRestore(
             environment,
@@ -240,6 +286,7 @@ final class SimulatedCluster {
           node.getDisk(),
           node.getName(),
           this::getMemberNames,
+          this::getWitnessNames,
           limitCache(commitSettings),
           CallerVerifier.TRUSTING);
     }

@@ -5,6 +5,7 @@ import io.oxbow.checker.history.GoodsCounter;
 import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.RetentionSettings;
+import io.oxbow.consensus.GateSettings;
 import io.oxbow.engine.IndexRecord;
 import io.oxbow.freight.FreightPack;
 import io.oxbow.replication.state.StateView;
@@ -77,6 +78,8 @@ public final class SimulationRun {
           "commit_duplicates",
           "commit_resent_blocks",
           "commit_moved_uploads",
+          "commit_witness_timeouts",
+          "witness_repairs",
           "commit_skipped_blocks");
 
   private final Simulation simulation;
@@ -87,6 +90,7 @@ public final class SimulationRun {
   private final RetentionSettings retention;
 
   private final Scenario scenario;
+  private final boolean isSynchronous;
 
   /** Has the backups and the archive. */
   private final Path directory;
@@ -126,6 +130,7 @@ public final class SimulationRun {
       commitSettings = RecoveryEquivalence.addArchive(commitSettings, directory);
     }
     retention = commitSettings.retention();
+    isSynchronous = commitSettings.consensus().gate().maxWaitMillis() == GateSettings.SYNCHRONOUS;
     cluster =
         new SimulatedCluster(
             simulation, siteSettings, commitSettings, /* hasPeerSites= */ seed % 3 == 0);
@@ -179,6 +184,9 @@ public final class SimulationRun {
 
   private void runPhases() {
     trace.accept(retention.toString());
+    if (scenario == Scenario.FAULTS && simulation.getSeed() % 8 < 6) {
+      addWitnesses();
+    }
     SimulatedCluster.COMMIT_NODES.forEach(cluster::startNode);
     Administrator administrator = new Administrator(cluster);
     if (scenario != Scenario.RESTORES) {
@@ -256,6 +264,15 @@ public final class SimulationRun {
   private List<Participant> createParticipants(Administrator administrator, ViewOracle oracle) {
     List<Participant> participants = new ArrayList<>();
     participants.add(new FaultInjector(run, administrator));
+    // Of eight fleets, six start with witnesses, one adds them under faults, and one has none.
+    if (simulation.getSeed() % 8 == 6) {
+      addWitnesses();
+    }
+    if (!cluster.getWitnessNames().isEmpty()) {
+      WitnessAudit witnessAudit = new WitnessAudit(run, isSynchronous);
+      participants.add(witnessAudit);
+      participants.add(new WitnessFaults(run, witnessAudit));
+    }
     OperationAudit audit = new OperationAudit(run);
     participants.add(audit);
     for (String site : SimulatedCluster.SITES) {
@@ -285,6 +302,10 @@ public final class SimulationRun {
       participants.addAll(OwnedWriter.startWriters(run, administrator));
     }
     return participants;
+  }
+
+  private void addWitnesses() {
+    cluster.addWitnesses(new RandomSettings(simulation.getRandom()).drawWitnessSettings());
   }
 
   private boolean isQuiescent() {

@@ -48,6 +48,7 @@ public final class CommitState implements AutoCloseable {
   private final ReadWriteLock replacementLock = new ReentrantReadWriteLock();
 
   private final CallChanges callChanges = new CallChanges();
+  private final UnprotectedCsns unprotectedCsns;
 
   private volatile CommittedStore store;
   private volatile WriteLog writeLog;
@@ -63,6 +64,7 @@ public final class CommitState implements AutoCloseable {
     this.settings = settings;
     this.writeLogSettings = writeLogSettings;
     this.metrics = metrics;
+    unprotectedCsns = new UnprotectedCsns(disk);
     store = openStore(disk, settings);
     writeLog = openWriteLog();
     cache = new RecordCache(settings.cacheBytes(), store.getPosition().getCsn());
@@ -134,6 +136,10 @@ public final class CommitState implements AutoCloseable {
             state.endAddress(),
             state.generations());
     recordCallChanges(state);
+  }
+
+  public UnprotectedCsns getUnprotectedCsns() {
+    return unprotectedCsns;
   }
 
   public CallChanges getCallChanges() {

@@ -35,9 +35,11 @@ public final class MemberReadiness {
     if (readyIndex == Long.MAX_VALUE && log.isCaughtUp()) {
       readyIndex = log.getStatus().deliveredIndex();
     }
+    LogStatus.Phase phase = log.getStatus().phase();
     // A new group has no feature version until its first write.
     return state.getApplied().csn() > 0
         && state.getApplied().index() >= readyIndex
-        && log.getStatus().phase() != LogStatus.Phase.REMOVED;
+        && phase != LogStatus.Phase.REMOVED
+        && phase != LogStatus.Phase.FENCED;
   }
 }

@@ -1,0 +1,123 @@
+package io.oxbow.commit;
+
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.UnprotectedCsns;
+import io.oxbow.consensus.Protection;
+import io.oxbow.consensus.ReplicatedLog;
+import io.oxbow.consensus.WitnessContext;
+import io.oxbow.engine.Histories;
+import io.oxbow.runtime.Metrics;
+import io.oxbow.witness.WitnessProgress;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Connects the log's gate to the member's state, status and metrics. */
+final class MemberProtection implements WitnessContext {
+  private final Supplier<List<String>> witnessNames;
+  private final CommitState state;
+
+  MemberProtection(Supplier<List<String>> witnessNames, CommitState state) {
+    this.witnessNames = witnessNames;
+    this.state = state;
+  }
+
+  @Override
+  public List<String> listWitnesses() {
+    return witnessNames.get();
+  }
+
+  @Override
+  public int getGeneration() {
+    return Histories.getGeneration(getExecutedCsn());
+  }
+
+  @Override
+  public long getExecutedCsn() {
+    return state.getApplied().csn();
+  }
+
+  @Override
+  public void onUnprotected(long witnessedIndex) {
+    state.getUnprotectedCsns().startPeriod(witnessedIndex, state.getApplied());
+  }
+
+  @Override
+  public void onProtected() {
+    state.getUnprotectedCsns().endPeriod();
+  }
+
+  /** Returns {@code details.protection} of the status. */
+  static Map<String, Object> describeProtection(Protection protection, CommitState state) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("state", formatName(protection.state()));
+    fields.put("witnessed_index", protection.witnessedIndex());
+    long afterCsn = state.getUnprotectedCsns().getAfterCsn();
+    if (afterCsn != UnprotectedCsns.NONE) {
+      fields.put("unprotected_after_csn", afterCsn);
+    }
+    if (protection.fenceReason() != null) {
+      fields.put("fence_reason", protection.fenceReason());
+    }
+    if (!protection.witnesses().isEmpty()) {
+      fields.put("needs_backup", protection.needsBackup());
+      fields.put(
+          "witnesses",
+          protection.witnesses().stream().map(MemberProtection::describeWitness).toList());
+    }
+    return fields;
+  }
+
+  static void registerGauges(Metrics metrics, ReplicatedLog log) {
+    registerFlag(
+        metrics,
+        log,
+        "commit_unprotected",
+        "1 while verdicts do not wait for the topology's witnesses",
+        protection -> protection.state() == Protection.State.UNPROTECTED);
+    registerFlag(
+        metrics,
+        log,
+        "commit_fenced",
+        "1 if the group has been replaced, or has lost entries",
+        protection -> protection.state() == Protection.State.FENCED);
+    registerFlag(
+        metrics,
+        log,
+        "commit_witness_needs_backup",
+        "1 at the leader if a witness lacks entries after the newest backup, or is nearly full",
+        Protection::needsBackup);
+    metrics.registerGauge(
+        "commit_unavailable_witnesses",
+        "At the leader, the witnesses whose acknowledgements do not count",
+        () ->
+            log.getProtection().witnesses().stream()
+                .filter(witness -> witness.state() != WitnessProgress.State.ACTIVE)
+                .count());
+  }
+
+  private static void registerFlag(
+      Metrics metrics,
+      ReplicatedLog log,
+      String name,
+      String description,
+      Predicate<Protection> condition) {
+    metrics.registerGauge(name, description, () -> condition.test(log.getProtection()) ? 1 : 0);
+  }
+
+  private static Map<String, Object> describeWitness(WitnessProgress witness) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("name", witness.name());
+    fields.put("state", formatName(witness.state()));
+    fields.put("first_index", witness.firstIndex());
+    fields.put("last_index", witness.lastIndex());
+    return fields;
+  }
+
+  private static String formatName(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,32 @@
+package io.oxbow.consensus;
+
+import io.oxbow.witness.WitnessProgress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member's view of whether the loss of the whole group would lose a verdict.
+ *
+ * @param witnessedIndex the last entry that two witnesses are known to have synced
+ * @param needsBackup at the leader: a witness lacks entries that follow the newest backup, or is
+ *     nearly full
+ * @param witnesses empty except at the leader
+ * @param fenceReason null unless the group is fenced
+ */
+public record Protection(
+    State state,
+    long witnessedIndex,
+    boolean needsBackup,
+    List<WitnessProgress> witnesses,
+    @Nullable String fenceReason) {
+  /** Whether entries wait for the witnesses. */
+  public enum State {
+    NO_WITNESSES,
+    /** Entries are executed only once two witnesses have synced them. */
+    PROTECTED,
+    /** The wait has timed out, and the witnesses have not caught up since. */
+    UNPROTECTED,
+    /** The group has been replaced or has lost entries, and never executes another. */
+    FENCED
+  }
+}

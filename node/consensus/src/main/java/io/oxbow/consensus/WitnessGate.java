@@ -1,0 +1,147 @@
+package io.oxbow.consensus;
+
+import io.oxbow.consensus.wire.Gate;
+import io.oxbow.witness.WitnessProgress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Limits delivery to the <i>released</i> entries: those that two witnesses have synced, or for
+ * which a leader has stopped waiting. Both indexes state facts about committed entries, so they
+ * only grow, and hold across terms. A restarted member learns them again from a leader. Owned by
+ * the Raft loop.
+ */
+final class WitnessGate {
+  private static final Logger LOG = LoggerFactory.getLogger(WitnessGate.class);
+  private static final long PROTECTED = Long.MAX_VALUE;
+  private static final long UNANNOUNCED = -1;
+
+  private final MemberContext context;
+  private final MetadataFile metadata;
+
+  /** As the latest leader says, or before that, as this member's topology does. */
+  private boolean hasWitnesses;
+
+  private long releasedIndex;
+  private long witnessedIndex;
+  private long announcedIndex = UNANNOUNCED;
+
+  WitnessGate(MemberContext context, MetadataFile metadata) {
+    this.context = context;
+    this.metadata = metadata;
+    this.hasWitnesses = !context.witnesses().listWitnesses().isEmpty();
+  }
+
+  long getWitnessedIndex() {
+    return witnessedIndex;
+  }
+
+  boolean isUnprotected() {
+    return releasedIndex > witnessedIndex;
+  }
+
+  /** Returns whether the group has had two intact witnesses since it got any. */
+  boolean isFounded() {
+    return metadata.getContent().getHasFoundedWitnesses();
+  }
+
+  void setFounded(boolean isFounded) {
+    if (isFounded != isFounded()) {
+      metadata.update(content -> content.setHasFoundedWitnesses(isFounded));
+    }
+  }
+
+  /** Returns null unless the group is fenced. */
+  @Nullable String getFenceReason() {
+    String reason = metadata.getContent().getFenceReason();
+    return reason.isEmpty() ? null : reason;
+  }
+
+  boolean isFenced() {
+    return getFenceReason() != null;
+  }
+
+  /** Stops this member for good. Its reports stop the others. */
+  void fence(String reason) {
+    if (!isFenced()) {
+      LOG.error("{} stops serving, because its group is fenced: {}", context.name(), reason);
+      metadata.update(content -> content.setFenceReason(reason));
+    }
+  }
+
+  /** Takes the leader's decision; null means that the fleet has no witnesses. */
+  void recordDecision(@Nullable Gate gate) {
+    hasWitnesses = gate != null;
+    if (gate == null) {
+      setFounded(false);
+    } else {
+      releasedIndex = Math.max(releasedIndex, gate.getReleasedIndex());
+      witnessedIndex = Math.max(witnessedIndex, gate.getWitnessedIndex());
+      setFounded(isFounded() || gate.getIsFounded());
+    }
+  }
+
+  /** Returns what a leader with witnesses tells its followers. */
+  Gate describeDecision() {
+    return Gate.newBuilder()
+        .setReleasedIndex(releasedIndex)
+        .setWitnessedIndex(witnessedIndex)
+        .setIsFounded(isFounded())
+        .build();
+  }
+
+  /**
+   * Returns the last entry that may be delivered. The state machine is first told whether that is
+   * protected, which a state from before this start is only once the witnesses have reached it.
+   */
+  long releaseEntries(long commitIndex, long deliveredIndex) {
+    if (isFenced()) {
+      return 0;
+    }
+    if (!hasWitnesses) {
+      releasedIndex = Math.max(releasedIndex, commitIndex);
+      announceProtection(PROTECTED);
+    } else if (isUnprotected()) {
+      announceProtection(witnessedIndex);
+    } else if (witnessedIndex >= deliveredIndex) {
+      announceProtection(PROTECTED);
+    }
+    return Math.min(commitIndex, releasedIndex);
+  }
+
+  /** Returns the last index that can be truncated from a log of {@code logBytes}. */
+  long getTruncationLimit(long logBytes) {
+    long excessBytes = logBytes - context.settings().retentionBytes();
+    boolean exceedsQuota =
+        hasWitnesses
+            && excessBytes > 0
+            && (excessBytes > context.settings().gate().maxRetainedBytes()
+                || excessBytes > context.disk().getFreeBytes());
+    return hasWitnesses && !exceedsQuota ? witnessedIndex : Long.MAX_VALUE;
+  }
+
+  Protection describeProtection(boolean needsBackup, List<WitnessProgress> witnesses) {
+    Protection.State state;
+    if (isFenced()) {
+      state = Protection.State.FENCED;
+    } else if (!hasWitnesses) {
+      state = Protection.State.NO_WITNESSES;
+    } else {
+      state = isUnprotected() ? Protection.State.UNPROTECTED : Protection.State.PROTECTED;
+    }
+    return new Protection(state, witnessedIndex, needsBackup, witnesses, getFenceReason());
+  }
+
+  private void announceProtection(long index) {
+    if (index != announcedIndex) {
+      announcedIndex = index;
+      WitnessContext witnesses = context.witnesses();
+      context
+          .listenerLoop()
+          .execute(
+              index == PROTECTED ? witnesses::onProtected : () -> witnesses.onUnprotected(index));
+    }
+  }
+}

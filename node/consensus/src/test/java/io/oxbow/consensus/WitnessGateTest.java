@@ -1,0 +1,283 @@
+package io.oxbow.consensus;
+
+import static io.oxbow.consensus.TestGroup.SMALL_LIMITS;
+import static io.oxbow.consensus.TestGroup.TIMEOUT_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.consensus.LogStatus.Phase;
+import io.oxbow.consensus.Protection.State;
+import io.oxbow.runtime.Environment;
+import io.oxbow.testkit.SimulatedDisk;
+import io.oxbow.testkit.SimulatedNode;
+import io.oxbow.witness.WitnessClient;
+import io.oxbow.witness.WitnessNode;
+import io.oxbow.witness.WitnessProgress;
+import io.oxbow.witness.WitnessSettings;
+import io.oxbow.witness.WitnessSurvey;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** A group of five with three witnesses, in simulated time. */
+class WitnessGateTest {
+  private static final List<String> WITNESSES = List.of("witness-1", "witness-2", "witness-3");
+  private static final GateSettings SYNCHRONOUS = new GateSettings(GateSettings.SYNCHRONOUS, 0);
+
+  private final Map<String, WitnessNode> witnesses = new HashMap<>();
+  private TestGroup group;
+
+  @Test
+  void synchronousGroupExecutesNothingWithOneWitnessThroughElectionsAndRestarts() {
+    startGroup(SYNCHRONOUS);
+    killTwoWitnesses();
+    long index = group.history.getLastIndex();
+    TestMember leader = group.awaitLeader();
+    leader.propose(100);
+    group.simulation.runFor(5_000);
+    assertThat(leader.log.getStatus().commitIndex()).isGreaterThan(index);
+    for (String name : group.founders) {
+      group.getNode(name).crash();
+      group.startMember(name);
+    }
+    group.simulation.runFor(10_000);
+    group.restartWithEmptyDisk(group.founders.getFirst());
+    group.simulation.runFor(10_000);
+    assertThat(group.history.getLastIndex()).isEqualTo(index);
+
+    startWitness("witness-2");
+    group.commitEverywhere(50);
+  }
+
+  @Test
+  void groupContinuesUnprotectedAfterItsWaitUntilWitnessesCatchUp() {
+    startGroup(GateSettings.DEFAULTS);
+    killTwoWitnesses();
+    assertThat(measureCommitMillis()).isBetween(990L, 1_200L);
+    group.commitEverywhere(100);
+    assertThat(group.getRunningMembers()).allMatch(TestMember::isUnprotected);
+    waitUntilState(State.UNPROTECTED);
+
+    group.getNode(group.awaitLeader().getName()).kill();
+    waitUntil(() -> group.findLeader().isPresent());
+    assertThat(measureCommitMillis()).isLessThan(100);
+
+    startWitness("witness-1");
+    waitUntilState(State.PROTECTED);
+    assertThat(group.getRunningMembers()).noneMatch(TestMember::isUnprotected);
+    assertThat(witnesses.get("witness-1").getStatus().firstIndex()).isEqualTo(1);
+  }
+
+  @Test
+  void faultOfOneWitnessDelaysNoEntry() {
+    startGroup(GateSettings.DEFAULTS);
+    List<Consumer<SimulatedNode>> faults =
+        List.of(
+            SimulatedNode::kill,
+            SimulatedNode::pause,
+            node -> node.setDiskBlocked(true),
+            node -> group.simulation.getNetwork().isolate(List.of(node.getName())),
+            node -> replaceDisk(node.getName()));
+    for (int step = 0; step < faults.size(); step++) {
+      SimulatedNode node = group.getNode(WITNESSES.get(step % WITNESSES.size()));
+      faults.get(step).accept(node);
+      for (int round = 0; round < 100; round++) {
+        assertThat(measureCommitMillis()).isLessThan(100);
+        group.simulation.runFor(50);
+      }
+      node.setDiskBlocked(false);
+      node.resume();
+      group.simulation.getNetwork().healAll();
+      startWitness(node.getName());
+      waitUntilWitnessesCatchUp();
+      assertThat(witnesses.get(node.getName()).getStatus().firstIndex()).isEqualTo(1);
+    }
+    assertThat(group.simulation.getCounterTotal("commit_witness_timeouts")).isZero();
+    assertThat(group.awaitLeader().log.getStatus().firstIndex()).isGreaterThan(300);
+  }
+
+  @Test
+  void pauseOfLeaderIsNoTimeout() {
+    startGroup(new GateSettings(500, 0));
+    TestMember leader = group.awaitLeader();
+    long index = leader.log.getStatus().commitIndex();
+    leader.propose(100);
+    waitUntil(() -> leader.log.getStatus().commitIndex() > index);
+    group.getNode(leader.getName()).pause();
+    group.simulation.runFor(700);
+    group.getNode(leader.getName()).resume();
+    group.commitEverywhere(1);
+    assertThat(group.simulation.getCounterTotal("commit_witness_timeouts")).isZero();
+  }
+
+  @Test
+  void rangeBeyondQuotaIsMissedAndNeedsNewerBackup() {
+    startGroup(new GateSettings(100, 4_096));
+    WITNESSES.forEach(name -> group.getNode(name).kill());
+    group.commitEverywhere(300);
+    group.simulation.runFor(1_000);
+    TestMember leader = group.awaitLeader();
+    assertThat(leader.log.getStatus().retainedBytes()).isLessThan(12_000);
+    WITNESSES.forEach(this::startWitness);
+    waitUntilWitnessesCatchUp();
+    assertThat(leader.log.getProtection().needsBackup()).isTrue();
+
+    leader.log.reportBackups(1, leader.getAppliedIndex());
+    waitUntil(() -> !leader.log.getProtection().needsBackup());
+  }
+
+  @Test
+  void claimStopsEveryMemberForGood() {
+    startGroup(GateSettings.DEFAULTS);
+    Environment restore = group.simulation.addNode("restore", "hq").start();
+    CompletableFuture<WitnessSurvey> claim =
+        new WitnessClient(restore, restore.getMainLoop(), List.of("witness-3")).claim(1, 7, 1_000);
+    waitUntil(claim::isDone);
+    waitUntilState(State.FENCED);
+    long index = group.history.getLastIndex();
+
+    WITNESSES.forEach(name -> group.getNode(name).kill());
+    for (String name : group.founders) {
+      group.getNode(name).crash();
+      group.startMember(name);
+    }
+    group.simulation.runFor(20_000);
+    assertThat(group.findLeader()).isEmpty();
+    assertThat(group.history.getLastIndex()).isEqualTo(index);
+    assertThat(group.founders).allMatch(name -> group.getStatus(name).phase() == Phase.FENCED);
+  }
+
+  @Test
+  void groupThatHasLostWitnessedEntriesFencesItself() {
+    startGroup(SYNCHRONOUS);
+    Map<String, SimulatedDisk> copies = new HashMap<>();
+    group.founders.forEach(name -> copies.put(name, group.getNode(name).getDisk().copy()));
+    group.commitEverywhere(3);
+    for (String name : group.founders) {
+      group.getNode(name).crash();
+      group.getNode(name).getDisk().restoreFrom(copies.get(name));
+      group.startMember(name);
+    }
+    waitUntilState(State.FENCED);
+    assertThat(group.getMember("commit-0").log.getProtection().fenceReason()).contains("has lost");
+  }
+
+  @Test
+  void deposedLeaderDoesNotFenceGroupForEntriesOfItsSuccessor() {
+    startGroup(SYNCHRONOUS);
+    String old = group.awaitLeader().getName();
+    group.getNode(old).pause();
+    group.founders.forEach(name -> group.simulation.getNetwork().cut(old, name));
+    waitUntil(() -> !group.awaitLeader().getName().equals(old));
+    group.commitCommands(5);
+    WITNESSES.forEach(name -> group.simulation.getNetwork().resetLinks(old, name));
+    group.getNode(old).resume();
+    group.simulation.runFor(5_000);
+    group.simulation.getNetwork().healAll();
+    group.commitEverywhere(5);
+    waitUntilState(State.PROTECTED);
+  }
+
+  @Test
+  void twoNewDisksCountOnlyAfterOperatorFoundsThem() {
+    startGroup(GateSettings.DEFAULTS);
+    replaceDisk("witness-1");
+    replaceDisk("witness-2");
+    group.getNode(group.awaitLeader().getName()).kill();
+    group.commitEverywhere(5);
+    group.simulation.runFor(10_000);
+    TestMember leader = group.awaitLeader();
+    assertThat(leader.log.getProtection().state()).isEqualTo(State.UNPROTECTED);
+    assertThat(leader.log.getProtection().witnesses().getFirst().state())
+        .isEqualTo(WitnessProgress.State.AWAITING_PEERS);
+
+    var _ = leader.log.foundWitnesses();
+    waitUntilWitnessesCatchUp();
+  }
+
+  @Test
+  void runningGroupAddsWitnessesWithoutPause() {
+    group = TestGroup.startFive(1, SMALL_LIMITS);
+    group.commitEverywhere(200);
+    waitUntilState(State.NO_WITNESSES);
+    group.witnessNames = WITNESSES;
+    waitUntilState(State.UNPROTECTED);
+    assertThat(measureCommitMillis()).isLessThan(100);
+    addWitnesses();
+    waitUntilWitnessesCatchUp();
+    assertThat(group.awaitLeader().log.getProtection().needsBackup()).isTrue();
+  }
+
+  private void startGroup(GateSettings gate) {
+    group = new TestGroup(1, 5, SMALL_LIMITS.withGate(gate));
+    group.witnessNames = WITNESSES;
+    addWitnesses();
+    group.founders.forEach(group::createOnDisk);
+    group.founders.forEach(group::startMember);
+    group.commitEverywhere(1);
+    waitUntilWitnessesCatchUp();
+  }
+
+  private void addWitnesses() {
+    for (String name : WITNESSES) {
+      group.simulation.addNode(name, WitnessNode.SITE);
+      group.founders.forEach(
+          member -> group.simulation.getNetwork().setDelayMillis(member, name, 5));
+      startWitness(name);
+    }
+  }
+
+  private void startWitness(String name) {
+    SimulatedNode node = group.getNode(name);
+    if (!node.isRunning()) {
+      witnesses.put(
+          name, new WitnessNode(node.start(), node.getDisk(), name, WitnessSettings.DEFAULTS));
+    }
+  }
+
+  private void replaceDisk(String name) {
+    group.getNode(name).crash();
+    group.getNode(name).getDisk().wipe();
+    startWitness(name);
+  }
+
+  private void killTwoWitnesses() {
+    group.getNode("witness-1").kill();
+    group.getNode("witness-2").kill();
+  }
+
+  /** Returns the simulated time from a proposal until every running member has executed it. */
+  private long measureCommitMillis() {
+    long startMillis = group.simulation.getNowMillis();
+    TestMember leader = group.awaitLeader();
+    long index = leader.log.getStatus().lastIndex();
+    leader.propose(100);
+    waitUntil(() -> group.getRunningMembers().stream().allMatch(m -> m.getAppliedIndex() > index));
+    return group.simulation.getNowMillis() - startMillis;
+  }
+
+  private void waitUntilWitnessesCatchUp() {
+    long index = group.history.getLastIndex();
+    waitUntil(
+        () ->
+            witnesses.values().stream()
+                .map(WitnessNode::getStatus)
+                .allMatch(status -> status.isReady() && status.lastIndex() >= index));
+    group.simulation.runFor(1_000);
+    waitUntilState(State.PROTECTED);
+  }
+
+  private void waitUntilState(State state) {
+    waitUntil(
+        () ->
+            group.getRunningMembers().stream()
+                .allMatch(member -> member.log.getProtection().state() == state));
+  }
+
+  private void waitUntil(BooleanSupplier condition) {
+    group.simulation.runUntil(condition, TIMEOUT_MILLIS);
+  }
+}

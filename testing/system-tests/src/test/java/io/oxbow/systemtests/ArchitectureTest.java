@@ -39,7 +39,14 @@ class ArchitectureTest {
   private static final String[] PROTOCOL_PACKAGES =
       toPackages(
           List.of(
-              "site", "commit", "consensus", "witness", "replication", "replay", "service", "client.core"));
+              "site",
+              "commit",
+              "consensus",
+              "witness",
+              "replication",
+              "replay",
+              "service",
+              "client.core"));
 
   private static final Pattern THREADS =
       Pattern.compile(

@@ -7,11 +7,12 @@ import io.oxbow.runtime.ByteWriter;
  * The first entry of a generation in the commit group's log. A restore appends it, and every later
  * restore replays through it.
  *
+ * @param forkCsn the last CSN of the log before this record
  * @param isExact false if the restore knows of lost commits, or could not read two witnesses
  */
-public record StartRecord(int generation, long historyId, boolean isExact) {
-  /** Returns the catalog's entry for this record, when it follows the commit at {@code forkCsn}. */
-  public RestoreRecord createRestoreRecord(long forkCsn) {
+public record StartRecord(int generation, long historyId, long forkCsn, boolean isExact) {
+  /** Returns the catalog's entry for this record. */
+  public RestoreRecord createRestoreRecord() {
     return new RestoreRecord(
         generation,
         historyId,
@@ -25,11 +26,13 @@ public record StartRecord(int generation, long historyId, boolean isExact) {
     ByteWriter output = new ByteWriter(16);
     output.writeByte(generation);
     output.writeLong(historyId);
+    output.writeVarint(forkCsn);
     output.writeByte(isExact ? 1 : 0);
     return output.toByteArray();
   }
 
   public static StartRecord decode(ByteReader input) {
-    return new StartRecord(input.readByte(), input.readLong(), input.readByte() != 0);
+    return new StartRecord(
+        input.readByte(), input.readLong(), input.readVarint(), input.readByte() != 0);
   }
 }

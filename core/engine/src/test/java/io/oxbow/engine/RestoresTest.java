@@ -10,9 +10,9 @@ final class RestoresTest {
   private static final long THIRD_ID = 0x7_0000_0004L;
   private static final long FIRST_CSN = Histories.getStartCsn(1);
   private static final RestoreRecord FIRST =
-      new StartRecord(1, FIRST_ID, /* isExact= */ true).createRestoreRecord(100);
+      new StartRecord(1, FIRST_ID, 100, /* isExact= */ true).createRestoreRecord();
   private static final RestoreRecord THIRD =
-      new StartRecord(3, THIRD_ID, /* isExact= */ false).createRestoreRecord(FIRST_CSN + 5);
+      new StartRecord(3, THIRD_ID, FIRST_CSN + 5, /* isExact= */ false).createRestoreRecord();
 
   private final Restores restores =
       Restores.NONE.withRecord(FIRST.encode()).withRecord(THIRD.encode());

@@ -2,14 +2,12 @@ package io.oxbow.commit;
 
 import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.StoredPosition;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Histories;
-import io.oxbow.replication.state.CommittedStore;
-import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
-import io.oxbow.service.CommittedReads;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.DiskFile;
@@ -22,6 +20,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.ToLongBiFunction;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
@@ -101,75 +100,107 @@ public final class Backups {
       List<String> members,
       long randomBits,
       int generation) {
-    if (disk.exists(CommitState.STORE_NAME)) {
+    Position position = installBackup(backupDirectory, disk);
+    if (replay != null) {
+      replay.replayOnto(disk, position);
+    }
+    return finishOffline(disk, members, randomBits, generation);
+  }
+
+  /**
+   * Copies a backup to {@code disk}, which is empty or holds an incomplete restore, and returns its
+   * position. No member starts on {@code disk} before {@link #markRestoreComplete}.
+   */
+  public static Position installBackup(Path backupDirectory, Disk disk) {
+    if (disk.exists(INCOMPLETE_RESTORE_FILE)) {
+      disk.listFiles("").stream()
+          .filter(name -> !name.equals(INCOMPLETE_RESTORE_FILE))
+          .forEach(disk::delete);
+    } else if (disk.exists(CommitState.STORE_NAME)) {
       throw new UnusableDirectoryException("a restore needs an empty data directory");
     }
     disk.replaceSmallFile(INCOMPLETE_RESTORE_FILE, FORMAT_VERSION, new byte[0]);
     try (Disk backup = LocalDisk.openReadOnly(backupDirectory)) {
       installFiles(backup, disk);
     }
-    if (replay != null) {
-      replay.replayOnto(disk, readPosition(disk));
-    }
+    return StoredPosition.read(disk).toPosition();
+  }
+
+  /** Leaves the choice of the generation, and the start record, to the member's first start. */
+  public static PendingRestore finishOffline(
+      Disk disk, List<String> members, long randomBits, int generation) {
     checkNoMemberIsRevoked(disk, members);
     PendingRestore restore =
-        createPendingRestore(readPosition(disk), members, randomBits, generation);
+        createPendingRestore(
+            StoredPosition.read(disk).toPosition(), members, randomBits, generation);
     restore.write(disk);
+    markRestoreComplete(disk);
+    return restore;
+  }
+
+  public static void markRestoreComplete(Disk disk) {
     disk.delete(INCOMPLETE_RESTORE_FILE);
     disk.syncDirectory("");
-    return restore;
+  }
+
+  /** Returns whether a restore into {@code dataDirectory} failed or was interrupted. */
+  public static boolean holdsIncompleteRestore(Path dataDirectory) {
+    return Files.exists(dataDirectory.resolve(INCOMPLETE_RESTORE_FILE));
+  }
+
+  /** Reads a new backup back, and throws {@link UnusableDirectoryException} if it is damaged. */
+  static void verifyFiles(Path backupDirectory) {
+    try (Disk backup = LocalDisk.openReadOnly(backupDirectory)) {
+      checkFiles(backup, (path, _) -> readFile(backup, path, (_, _, _) -> {}));
+    } catch (DamagedDataException e) {
+      throw new UnusableDirectoryException(backupDirectory + ": " + e.getMessage(), e);
+    }
   }
 
   /** Refuses a directory in which a restore failed or was interrupted. */
   static void checkNoIncompleteRestore(Disk disk) {
     if (disk.exists(INCOMPLETE_RESTORE_FILE)) {
       throw new UnusableDirectoryException(
-          "a restore into the data directory did not complete; empty it and restore again");
+          "a restore into the data directory did not complete; run `oxbow admin restore` again");
     }
   }
 
   /** The founding needs a link to every member, and only a founded group can reinstate one. */
-  private static void checkNoMemberIsRevoked(Disk disk, List<String> members) {
-    try (CommittedStore store = CommitState.openStore(disk, CommitSettings.DEFAULTS.pipeline());
-        StateView view = store.openView()) {
-      Catalog catalog = CommittedReads.loadCatalog(view);
-      List<String> revoked =
-          members.stream()
-              .filter(member -> catalog.isPrincipalRevoked(Catalog.NODE_PRINCIPAL_PREFIX + member))
-              .toList();
-      if (!revoked.isEmpty()) {
-        throw new UnusableDirectoryException(
-            ("the commit nodes %s are revoked at the fork point, so the group could not start; give"
-                    + " them new names in the topology file, add 1 to its revision, run `oxbow"
-                    + " admin create-keys`, copy the files to the machines, empty the data"
-                    + " directory and restore again")
-                .formatted(revoked));
-      }
-    }
-  }
-
-  private static Position readPosition(Disk disk) {
-    try (CommittedStore store = CommitState.openStore(disk, CommitSettings.DEFAULTS.pipeline())) {
-      return store.getPosition();
+  public static void checkNoMemberIsRevoked(Disk disk, List<String> members) {
+    Catalog catalog = StoredPosition.read(disk).catalog();
+    List<String> revoked =
+        members.stream()
+            .filter(member -> catalog.isPrincipalRevoked(Catalog.NODE_PRINCIPAL_PREFIX + member))
+            .toList();
+    if (!revoked.isEmpty()) {
+      throw new UnusableDirectoryException(
+          ("the commit nodes %s are revoked at the fork point, so the group could not start; give"
+                  + " them new names in the topology file, add 1 to its revision, run `oxbow"
+                  + " admin create-keys`, copy the files to the machines and restore again")
+              .formatted(revoked));
     }
   }
 
   private static void installFiles(Disk backup, Disk disk) {
+    checkFiles(
+        backup, (path, name) -> copyFile(backup, path, disk, RESTORE_DIRECTORY + "/" + name));
+    disk.syncDirectory(RESTORE_DIRECTORY);
+    disk.installCheckpoint(RESTORE_DIRECTORY, CommitState.STORE_NAME);
+  }
+
+  /** {@code reader} gets each file's path and name, and returns its checksum. */
+  private static void checkFiles(Disk backup, ToLongBiFunction<String, String> reader) {
     byte[] manifest = backup.readSmallFile(MANIFEST_FILE, FORMAT_VERSION);
     if (manifest == null) {
       throw new UnusableDirectoryException("the backup has no manifest, so it is incomplete");
     }
-    disk.delete(RESTORE_DIRECTORY);
     for (ByteReader input = new ByteReader(manifest); input.hasRemaining(); ) {
       String name = input.readString();
       String path = FILES_DIRECTORY + "/" + name;
-      if (!backup.exists(path)
-          || copyFile(backup, path, disk, RESTORE_DIRECTORY + "/" + name) != input.readVarint()) {
+      if (!backup.exists(path) || reader.applyAsLong(path, name) != input.readVarint()) {
         throw new DamagedDataException("backup file " + name + " does not match the manifest");
       }
     }
-    disk.syncDirectory(RESTORE_DIRECTORY);
-    disk.installCheckpoint(RESTORE_DIRECTORY, CommitState.STORE_NAME);
   }
 
   private static PendingRestore createPendingRestore(
@@ -182,7 +213,7 @@ public final class Backups {
     if ((generation != 0 && generation < minGeneration)
         || Math.max(generation, minGeneration) > Histories.MAX_GENERATION) {
       throw new UnusableDirectoryException(
-          "this backup needs a generation from %d to %d; empty the data directory and restore again"
+          "this backup needs a generation from %d to %d"
               .formatted(minGeneration, Histories.MAX_GENERATION));
     }
     return new PendingRestore(historyId, position.getCsn(), generation, members);
@@ -213,19 +244,34 @@ public final class Backups {
 
   /** Copies and syncs a file, and returns its checksum. */
   private static long copyFile(Disk from, String fromPath, Disk to, String toPath) {
+    try (DiskFile target = to.openFile(toPath)) {
+      long checksum =
+          readFile(
+              from,
+              fromPath,
+              (position, buffer, length) -> target.write(position, buffer, 0, length));
+      target.sync();
+      return checksum;
+    }
+  }
+
+  /** Passes a file to {@code consumer}, and returns its checksum. */
+  private static long readFile(Disk disk, String path, BufferConsumer consumer) {
     CRC32C checksum = new CRC32C();
-    byte[] buffer = new byte[COPY_BUFFER_BYTES];
-    try (DiskFile source = from.openFile(fromPath);
-        DiskFile target = to.openFile(toPath)) {
-      long sizeBytes = source.getSizeBytes();
+    try (DiskFile file = disk.openFile(path)) {
+      long sizeBytes = file.getSizeBytes();
+      byte[] buffer = new byte[(int) Math.min(COPY_BUFFER_BYTES, sizeBytes)];
       for (long position = 0; position < sizeBytes; position += buffer.length) {
         int length = (int) Math.min(buffer.length, sizeBytes - position);
-        source.read(position, buffer, 0, length);
-        target.write(position, buffer, 0, length);
+        file.read(position, buffer, 0, length);
+        consumer.accept(position, buffer, length);
         checksum.update(buffer, 0, length);
       }
-      target.sync();
     }
     return checksum.getValue();
+  }
+
+  private interface BufferConsumer {
+    void accept(long position, byte[] buffer, int length);
   }
 }

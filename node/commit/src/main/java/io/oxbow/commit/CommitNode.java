@@ -8,6 +8,7 @@ import io.oxbow.commit.execution.CommandResult;
 import io.oxbow.commit.execution.ExecutionPipeline;
 import io.oxbow.commit.feed.FeedLog;
 import io.oxbow.commit.feed.FeedServer;
+import io.oxbow.commit.hints.HintExchange;
 import io.oxbow.commit.recovery.RecoveryReads;
 import io.oxbow.commit.recovery.RecoveryServer;
 import io.oxbow.commit.requests.CallScheduler;
@@ -161,10 +162,12 @@ public final class CommitNode implements NodeService {
                 executorLoop,
                 state,
                 feedLog,
-                feed,
-                log,
-                nodeName,
-                settings.link(),
+                new MemberPipelineHost(
+                    log,
+                    feed,
+                    new HintExchange(
+                        environment, settings.link(), nodeName, log, settings.pipeline()),
+                    environment.getMetrics()),
                 stateMachine::reportResult));
     admission =
         new Admission(

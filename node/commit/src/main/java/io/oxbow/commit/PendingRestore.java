@@ -1,10 +1,13 @@
 package io.oxbow.commit;
 
+import io.oxbow.commit.execution.CommandReplayer;
+import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.RecoveryRecords;
-import io.oxbow.commit.state.StoreMetadata;
+import io.oxbow.commit.state.StoredPosition;
 import io.oxbow.consensus.RaftGroup;
 import io.oxbow.engine.RestoreRecord;
+import io.oxbow.engine.StartRecord;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public record PendingRestore(long historyId, long forkCsn, int generation, List<String> members) {
   private static final String FILE = "pending-restore";
   private static final int FORMAT_VERSION = 1;
+
+  /** False while the recovery from the sites needs its fork vectors. */
+  private static final boolean USES_START_RECORD = false;
 
   /** Returns null if {@code disk} has no pending restore. */
   static @Nullable PendingRestore read(Disk disk) {
@@ -60,15 +66,24 @@ public record PendingRestore(long historyId, long forkCsn, int generation, List<
   /** Moves the state to the start of {@code chosenGeneration}, and founds the group. */
   void startHistory(Disk disk, int chosenGeneration) {
     new PendingRestore(historyId, forkCsn, chosenGeneration, members).write(disk);
-    RestoreRecord record =
-        new RestoreRecord(chosenGeneration, historyId, forkCsn, /* authorized= */ false);
     if (!RaftGroup.hasGroup(disk)) {
-      try (CommittedStore store = CommitState.openStore(disk, CommitSettings.DEFAULTS.pipeline())) {
-        CommitState.applyRestore(store, record);
-        new RecoveryRecords(chosenGeneration).adoptUnassignedWrites(store);
-        RaftGroup.create(
-            disk, members, historyId, StoreMetadata.decode(store.getMetadata()).appliedIndex());
+      if (USES_START_RECORD) {
+        StoredPosition position = StoredPosition.read(disk);
+        if (position.historyId() != historyId) {
+          StartRecord record =
+              new StartRecord(chosenGeneration, historyId, forkCsn, /* isExact= */ false);
+          CommandReplayer.startGeneration(disk, Command.createStart(record), position.index() + 1);
+        }
+      } else {
+        try (CommittedStore store =
+            CommitState.openStore(disk, CommitSettings.DEFAULTS.pipeline())) {
+          CommitState.applyRestore(
+              store,
+              new RestoreRecord(chosenGeneration, historyId, forkCsn, /* authorized= */ false));
+          new RecoveryRecords(chosenGeneration).adoptUnassignedWrites(store);
+        }
       }
+      RaftGroup.create(disk, members, historyId, StoredPosition.read(disk).index());
     }
     disk.delete(FILE);
     disk.syncDirectory("");

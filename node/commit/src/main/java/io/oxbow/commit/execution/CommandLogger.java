@@ -4,6 +4,7 @@ import io.oxbow.commit.log.BatchWriter;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.log.LoggedSection;
 import io.oxbow.commit.log.RunReference;
+import io.oxbow.commit.log.VerdictDigest;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
@@ -29,18 +30,28 @@ final class CommandLogger {
 
   private final EventLoop loop;
   private final CommitState state;
+  private final PipelineHost host;
+  private final VerdictChecksums checksums = new VerdictChecksums();
   private @Nullable BatchWriter batch;
   private boolean isTimerSet;
 
-  CommandLogger(Environment environment, CommitState state) {
+  CommandLogger(Environment environment, CommitState state, PipelineHost host) {
+    this.host = host;
     this.loop = environment.createLoop("commit-write-log");
     this.state = state;
   }
 
   /** Logs a command that used the CSNs after {@code fromCsn}. Its writes must no longer change. */
-  void addCommand(long fromCsn, Command command, CommandOutcome outcome) {
+  void addCommand(long index, long fromCsn, Command command, CommandOutcome outcome) {
+    for (VerdictDigest logged : VerdictDigest.listDigests(command)) {
+      loop.execute(
+          () ->
+              checksums
+                  .compareDigest(logged)
+                  .ifPresent(isEqual -> host.reportComparison(logged, isEqual)));
+    }
     if (outcome.csn() > fromCsn) {
-      loop.execute(() -> encodeCommand(fromCsn, command, outcome));
+      loop.execute(() -> encodeCommand(index, fromCsn, command, outcome));
     }
   }
 
@@ -52,6 +63,12 @@ final class CommandLogger {
           writer.addPostings(step.postings());
           step.records().forEach(writer::addRecord);
         });
+  }
+
+  CompletableFuture<Optional<VerdictDigest>> takeDigest() {
+    CompletableFuture<Optional<VerdictDigest>> taken = new CompletableFuture<>();
+    loop.execute(() -> taken.complete(checksums.takeDigest()));
+    return taken;
   }
 
   /** Ends the batch of the commands added so far, if any. */
@@ -72,9 +89,9 @@ final class CommandLogger {
     return batch;
   }
 
-  private void encodeCommand(long fromCsn, Command command, CommandOutcome outcome) {
+  private void encodeCommand(long index, long fromCsn, Command command, CommandOutcome outcome) {
     BatchWriter writer = openBatch(fromCsn);
-    var _ = appendCommand(writer, fromCsn, command, outcome);
+    checksums.addCommand(index, appendCommand(writer, fromCsn, command, outcome));
     for (VerdictWriter.DerivableRun run : outcome.derivableRuns()) {
       Effect record = run.record();
       if (record.getLiveValue().length >= state.getWriteLogSettings().minRunBytes()) {
@@ -115,28 +132,30 @@ final class CommandLogger {
     }
   }
 
+  /** Returns the writes of {@code section} in order, without copying those of an entry. */
+  static List<List<? extends CommandWrite>> listWriteGroups(DecodedSection section) {
+    return switch (section) {
+      case DecodedSection.Upload upload ->
+          upload.entries().stream()
+              .<List<? extends CommandWrite>>map(DecodedSection.StampedWrites::writes)
+              .toList();
+      case DecodedSection.Direct direct -> List.of(direct.writes());
+      case DecodedSection.Recovery recovery ->
+          List.of(recovery.writes().stream().map(DecodedSection.RecoveredWrite::pending).toList());
+      case DecodedSection.Expiry _,
+          DecodedSection.Indexing _,
+          DecodedSection.Start _,
+          DecodedSection.Inert _,
+          DecodedSection.Malformed _ ->
+          List.of();
+    };
+  }
+
   private static VerdictDeltas encodeVerdicts(
       BatchWriter writer, long fromCsn, DecodedSection section) {
-    List<List<? extends CommandWrite>> groups =
-        switch (section) {
-          case DecodedSection.Upload upload ->
-              upload.entries().stream()
-                  .<List<? extends CommandWrite>>map(DecodedSection.StampedWrites::writes)
-                  .toList();
-          case DecodedSection.Direct direct -> List.of(direct.writes());
-          case DecodedSection.Recovery recovery ->
-              List.of(
-                  recovery.writes().stream().map(DecodedSection.RecoveredWrite::pending).toList());
-          case DecodedSection.Expiry _,
-              DecodedSection.Indexing _,
-              DecodedSection.Start _,
-              DecodedSection.Inert _,
-              DecodedSection.Malformed _ ->
-              List.of();
-        };
     VerdictDeltas verdicts = new VerdictDeltas(fromCsn);
     int writeIndex = 0;
-    for (List<? extends CommandWrite> writes : groups) {
+    for (List<? extends CommandWrite> writes : listWriteGroups(section)) {
       for (CommandWrite element : writes) {
         CommandWrite write =
             element instanceof HintedWrite hinted ? hinted.getDecidedForm() : element;

@@ -124,7 +124,7 @@ final class CommandPass {
               yield new SectionResult(Status.COMPLETED, 0);
             }
             case DecodedSection.Start start -> {
-              RestoreRecord restore = start.record().createRestoreRecord(csn);
+              RestoreRecord restore = start.record().createRestoreRecord();
               csn = restore.getStartCsn();
               recorder.setCatalog(
                   MaintenanceSteps.applyExecution(

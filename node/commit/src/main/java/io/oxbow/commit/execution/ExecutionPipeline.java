@@ -5,8 +5,7 @@ import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.execution.SpeculationQueue.QueuedCommand;
 import io.oxbow.commit.feed.Epoch;
 import io.oxbow.commit.feed.FeedLog;
-import io.oxbow.commit.feed.FeedServer;
-import io.oxbow.commit.hints.HintExchange;
+import io.oxbow.commit.log.VerdictDigest;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.commit.state.AppliedState;
@@ -14,9 +13,7 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.commit.state.StoreMetadata;
 import io.oxbow.consensus.CommittedEntry;
-import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.Catalog;
-import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;
@@ -28,6 +25,7 @@ import io.oxbow.runtime.Metrics;
 import io.oxbow.storage.Disk;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -45,10 +43,7 @@ public final class ExecutionPipeline {
       EventLoop loop,
       CommitState state,
       FeedLog feedLog,
-      FeedServer feed,
-      ReplicatedLog log,
-      String nodeName,
-      MessageLink.Timeouts linkTimeouts,
+      PipelineHost host,
       Consumer<CommandResult> onApplied) {}
 
   /** Where a checkpoint stands in the log and in the commit order. */
@@ -111,26 +106,22 @@ public final class ExecutionPipeline {
     fetcher = createFetcher(environment, "commit-fetch", state, settings);
     flusher =
         new GenerationFlusher(
-            environment, settings, retention, state, components.feedLog(), components.log());
+            environment, settings, retention, state, components.feedLog(), components.host());
     nodeMetrics = environment.getMetrics();
     metrics = new ExecutionMetrics(nodeMetrics);
-    HintExchange exchange =
-        new HintExchange(
-            environment,
-            components.linkTimeouts(),
-            components.nodeName(),
-            components.log(),
-            settings);
     hints =
         new HintLoader(
-            state, exchange.getStore(), settings.preparedBlockBytes(), environment.getMetrics());
+            state,
+            components.host().getHintStore(),
+            settings.preparedBlockBytes(),
+            environment.getMetrics());
     // With threads of its own, so that no ordered command's reads queue behind those of backlog.
     StoreFetcher prefetcher = createFetcher(environment, "commit-prefetch", state, settings);
     preparer =
         new BlockPreparer(
             environment,
             settings,
-            new HintProducer(state, prefetcher, metrics, exchange::publishHint));
+            new HintProducer(state, prefetcher, metrics, components.host()::publishHint));
     queue = createQueue();
     startFromApplied();
     loop.schedule(settings.generationMillis(), this::closeAgedGeneration);
@@ -162,6 +153,11 @@ public final class ExecutionPipeline {
   /** Returns the stage that uploads pass before they are ordered. Any thread may call this. */
   public BlockPreparer getPreparer() {
     return preparer;
+  }
+
+  /** Completes with the digest of the verdicts that no digest covers yet, if any. Any thread. */
+  public CompletableFuture<Optional<VerdictDigest>> takeVerdictDigest() {
+    return flusher.getLogger().takeDigest();
   }
 
   public void addEntries(List<CommittedEntry> entries) {
@@ -228,12 +224,12 @@ public final class ExecutionPipeline {
     installing = true;
     // The second pass through this loop follows the last flush's callback, so after it nothing
     // here refers to the old state.
-    components.feed().suspend(() -> runAfterFlush(() -> runAfterFlush(onSuspended)));
+    components.host().suspendFeed(() -> runAfterFlush(() -> runAfterFlush(onSuspended)));
   }
 
   private void resumeExecution(CompletableFuture<Void> resumed) {
     startFromApplied();
-    components.feed().resume(state.getApplied());
+    components.host().resumeFeed(state.getApplied());
     resumed.complete(null);
   }
 
@@ -284,7 +280,7 @@ public final class ExecutionPipeline {
         queued.index,
         before.index());
     CommandOutcome outcome = job.commit(generation, metrics);
-    flusher.getLogger().addCommand(before.csn(), queued.command, outcome);
+    flusher.getLogger().addCommand(queued.index, before.csn(), queued.command, outcome);
     // The write log holds the command on the heap until the generation is flushed.
     queued
         .command
@@ -294,7 +290,7 @@ public final class ExecutionPipeline {
     queue.removeApplied();
     preparer.reportApplied(queued.blockDigests);
     while (!batchEndIndexes.isEmpty() && batchEndIndexes.peek() <= queued.index) {
-      components.log().acknowledgeDelivery(batchEndIndexes.remove());
+      components.host().acknowledgeDelivery(batchEndIndexes.remove());
     }
     if (!queued.blockDigests.isEmpty()) {
       long delayMicros = (clock.getMonotonicNanos() - queued.deliveryNanos) / 1_000;
@@ -364,7 +360,7 @@ public final class ExecutionPipeline {
     AppliedState applied = state.getApplied();
     if (applied.csn() > epochStartCsn) {
       components
-          .feed()
+          .host()
           .addEpoch(
               new Epoch(
                   epochStartAddress,

@@ -15,7 +15,6 @@ import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.StoreClock;
 import io.oxbow.commit.state.StoreMetadata;
-import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.Catalog;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
@@ -70,7 +69,7 @@ final class GenerationFlusher {
   private final RetentionSettings retention;
   private final CommitState state;
   private final FeedLog feedLog;
-  private final ReplicatedLog log;
+  private final PipelineHost host;
   private final CommandLogger logger;
   private final RunInliner inliner;
   private final Metrics.Counter referencedRuns;
@@ -106,7 +105,7 @@ final class GenerationFlusher {
       RetentionSettings retention,
       CommitState state,
       FeedLog feedLog,
-      ReplicatedLog log) {
+      PipelineHost host) {
     this.clock = environment.getClock();
     this.storeClock = new StoreClock(clock, state.getStore());
     this.loop = environment.createLoop("commit-flush");
@@ -115,8 +114,8 @@ final class GenerationFlusher {
     this.retention = retention;
     this.state = state;
     this.feedLog = feedLog;
-    this.log = log;
-    this.logger = new CommandLogger(environment, state);
+    this.host = host;
+    this.logger = new CommandLogger(environment, state, host);
     this.inliner = new RunInliner(environment.getMetrics());
     this.referencedRuns =
         environment
@@ -291,7 +290,7 @@ final class GenerationFlusher {
     }
     CommittedStore store = state.getStore();
     Position position =
-        Position.newBuilder().setHistoryId(log.getStatus().historyId()).setCsn(end.csn()).build();
+        Position.newBuilder().setHistoryId(host.getHistoryId()).setCsn(end.csn()).build();
     byte[] metadata =
         StoreMetadata.decode(store.getMetadata())
             .advance(end.index(), new StoreMetadata.Sample(nowMillis, end.csn()), retention)
@@ -320,7 +319,7 @@ final class GenerationFlusher {
 
   private void reportDurable(long index) {
     lastDurableMillis = clock.getMonotonicMillis();
-    log.markStateDurable(index);
+    host.markStateDurable(index);
     state.getWriteLog().truncatePrefix();
   }
 

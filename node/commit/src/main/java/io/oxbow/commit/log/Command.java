@@ -31,9 +31,9 @@ public record Command(
   }
 
   /** Returns the command with which the generation of {@code record} starts. */
-  public static Command createStart(StartRecord record, long timeMillis) {
+  public static Command createStart(StartRecord record) {
     return new Command(
-        timeMillis,
+        /* timeMillis= */ 0,
         START_MEMORY_BYTES,
         List.of(new Section(Kind.START, Catalog.HEADQUARTERS, 0, record.encode())));
   }

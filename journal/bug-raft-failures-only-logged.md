@@ -8,3 +8,4 @@
 - **Cost.** The consensus module depends on SLF4J's binding to `java.util.logging`.
 - **Why the checks missed it.** Simulated nodes logged nothing. Such an exception now fails the seed.
 - **Test.** `ReplicatedLogTest.failureThatTheLibraryCatchesStopsTheMember`.
+- **Another provider.** The handler sees nothing unless SLF4J logs to `java.util.logging`. A member now logs a probe at its start, and refuses to start if that does not arrive (`LibraryFailuresTest`).

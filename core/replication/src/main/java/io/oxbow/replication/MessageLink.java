@@ -118,6 +118,11 @@ public final class MessageLink {
     return getProtocolVersion() >= LinkProtocol.CURRENT;
   }
 
+  /** See {@link Link#getHandshakeFailure}. */
+  public @Nullable String getHandshakeFailure() {
+    return link.getHandshakeFailure();
+  }
+
   public boolean isOpen() {
     return open && !closed;
   }

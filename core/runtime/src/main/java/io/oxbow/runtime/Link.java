@@ -1,5 +1,7 @@
 package io.oxbow.runtime;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A connection that delivers whole messages in order. It may stall or close at any time, losing a
  * suffix of what was sent. Use it only on the loop that its listener runs on.
@@ -37,6 +39,11 @@ public interface Link {
   /** Returns a count that grows whenever the other end answers a step of the link's set-up. */
   default long getHandshakeStepCount() {
     return 0;
+  }
+
+  /** Returns why either end refused the link, or null if it works or was merely lost. */
+  default @Nullable String getHandshakeFailure() {
+    return null;
   }
 
   /** Closes the link. The listener gets no further message, and later one {@code onClose}. */

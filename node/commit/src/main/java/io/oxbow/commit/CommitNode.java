@@ -32,6 +32,7 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.replication.ExceptionScan;
 import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.wire.FeedReport;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Metrics;
@@ -152,7 +153,8 @@ public final class CommitNode implements NodeService {
                 readiness,
                 readers,
                 this::runAfterFlush,
-                new QueryServer(this, callerVerifier)));
+                new QueryServer(this, callerVerifier),
+                this::forwardFeedReport));
     pipeline =
         new ExecutionPipeline(
             environment,
@@ -424,11 +426,16 @@ public final class CommitNode implements NodeService {
     return pipeline;
   }
 
+  private void forwardFeedReport(FeedReport report) {
+    admission.forwardFeedReport(report);
+  }
+
   private void runAfterFlush(Runnable action) {
     pipeline.runAfterFlush(action);
   }
 
   private void registerGauges(Metrics metrics) {
+    FleetStatus.registerSiteGauges(metrics, this::getCatalog, admission.getReports());
     metrics.registerGauge("commit_csn", "The last executed CSN", () -> state.getApplied().csn());
     metrics.registerGauge(
         "commit_unflushed_bytes",

@@ -5,17 +5,23 @@ import io.oxbow.commit.feed.FeedServer.SiteFeed;
 import io.oxbow.consensus.LogStatus;
 import io.oxbow.consensus.MemberHealth;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.FeatureVersion;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.replication.wire.SiteNodeState;
 import io.oxbow.replication.wire.SiteReport;
 import io.oxbow.replication.wire.SiteSummary;
 import io.oxbow.runtime.Clock;
+import io.oxbow.runtime.Metrics;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 
 /**
  * Describes the group and the sites for operators; docs/internals/commit-group.md lists the fields.
@@ -78,6 +84,38 @@ final class FleetStatus {
     return sites;
   }
 
+  /** Registers gauges with a {@code site} label, for each site that has reported. */
+  static void registerSiteGauges(Metrics metrics, Supplier<Catalog> catalog, SiteReports reports) {
+    record Gauge(String name, String description, ToDoubleFunction<SiteSummary> value) {}
+    for (Gauge gauge :
+        List.of(
+            new Gauge(
+                "connected", "1 if the site has an upload", site -> site.getConnected() ? 1 : 0),
+            new Gauge("backlog_writes", "The site's tentative_count", SiteSummary::getBacklogCount),
+            new Gauge(
+                "report_age_seconds",
+                "The time since the site was heard",
+                site -> site.getAgeMillis() / 1e3),
+            new Gauge(
+                "upload_delay_seconds",
+                "The wait of a block on the uplink",
+                site -> site.getReport().getUploadDelayMillis() / 1e3),
+            new Gauge(
+                "upload_bytes_per_second",
+                "The rate of arriving blocks",
+                SiteSummary::getUploadBytesPerSecond))) {
+      metrics.registerGauges(
+          "commit_site_" + gauge.name(),
+          gauge.description(),
+          "site",
+          () ->
+              catalog.get().getSites().stream()
+                  .map(site -> reports.findSummary(site.name()))
+                  .filter(Objects::nonNull)
+                  .collect(Collectors.toMap(SiteSummary::getSite, gauge.value()::applyAsDouble)));
+    }
+  }
+
   private static void addSummary(Map<String, Object> site, Clock clock, SiteSummary summary) {
     SiteReport report = summary.getReport();
     site.put("connected", summary.getConnected());
@@ -86,6 +124,8 @@ final class FleetStatus {
     site.put("csn", report.getCsn());
     site.put("tentative_count", summary.getBacklogCount());
     site.put("verdict_wait_ms", report.getVerdictWaitMillis());
+    site.put("upload_delay_ms", report.getUploadDelayMillis());
+    site.put("upload_bytes_per_second", summary.getUploadBytesPerSecond());
     if (report.getOldestAcceptTimeMillis() > 0) {
       site.put(
           "backlog_age_ms",
@@ -103,6 +143,7 @@ final class FleetStatus {
     node.put("ready", report.getReady());
     if (!report.getSoftwareVersion().isEmpty()) {
       node.put("software_version", report.getSoftwareVersion());
+      node.put("feature_version", Math.max(FeatureVersion.PREVIOUS, report.getFeatureVersion()));
     }
     return node;
   }

@@ -5,7 +5,8 @@ import static io.oxbow.consensus.MemberContext.HEARTBEATS_PER_LEADER_TIMEOUT;
 /**
  * Derives a member's {@link MemberHealth} from one observation in each heartbeat interval. Lag is
  * measured against what a majority has achieved, so a group that is slow as a whole has no lagging
- * member. It counts ticks, so a pause of this process is no lag. Owned by the Raft loop.
+ * member. Lag counts ticks, which stop with the process, so the lateness of the ticks is measured
+ * too. Owned by the Raft loop.
  */
 final class HealthMonitor {
   static final int MAX_LAG_TICKS = HEARTBEATS_PER_LEADER_TIMEOUT * 3 / 2;
@@ -27,6 +28,13 @@ final class HealthMonitor {
 
   private final LagDetector syncLag = new LagDetector();
   private final LagDetector applyLag = new LagDetector();
+
+  /** The time, in tick intervals, for which the process has recently not run. */
+  private long stalledTicks;
+
+  private long previousStalledTicks;
+  private boolean isStalled;
+  private boolean hasSteadyQuorum;
   private long leaderlessTicks;
   private long ticksWithoutCommit;
   private long commitIndex;
@@ -43,6 +51,29 @@ final class HealthMonitor {
     remainingDeposedTicks = Math.max(0, remainingDeposedTicks - 1);
   }
 
+  /**
+   * Records the time since the previous tick. A tick that is on time pays back one interval.
+   *
+   * @param hasSteadyQuorum whether the others form a quorum without stalls, and so can serve better
+   */
+  void recordTickInterval(long elapsedTicks, boolean hasSteadyQuorum) {
+    previousStalledTicks = stalledTicks;
+    long changeTicks = elapsedTicks <= 1 ? -1 : elapsedTicks - 1;
+    stalledTicks = Math.clamp(stalledTicks + changeTicks, 0, DEPOSED_TICKS);
+    isStalled = stalledTicks > (isStalled ? RECOVERY_LAG_TICKS : MAX_LAG_TICKS);
+    this.hasSteadyQuorum = hasSteadyQuorum;
+  }
+
+  /** Starts before this member counts as lagging and ends later, so a common stall is no lag. */
+  boolean isStalling() {
+    return stalledTicks > 1;
+  }
+
+  /** Returns whether the process has just resumed, so that the others' reports predate a pause. */
+  boolean hasJustResumed() {
+    return isStalled && previousStalledTicks <= RECOVERY_LAG_TICKS;
+  }
+
   /** Makes a deposed leader, or a follower that failed a probe, count as lagging for a while. */
   void recordSlowness() {
     remainingDeposedTicks = DEPOSED_TICKS;
@@ -50,8 +81,8 @@ final class HealthMonitor {
 
   /** Names the conditions that make this member count as lagging, for the log. */
   String describeLag() {
-    return "sync_lag=%b apply_lag=%b slow_links=%b"
-        .formatted(syncLag.isLagging, applyLag.isLagging, remainingDeposedTicks > 0);
+    return "sync_lag=%b apply_lag=%b slow_links=%b stalled=%b"
+        .formatted(syncLag.isLagging, applyLag.isLagging, remainingDeposedTicks > 0, isStalled);
   }
 
   MemberHealth getHealth() {
@@ -69,7 +100,10 @@ final class HealthMonitor {
   }
 
   private boolean isLagging() {
-    return syncLag.isLagging || applyLag.isLagging || remainingDeposedTicks > 0;
+    return syncLag.isLagging
+        || applyLag.isLagging
+        || remainingDeposedTicks > 0
+        || (isStalled && hasSteadyQuorum);
   }
 
   private static final class LagDetector {

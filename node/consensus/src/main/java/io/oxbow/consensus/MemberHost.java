@@ -3,14 +3,12 @@ package io.oxbow.consensus;
 import io.oxbow.consensus.LogStatus.Phase;
 import io.oxbow.consensus.wire.Envelope;
 import io.oxbow.runtime.Channel;
-import io.oxbow.runtime.EventLoop;
 import io.oxbow.storage.Disk;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,8 +35,8 @@ final class MemberHost implements ReplicatedLog {
   private volatile long quorumWallClockMillis;
   private volatile Protection protection;
 
-  /** The watchdog loop's ticks since the Raft loop's last one. That loop never uses the disk. */
-  private final AtomicLong missedTickCount = new AtomicLong();
+  /** The monotonic time at which the Raft loop last set {@link #health}. */
+  private volatile long lastTickMillis;
 
   private MemberHost(MemberContext context, MetadataFile metadata, long appliedIndex) {
     this.context = context;
@@ -49,6 +47,7 @@ final class MemberHost implements ReplicatedLog {
     this.discovery = new GroupDiscovery(context.name(), metadata, links, appliedIndex > 0);
     this.status = createDiscoveryStatus();
     this.protection = new WitnessGate(context, metadata).describeProtection(false, List.of());
+    this.lastTickMillis = getNowMillis();
   }
 
   static MemberHost open(MemberContext context, long appliedIndex) {
@@ -62,8 +61,6 @@ final class MemberHost implements ReplicatedLog {
       host.member = host.createMember();
     }
     context.raftLoop().execute(host::start);
-    EventLoop watchdogLoop = context.environment().createLoop("raft-watchdog");
-    watchdogLoop.execute(() -> host.runWatchdogTick(watchdogLoop));
     return host;
   }
 
@@ -111,7 +108,8 @@ final class MemberHost implements ReplicatedLog {
 
   @Override
   public MemberHealth getHealth() {
-    return missedTickCount.get() > HealthMonitor.MAX_LAG_TICKS ? MemberHealth.BLOCKED : health;
+    long missedTickCount = (getNowMillis() - lastTickMillis) / context.getHeartbeatMillis();
+    return missedTickCount > HealthMonitor.MAX_LAG_TICKS ? MemberHealth.BLOCKED : health;
   }
 
   @Override
@@ -201,16 +199,13 @@ final class MemberHost implements ReplicatedLog {
       health = member == null ? MemberHealth.NO_QUORUM : member.getHealth();
       protection = member == null ? protection : member.describeProtection();
       quorumWallClockMillis = member == null ? 0 : member.computeQuorumWallClockMillis();
-      missedTickCount.set(0);
+      lastTickMillis = getNowMillis();
       context.raftLoop().schedule(context.getHeartbeatMillis(), this::runTick);
     }
   }
 
-  private void runWatchdogTick(EventLoop watchdogLoop) {
-    if (!closed) {
-      missedTickCount.incrementAndGet();
-      watchdogLoop.schedule(context.getHeartbeatMillis(), () -> runWatchdogTick(watchdogLoop));
-    }
+  private long getNowMillis() {
+    return context.environment().getClock().getMonotonicMillis();
   }
 
   private void closeMember(Runnable onClosed) {

@@ -28,6 +28,7 @@ final class ProgressSupervisor {
   private List<String> slowVoters = List.of();
   private boolean canLead;
   private int deposedTerm;
+  private long lastTickMillis = Long.MAX_VALUE;
 
   ProgressSupervisor(
       MemberContext context, EntryLog log, Messenger messenger, PeerReports reports) {
@@ -75,6 +76,7 @@ final class ProgressSupervisor {
   void runTick(RaftCore core, boolean isActive) {
     Membership membership = log.getLatestMembership();
     MemberHealth previousHealth = getHealth();
+    recordTickInterval(membership);
     monitor.recordObservation(createObservation(core, membership));
     if (isActive && getHealth() != previousHealth) {
       LOG.info(
@@ -95,6 +97,7 @@ final class ProgressSupervisor {
     }
     if (core.isLeader()
         && isLagging
+        && !monitor.hasJustResumed()
         && Quorums.isQuorum(
             membership, peer -> reports.hasRecentReport(peer, Report::getCanLead))) {
       deposeLeader(
@@ -107,6 +110,7 @@ final class ProgressSupervisor {
         .setAppliedIndex(context.listener().getAppliedIndex())
         .setWallClockMillis(context.environment().getClock().getWallClockMillis())
         .setCanLead(canLead)
+        .setIsStalling(monitor.isStalling())
         .setDelayedTerm(slowLeader.getDelayedTerm())
         .setIsForwardingDelayed(forwarding.isOwnForwardingDelayed())
         .addAllSlowVoters(slowVoters)
@@ -139,6 +143,16 @@ final class ProgressSupervisor {
       monitor.recordSlowness();
     }
     core.abandonLeader();
+  }
+
+  private void recordTickInterval(Membership membership) {
+    long nowMillis = context.environment().getClock().getMonotonicMillis();
+    monitor.recordTickInterval(
+        Math.max(0, nowMillis - lastTickMillis) / context.getHeartbeatMillis(),
+        Quorums.isQuorum(
+            membership,
+            voter -> reports.hasRecentReport(voter, report -> !report.getIsStalling())));
+    lastTickMillis = nowMillis;
   }
 
   private Observation createObservation(RaftCore core, Membership membership) {

@@ -3,6 +3,7 @@ package io.oxbow.server;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.FeatureVersion;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RestoreRecord;
@@ -85,6 +86,10 @@ final class FakeService implements NodeService {
   FakeService(Environment environment) {
     this.environment = environment;
     waiters = new Waiters<>(environment.getMainLoop());
+  }
+
+  void finalizeUpgrade() {
+    catalog = FeatureVersion.createFinalizedCatalog();
   }
 
   /** Adds {@code revocation/KIND/NAME} to the catalog, as a frame from the commit group would. */

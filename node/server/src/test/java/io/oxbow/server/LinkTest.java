@@ -207,8 +207,30 @@ final class LinkTest extends FleetTestBase {
     new Topology("test", nodes, fleet.topology.sites())
         .write(fleet.directory.resolve("topology.json"));
 
-    TestFleet.waitUntil(() -> sendHello(6, "test", 1, "hq-2", COMMIT_NODE).isEmpty());
+    TestFleet.waitUntil(() -> sendHello(7, "test", 1, "hq-2", COMMIT_NODE).isEmpty());
     assertThat(accepted.expectOpen().getPeerName()).isEqualTo("hq-2");
+    assertThat(sendHello(6, "test", 1, "hq-2", COMMIT_NODE))
+        .contains("commit nodes need version 7");
+  }
+
+  @Test
+  void finalizedFleetRefusesThePreviousProtocol() throws Exception {
+    startCommitNode(null);
+    commitNode.finalizeUpgrade();
+
+    assertThat(sendHello(6, "test", 5, SITE_NODE, COMMIT_NODE)).contains("needs version 7");
+    connectLink(startSiteNode(), Channel.FEED);
+    assertThat(accepted.expectOpen().getProtocolVersion()).isEqualTo(7);
+  }
+
+  @Test
+  void refusedLinkHasTheReason() throws Exception {
+    startCommitNode(null);
+
+    Link link = connectLink(startSiteNode(), Channel.HINTS);
+    connected.expectClose();
+
+    assertThat(link.getHandshakeFailure()).contains("may not use channel HINTS");
   }
 
   @Test
@@ -416,8 +438,10 @@ final class LinkTest extends FleetTestBase {
       output.write(hello.toByteArray());
       DataInputStream input = new DataInputStream(socket.getInputStream());
       ByteReader reply = new ByteReader(input.readNBytes(input.readInt()));
-      reply.expectVersion(6, "reply to a node of release 0.6.0");
-      return reply.readString();
+      int replyVersion = reply.readByte();
+      String refusal = reply.readString();
+      assertThat(replyVersion).isEqualTo(refusal.isEmpty() ? version : 6);
+      return refusal;
     }
   }
 }

@@ -120,6 +120,38 @@ final class SlowMemberTest {
     simulation.runUntil(() -> cluster.isReady(member), TIMEOUT_MILLIS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 2300", "false, 1200", "false, 400", "true, 800", "true, 400"})
+  void memberThatRarelyRunsCostsNoMoreThanAStoppedOne(boolean isLeader, long pauseMillis) {
+    while (isFeedingSite(getLeader())) {
+      moveFeed();
+    }
+    String member = isLeader ? getLeader() : getFeedingMember();
+    repeatPauses(member, pauseMillis);
+
+    assertThat(measureVerdictMillis(5_000)).isLessThan(3_500);
+    assertThat(measureVerdictMillis(10_000)).isLessThan(500);
+    assertThat(cluster.isReady(member)).isFalse();
+  }
+
+  @Test
+  void pauseOfAllMembersDeposesNoLeader() {
+    COMMIT_NODES.forEach(name -> simulation.getNode(name).pause());
+    simulation.runFor(2_000);
+    COMMIT_NODES.forEach(name -> simulation.getNode(name).resume());
+    simulation.runFor(500);
+
+    assertThat(COMMIT_NODES).allMatch(cluster::isReady);
+    assertThat(measureVerdictMillis(3_000)).isLessThan(2_000);
+    assertThat(simulation.getCounterTotal("consensus_deposed_leaders")).isZero();
+  }
+
+  private void repeatPauses(String member, long pauseMillis) {
+    simulation.getNode(member).pause();
+    simulation.schedule(pauseMillis, () -> simulation.getNode(member).resume());
+    simulation.schedule(pauseMillis + 20, () -> repeatPauses(member, pauseMillis));
+  }
+
   @Test
   void saturatedNetworkCausesNoElectionAndMovesNoFeed() {
     COMMIT_NODES.forEach(name -> throttleMember(name, THROTTLED_BYTES_PER_SECOND));

@@ -1,6 +1,7 @@
 package io.oxbow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
@@ -34,6 +35,7 @@ final class SlowUplinkTest {
   private final SimulatedCluster cluster =
       new SimulatedCluster(simulation, SiteSettings.DEFAULTS, CommitSettings.DEFAULTS, false);
   private final List<Answer<RecordPage>> pages = new ArrayList<>();
+  private String writerName = NODES.getFirst();
 
   @BeforeEach
   void startCluster() {
@@ -86,6 +88,54 @@ final class SlowUplinkTest {
     simulation.runUntil(() -> !isReportedConnected(), 4_000);
   }
 
+  @Test
+  void headquartersAndTheHistogramsShowAnUploadThatFallsBehind() {
+    for (String node : NODES) {
+      SimulatedCluster.COMMIT_NODES.forEach(
+          member -> simulation.getNetwork().setBandwidthOneWay(node, member, 8_000));
+    }
+    int writeCount = 1_200;
+    long startCsn = cluster.findService("hq-1").getStatus().csn();
+    for (int sequence = 1; sequence <= writeCount; sequence++) {
+      submitRecords(sequence, 1, 600);
+      simulation.runFor(30);
+    }
+
+    long backlogCount = writeCount - (cluster.findService("hq-1").getStatus().csn() - startCsn);
+    assertThat(backlogCount).isGreaterThan(writeCount / 2);
+    for (String member : SimulatedCluster.COMMIT_NODES) {
+      List<?> sites = (List<?>) cluster.findService(member).getStatus().details().get("sites");
+      Map<?, ?> site = (Map<?, ?>) sites.getFirst();
+      assertThat((Long) site.get("tentative_count")).isCloseTo(backlogCount, within(80L));
+      assertThat((Long) site.get("upload_bytes_per_second")).isBetween(6_000L, 9_000L);
+      assertThat((Long) site.get("upload_delay_ms")).isGreaterThan(2_000);
+    }
+    for (String node : NODES) {
+      assertThat((Long) cluster.findService(node).getStatus().details().get("upload_delay_ms"))
+          .isGreaterThan(2_000);
+    }
+    assertThat(simulation.getCounterTotal("site_verdict_upload_nanos"))
+        .isGreaterThan(simulation.getCounterTotal("site_verdict_commit_nanos"));
+  }
+
+  @Test
+  void statusNamesAFirstFrameThatIsStillArriving() {
+    simulation.getNetwork().isolate(NODES);
+    writerName = "hq-1";
+    submitRecords();
+    simulation.runFor(10_000);
+    throttleUplink(200_000);
+    simulation.getNetwork().healAll();
+    simulation.runFor(4_500);
+
+    for (String node : NODES) {
+      assertThat(cluster.findService(node).getStatus().details().get("uplink_error"))
+          .asString()
+          .contains("first frame")
+          .doesNotContain("topology");
+    }
+  }
+
   private void commitRecordsAndThrottle() {
     submitRecords();
     simulation.runUntil(() -> getTentativeCount() == 0, TIMEOUT_MILLIS);
@@ -95,28 +145,32 @@ final class SlowUplinkTest {
   /** Submits 4 MB that hardly compress. */
   private void submitRecords() {
     for (int sequence = 1; sequence <= RECORD_COUNT / RECORDS_PER_WRITE; sequence++) {
-      Map<String, Object> records = new HashMap<>();
-      while (records.size() < RECORDS_PER_WRITE) {
-        byte[] bytes = new byte[3000];
-        simulation.getRandom().nextBytes(bytes);
-        records.put(
-            "item/" + sequence + "/" + records.size(),
-            Map.of("text", Base64.getEncoder().encodeToString(bytes)));
-      }
-      Map<String, Object> arguments = Map.of("partition", SITE, "records", records);
-      List<WriteSubmission> batch =
-          List.of(
-              new WriteSubmission(
-                  WriteRequest.createCall("items", sequence, "put_records", arguments)));
-      List<WriteResult> results = new ArrayList<>();
-      cluster.<List<WriteResult>>sendRequest(
-          NODES.getFirst(),
-          TIMEOUT_MILLIS,
-          (service, responder) -> service.submitWrites(NodePair.CONTEXT, batch, 0, responder),
-          answer -> results.addAll(answer.value()));
-      simulation.runUntil(() -> !results.isEmpty(), TIMEOUT_MILLIS);
-      assertThat(results).hasOnlyElementsOfType(WriteStatus.class);
+      submitRecords(sequence, RECORDS_PER_WRITE, 3000);
     }
+  }
+
+  private void submitRecords(int sequence, int recordCount, int recordBytes) {
+    Map<String, Object> records = new HashMap<>();
+    while (records.size() < recordCount) {
+      byte[] bytes = new byte[recordBytes];
+      simulation.getRandom().nextBytes(bytes);
+      records.put(
+          "item/" + sequence + "/" + records.size(),
+          Map.of("text", Base64.getEncoder().encodeToString(bytes)));
+    }
+    Map<String, Object> arguments = Map.of("partition", SITE, "records", records);
+    List<WriteSubmission> batch =
+        List.of(
+            new WriteSubmission(
+                WriteRequest.createCall("items", sequence, "put_records", arguments)));
+    List<WriteResult> results = new ArrayList<>();
+    cluster.<List<WriteResult>>sendRequest(
+        writerName,
+        TIMEOUT_MILLIS,
+        (service, responder) -> service.submitWrites(NodePair.CONTEXT, batch, 0, responder),
+        answer -> results.addAll(answer.value()));
+    simulation.runUntil(() -> !results.isEmpty(), TIMEOUT_MILLIS);
+    assertThat(results).hasOnlyElementsOfType(WriteStatus.class);
   }
 
   private void startScans(int count) {

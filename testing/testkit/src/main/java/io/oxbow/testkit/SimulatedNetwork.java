@@ -71,8 +71,12 @@ public final class SimulatedNetwork {
    * limit, also for queued packets.
    */
   public void setBandwidth(String first, String second, long bytesPerSecond) {
-    getRoute(first, second).setBandwidth(bytesPerSecond);
-    getRoute(second, first).setBandwidth(bytesPerSecond);
+    setBandwidthOneWay(first, second, bytesPerSecond);
+    setBandwidthOneWay(second, first, bytesPerSecond);
+  }
+
+  public void setBandwidthOneWay(String source, String target, long bytesPerSecond) {
+    getRoute(source, target).setBandwidth(bytesPerSecond);
   }
 
   /** Closes the links between two nodes at both ends, losing the messages in flight. */

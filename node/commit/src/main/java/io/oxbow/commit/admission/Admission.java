@@ -10,6 +10,7 @@ import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.Catalog;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.FeedReport;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 import java.util.LinkedHashMap;
@@ -158,6 +159,12 @@ public final class Admission {
     }
     sessionsByLink.replaceAll((link, _) -> started.openSession(link.getPeerName(), link::send));
     var _ = new Loopback(started);
+  }
+
+  /** Passes a site's report to the leader. Any thread may call this. */
+  public void forwardFeedReport(FeedReport report) {
+    UploadLink.checkReportSize(report.getReport());
+    environment.getMainLoop().execute(() -> forwarder.addFeedReport(report));
   }
 
   /** Lets the leader know of a command that this member has executed. Any thread may call this. */

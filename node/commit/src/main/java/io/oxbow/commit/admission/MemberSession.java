@@ -59,6 +59,11 @@ final class MemberSession {
 
     private boolean hasUnsentWrites;
 
+    /** The writes that the site had sent through the latest block. */
+    private long arrivedWriteCount;
+
+    private long arrivedBytes;
+
     /** The member's CSN when the last of those writes arrived. */
     private long arrivalCsn;
 
@@ -69,6 +74,10 @@ final class MemberSession {
 
     String getNodeName() {
       return start.getNodeName();
+    }
+
+    long getArrivedBytes() {
+      return arrivedBytes;
     }
 
     long getBacklogWriteCount() {
@@ -87,6 +96,15 @@ final class MemberSession {
       return lastUnsentCount > 0 && report.getCsn() <= arrivalCsn
           ? Math.min(lastUnsentCount, report.getTentativeCount())
           : report.getTentativeCount();
+    }
+
+    /** Like {@link #getBacklogCount}, for a report that has overtaken the blocks. */
+    long getExactBacklogCount(SiteReport report) {
+      if (arrivedBytes == 0) {
+        return report.getTentativeCount();
+      }
+      return Math.max(
+          0, Math.min(report.getTotalWriteCount() - arrivedWriteCount, report.getTentativeCount()));
     }
 
     /** Makes the member close the link. The site tries {@code nextMemberName}, unless empty. */
@@ -113,6 +131,8 @@ final class MemberSession {
       arrivalCsn = hasUnsentWrites ? memberCsn : arrivalCsn;
       hasUnsentWrites = block.getUnsentWriteCount() > 0;
       lastUnsentCount = hasUnsentWrites ? block.getUnsentWriteCount() : lastUnsentCount;
+      arrivedWriteCount = block.getTotalWriteCount() - block.getUnsentWriteCount();
+      arrivedBytes += block.getPayload().size();
       if (backlogWriteCount > 0) {
         leadership.getReports().recordBacklogBlock(start.getSite(), this);
       }
@@ -204,6 +224,7 @@ final class MemberSession {
       leadership.recordProgress(memberName, memberCsn);
     }
     batch.getEventsList().forEach(this::receiveEvent);
+    batch.getFeedReportsList().forEach(leadership.getReports()::recordFeedReport);
     long nowMillis = environment.getClock().getMonotonicMillis();
     if (nowMillis >= nextSummaryMillis) {
       nextSummaryMillis = nowMillis + SUMMARY_INTERVAL_MILLIS;

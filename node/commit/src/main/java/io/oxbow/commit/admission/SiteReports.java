@@ -2,6 +2,7 @@ package io.oxbow.commit.admission;
 
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.SiteRecord;
+import io.oxbow.replication.wire.FeedReport;
 import io.oxbow.replication.wire.SiteReport;
 import io.oxbow.replication.wire.SiteSummary;
 import io.oxbow.runtime.Clock;
@@ -21,6 +22,8 @@ public final class SiteReports {
   /** Sites report, and the leader relays, about once a second. */
   private static final long MAX_CONNECTED_AGE_MILLIS = 3_500;
 
+  private static final long RATE_INTERVAL_MILLIS = 5_000;
+
   private sealed interface Entry {
     SiteSummary summarize(long nowMillis);
   }
@@ -33,14 +36,36 @@ public final class SiteReports {
     private SiteReport report = SiteReport.getDefaultInstance();
     private long receiveMillis;
 
-    DirectEntry(String site, MemberSession.Upload upload) {
+    /** Until then, the upload's own reports are older than one that came over a feed link. */
+    private long feedReportExpiryMillis = Long.MIN_VALUE;
+
+    private boolean isFeedReport;
+    private long rateStartMillis;
+    private long rateStartBytes;
+    private long bytesPerSecond;
+
+    DirectEntry(String site, MemberSession.Upload upload, long nowMillis) {
+      rateStartMillis = nowMillis;
+      rateStartBytes = upload.getArrivedBytes();
       this.site = site;
       this.upload = upload;
     }
 
     void recordArrival(long nowMillis) {
       receiveMillis = nowMillis;
-      estimator.recordCount(nowMillis, upload.getBacklogCount(report));
+      estimator.recordCount(nowMillis, getBacklogCount());
+      // While a feed report shows a block in transit, the interval ends only with that block.
+      if (nowMillis - rateStartMillis >= RATE_INTERVAL_MILLIS
+          && (!isFeedReport || upload.getArrivedBytes() > rateStartBytes)) {
+        bytesPerSecond =
+            1_000 * (upload.getArrivedBytes() - rateStartBytes) / (nowMillis - rateStartMillis);
+        rateStartMillis = nowMillis;
+        rateStartBytes = upload.getArrivedBytes();
+      }
+    }
+
+    private long getBacklogCount() {
+      return isFeedReport ? upload.getExactBacklogCount(report) : upload.getBacklogCount(report);
     }
 
     @Override
@@ -56,7 +81,8 @@ public final class SiteReports {
               .setConnected(isConnected)
               .setHeld(upload.isHeld())
               .setInBacklogLane(upload.getBacklogWriteCount() > 0)
-              .setBacklogCount(upload.getBacklogCount(report));
+              .setUploadBytesPerSecond(isConnected ? bytesPerSecond : 0)
+              .setBacklogCount(getBacklogCount());
       if (isConnected && summary.getInBacklogLane()) {
         estimator.estimateMillis(nowMillis).ifPresent(summary::setDrainEstimateMillis);
       }
@@ -71,7 +97,7 @@ public final class SiteReports {
       SiteSummary.Builder aged =
           summary.toBuilder().setAgeMillis(summary.getAgeMillis() + elapsedMillis);
       if (elapsedMillis > MAX_CONNECTED_AGE_MILLIS) {
-        aged.setConnected(false).clearDrainEstimateMillis();
+        aged.setConnected(false).clearUploadBytesPerSecond().clearDrainEstimateMillis();
       }
       return aged.build();
     }
@@ -123,13 +149,29 @@ public final class SiteReports {
   }
 
   void recordReport(String site, MemberSession.Upload upload, SiteReport report) {
+    long nowMillis = clock.getMonotonicMillis();
     DirectEntry entry =
         entriesBySite.get(site) instanceof DirectEntry current && current.upload.equals(upload)
             ? current
-            : new DirectEntry(site, upload);
-    entry.report = report;
-    entry.recordArrival(clock.getMonotonicMillis());
+            : new DirectEntry(site, upload, nowMillis);
+    if (nowMillis >= entry.feedReportExpiryMillis) {
+      entry.report = report;
+      entry.isFeedReport = false;
+    }
+    entry.recordArrival(nowMillis);
     entriesBySite.put(site, entry);
+  }
+
+  void recordFeedReport(FeedReport received) {
+    if (entriesBySite.get(received.getSite()) instanceof DirectEntry entry
+        && entry.upload.isOpen()
+        && entry.upload.getNodeName().equals(received.getNodeName())) {
+      long nowMillis = clock.getMonotonicMillis();
+      entry.report = received.getReport();
+      entry.isFeedReport = true;
+      entry.feedReportExpiryMillis = nowMillis + MAX_CONNECTED_AGE_MILLIS;
+      entry.recordArrival(nowMillis);
+    }
   }
 
   void recordBacklogBlock(String site, MemberSession.Upload upload) {

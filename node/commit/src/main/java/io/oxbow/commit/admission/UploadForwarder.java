@@ -7,6 +7,7 @@ import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.FeedReport;
 import io.oxbow.replication.wire.LeaderReply;
 import io.oxbow.replication.wire.MemberBatch;
 import io.oxbow.replication.wire.UploadEnd;
@@ -45,6 +46,7 @@ final class UploadForwarder implements LeaderLink.Listener {
 
   private static final long REDIRECT_TIMEOUT_MILLIS = 1_000;
   private static final int MAX_BATCH_BYTES = 1 << 20;
+  private static final int MAX_BATCH_FEED_REPORTS = 1024;
 
   private final Clock clock;
   private final EventLoop loop;
@@ -125,6 +127,13 @@ final class UploadForwarder implements LeaderLink.Listener {
       sendBatch();
     } else {
       scheduleBatch();
+    }
+  }
+
+  /** Adds {@code report} to the next batch, which the tick sends at the latest. */
+  void addFeedReport(FeedReport report) {
+    if (batch.getFeedReportsCount() < MAX_BATCH_FEED_REPORTS) {
+      batch.addFeedReports(report);
     }
   }
 
@@ -286,7 +295,7 @@ final class UploadForwarder implements LeaderLink.Listener {
       } else if (message.hasUpload() && upload != null) {
         upload.receiveUpload(message.getUpload());
       } else if (message.hasSiteReport() && upload != null) {
-        upload.forwardReport(message.getSiteReport());
+        upload.forwardReport(message.getSiteReport(), clock.getMonotonicMillis());
       } else {
         throw new MalformedDataException("unexpected " + message.getBodyCase() + " on an upload");
       }

@@ -10,6 +10,7 @@ import io.oxbow.replication.Vectors;
 import io.oxbow.replication.wire.Credit;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.ForwardedBlock;
+import io.oxbow.replication.wire.ReportReceipt;
 import io.oxbow.replication.wire.SiteReport;
 import io.oxbow.replication.wire.Upload;
 import io.oxbow.replication.wire.UploadEvent;
@@ -93,12 +94,25 @@ final class UploadLink {
     forwardedBlocks.forEach(block -> forwarder.addEvent(createEvent().setBlock(block)));
   }
 
-  void forwardReport(SiteReport report) {
+  void forwardReport(SiteReport report, long nowMillis) {
+    checkReportSize(report);
+    forwarder.addEvent(createEvent().setReport(report));
+    // Receipts that the site does not read must not accumulate here.
+    if (report.hasSentMillis() && link.getQueuedBytes() == 0) {
+      link.send(
+          Envelope.newBuilder()
+              .setReportReceipt(
+                  ReportReceipt.newBuilder()
+                      .setSentMillis(report.getSentMillis())
+                      .setArrivalMillis(nowMillis)));
+    }
+  }
+
+  static void checkReportSize(SiteReport report) {
     if (report.getSerializedSize() > MAX_REPORT_BYTES) {
       throw new MalformedDataException(
           "site report of " + report.getSerializedSize() + " bytes exceeds " + MAX_REPORT_BYTES);
     }
-    forwarder.addEvent(createEvent().setReport(report));
   }
 
   void receiveUpload(Upload upload) {
@@ -128,6 +142,7 @@ final class UploadLink {
             .setBacklogWriteCount(
                 isBacklogged ? Math.clamp(upload.getUnsentWriteCount(), 1, Integer.MAX_VALUE) : 0)
             .setUnsentWriteCount(Math.clamp(upload.getUnsentWriteCount(), 0, Integer.MAX_VALUE))
+            .setTotalWriteCount(upload.getTotalWriteCount())
             .build();
     receivedBytes += rawBytes;
     heldBytes += getHeldBytes(block);

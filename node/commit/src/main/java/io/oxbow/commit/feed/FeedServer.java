@@ -16,6 +16,7 @@ import io.oxbow.replication.snapshot.SnapshotSender;
 import io.oxbow.replication.snapshot.SnapshotSettings;
 import io.oxbow.replication.snapshot.SnapshotSource;
 import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.FeedReport;
 import io.oxbow.replication.wire.HistoryUnauthorized;
 import io.oxbow.replication.wire.LeaderAnnouncement;
 import io.oxbow.replication.wire.Position;
@@ -61,7 +62,8 @@ public final class FeedServer {
       MemberReadiness readiness,
       Executor readers,
       Consumer<Runnable> runAfterFlush,
-      QueryServer queries) {}
+      QueryServer queries,
+      Consumer<FeedReport> onReport) {}
 
   /**
    * A site's feed from this member.
@@ -268,6 +270,15 @@ public final class FeedServer {
           }
         }
         case SNAPSHOT_REQUEST -> sendSnapshot(from, message.getSnapshotRequest());
+        case SITE_REPORT ->
+            components
+                .onReport()
+                .accept(
+                    FeedReport.newBuilder()
+                        .setNodeName(from.getPeerName())
+                        .setSite(site)
+                        .setReport(message.getSiteReport())
+                        .build());
         case WATCH_LEADER -> watchesLeader = true;
         case QUERY -> answerQuery(from, message.getQuery());
         default -> throw new MalformedDataException(message.getBodyCase() + " on a feed link");

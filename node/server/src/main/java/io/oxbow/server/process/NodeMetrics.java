@@ -5,8 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +20,8 @@ public final class NodeMetrics implements Metrics {
   private final Map<Series, LongAdder> counters = new ConcurrentHashMap<>();
   private final Map<Series, DoubleSupplier> sources = new ConcurrentHashMap<>();
   private final Map<String, ForwardingHistogram> histograms = new ConcurrentHashMap<>();
+
+  private final List<Consumer<List<Sample>>> labeledGauges = new CopyOnWriteArrayList<>();
 
   /** A time series. {@code labels} alternates names and values. */
   record Series(String name, String description, boolean isCounter, List<String> labels) {}
@@ -69,10 +74,26 @@ public final class NodeMetrics implements Metrics {
     sources.put(new Series(name, description, false, List.of()), value);
   }
 
+  @Override
+  public void registerGauges(
+      String name, String description, String label, Supplier<Map<String, Double>> values) {
+    labeledGauges.add(
+        samples ->
+            values
+                .get()
+                .forEach(
+                    (key, value) ->
+                        samples.add(
+                            new Value(
+                                new Series(name, description, false, List.of(label, key)),
+                                value))));
+  }
+
   /** Reads every series. Call it on the main loop, which owns the state behind the gauges. */
   public List<Sample> readSamples() {
     List<Sample> samples = new ArrayList<>(histograms.values());
     sources.forEach((series, source) -> samples.add(new Value(series, source.getAsDouble())));
+    labeledGauges.forEach(gauges -> gauges.accept(samples));
     return samples;
   }
 }

@@ -2,6 +2,7 @@ package io.oxbow.server.process;
 
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -29,6 +31,7 @@ public final class PrometheusExporter {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Map<NodeMetrics.Series, Double> values = new HashMap<>();
+  private final Map<NodeMetrics.Series, Meter> meters = new HashMap<>();
   private final Timer acknowledgementLatency;
 
   public PrometheusExporter() {
@@ -51,12 +54,12 @@ public final class PrometheusExporter {
   }
 
   public String formatSamples(List<NodeMetrics.Sample> samples) {
+    values.clear();
     for (NodeMetrics.Sample sample : samples) {
       switch (sample) {
         case NodeMetrics.Value(NodeMetrics.Series series, double value) -> {
-          if (values.put(series, value) == null) {
-            registerSeries(series);
-          }
+          values.put(series, value);
+          meters.computeIfAbsent(series, this::registerSeries);
         }
         case NodeMetrics.ForwardingHistogram histogram -> {
           if (histogram.target == null) {
@@ -64,6 +67,11 @@ public final class PrometheusExporter {
             histogram.target = nanos -> timer.record(nanos, TimeUnit.NANOSECONDS);
           }
         }
+      }
+    }
+    for (NodeMetrics.Series series : List.copyOf(meters.keySet())) {
+      if (!values.containsKey(series)) {
+        registry.remove(Objects.requireNonNull(meters.remove(series)));
       }
     }
     return registry.scrape();
@@ -97,16 +105,16 @@ public final class PrometheusExporter {
     return Double.parseDouble(statistics.getProperty(field, "NaN"));
   }
 
-  private void registerSeries(NodeMetrics.Series series) {
+  private Meter registerSeries(NodeMetrics.Series series) {
     String name = PREFIX + series.name();
     String[] labels = series.labels().toArray(String[]::new);
     if (series.isCounter()) {
-      FunctionCounter.builder(name, values, latest -> latest.getOrDefault(series, 0.0))
+      return FunctionCounter.builder(name, values, latest -> latest.getOrDefault(series, 0.0))
           .description(series.description())
           .tags(labels)
           .register(registry);
     } else {
-      Gauge.builder(name, values, latest -> latest.getOrDefault(series, 0.0))
+      return Gauge.builder(name, values, latest -> latest.getOrDefault(series, 0.0))
           .description(series.description())
           .tags(labels)
           .register(registry);

@@ -91,7 +91,8 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
         throw new LinkRefusedException(
             reply.kind(), "refused by the other end: " + reply.refusal());
       }
-      network.getPolicy().checkPeer(link.getPeerName(), identity);
+      String site = network.getPolicy().checkPeer(link.getPeerName(), identity);
+      network.getPolicy().checkVersion(site, reply.version());
       reports.recordOpen(isCommitNode);
       var _ = context.channel().closeFuture().addListener(_ -> reports.recordClose(isCommitNode));
       openLink(context, link, identity, reply.version());
@@ -102,7 +103,7 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     if (!isRefused) {
       isRefused = true;
-      network.reportLinkFailure(describePeer(context), cause);
+      network.reportLinkFailure(describePeer(context), link, cause);
     }
     IoThreads.closeChannel(context.channel());
   }
@@ -117,7 +118,7 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
       accepted = network.acceptLink(hello, identity, decoder);
     } catch (LinkRefusedException | MalformedDataException e) {
       isRefused = true;
-      network.reportLinkFailure(describePeer(context), e);
+      network.reportLinkFailure(describePeer(context), null, e);
       var _ =
           writeMessage(context, HelloReply.createRefusal(e).encode())
               .addListener(ChannelFutureListener.CLOSE);

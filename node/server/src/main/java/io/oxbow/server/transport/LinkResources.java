@@ -7,6 +7,7 @@ import io.oxbow.server.process.NodeThreads;
 /** What all links of a node share. */
 record LinkResources(
     NodeThreads threads,
+    PeerPolicy policy,
     ServerSettings.Transport settings,
     Metrics.Counter sentBytes,
     Metrics.Counter receivedBytes) {}

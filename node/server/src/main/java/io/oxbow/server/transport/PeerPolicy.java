@@ -5,6 +5,7 @@ import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Role;
 import io.oxbow.runtime.Channel;
+import io.oxbow.runtime.LinkProtocol;
 import io.oxbow.server.config.Topology;
 import io.oxbow.server.security.NodeIdentity;
 import io.oxbow.server.security.TlsContexts;
@@ -53,6 +54,7 @@ record PeerPolicy(
       throw new LinkRefusedException("this node is " + self.name() + ", not " + hello.targetName());
     }
     String site = checkPeer(hello.sourceName(), identity);
+    checkVersion(site, hello.negotiateVersion());
     boolean isCommitGroupChannel =
         hello.channel() == Channel.CONSENSUS
             || hello.channel() == Channel.CATCH_UP
@@ -62,6 +64,29 @@ record PeerPolicy(
           "site node " + hello.sourceName() + " may not use channel " + hello.channel());
     }
     return site;
+  }
+
+  /** Returns whether a node of {@code site} that speaks {@code version} may have a link. */
+  boolean acceptsVersion(String site, int version) {
+    return version >= LinkProtocol.CURRENT
+        || !(catalog.get().isUpgradeFinalized() || isBetweenMembers(site));
+  }
+
+  /** Throws {@link LinkRefusedException} unless {@link #acceptsVersion} is true. */
+  void checkVersion(String site, int version) {
+    if (!acceptsVersion(site, version)) {
+      throw new LinkRefusedException(
+          LinkRefusedException.Kind.PROTOCOL,
+          "the link has protocol version %d, but %s version %d; upgrade the older node"
+              .formatted(
+                  version,
+                  isBetweenMembers(site) ? "commit nodes need" : "this finalized fleet needs",
+                  LinkProtocol.CURRENT));
+    }
+  }
+
+  private boolean isBetweenMembers(String site) {
+    return self.isCommitNode() && site.equals(Topology.COMMIT_SITE);
   }
 
   /** Returns the site of the node {@code name}, if it is known and {@code identity} proves it. */

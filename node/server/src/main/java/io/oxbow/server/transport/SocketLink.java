@@ -44,6 +44,7 @@ final class SocketLink implements Link {
   private final AtomicLong undeliveredBytes = new AtomicLong();
   private final AtomicLong handshakeStepCount = new AtomicLong();
   private volatile @Nullable Channel socket;
+  private volatile @Nullable String handshakeFailure;
   private volatile int protocolVersion;
   private volatile boolean isOpen;
   private volatile boolean isClosed;
@@ -83,6 +84,10 @@ final class SocketLink implements Link {
     if (message.length > MAX_MESSAGE_BYTES) {
       Invariants.check(false, "message of %s bytes to %s is too long", message.length, peerName);
     }
+    // The periodic check would let the first messages in a newer format pass.
+    if (isOpen && !isClosed && !resources.policy().acceptsVersion(peerSite, protocolVersion)) {
+      close();
+    }
     if (isClosed) {
       return;
     }
@@ -115,6 +120,15 @@ final class SocketLink implements Link {
   @Override
   public long getHandshakeStepCount() {
     return handshakeStepCount.get();
+  }
+
+  @Override
+  public @Nullable String getHandshakeFailure() {
+    return handshakeFailure;
+  }
+
+  void recordFailure(String failure) {
+    handshakeFailure = failure;
   }
 
   /** Returns a handler that counts those steps. It must precede the proxy and TLS handlers. */

@@ -77,6 +77,7 @@ public final class SocketNetwork implements Network {
     resources =
         new LinkResources(
             threads,
+            policy,
             options.settings(),
             metrics.getCounter("link_sent_bytes", "Bytes sent to other nodes, before TLS"),
             metrics.getCounter("link_received_bytes", "Bytes received from other nodes"));
@@ -168,9 +169,10 @@ public final class SocketNetwork implements Network {
   }
 
   /**
-   * Logs a failure that needs an operator. Lost connections are routine, and the roles log them.
+   * Logs a failure that needs an operator, and records it in {@code link}. Lost connections are
+   * routine, and the roles log them.
    */
-  void reportLinkFailure(String peerDescription, Throwable cause) {
+  void reportLinkFailure(String peerDescription, @Nullable SocketLink link, Throwable cause) {
     if (cause instanceof Error) {
       resources.threads().reportFailure(cause);
     }
@@ -180,13 +182,16 @@ public final class SocketNetwork implements Network {
       return;
     }
     refusedLinks.increment();
+    Throwable rootCause = cause;
+    while (rootCause.getCause() != null) {
+      rootCause = rootCause.getCause();
+    }
+    if (link != null) {
+      link.recordFailure(String.valueOf(rootCause.getMessage()));
+    }
     long now = System.nanoTime();
     long next = nextWarningNanos.get();
     if (now - next >= 0 && nextWarningNanos.compareAndSet(next, now + WARNING_INTERVAL_NANOS)) {
-      Throwable rootCause = cause;
-      while (rootCause.getCause() != null) {
-        rootCause = rootCause.getCause();
-      }
       LOG.warn("link {} failed: {}", peerDescription, rootCause.getMessage());
     }
   }
@@ -251,7 +256,7 @@ public final class SocketNetwork implements Network {
   }
 
   private void failLink(SocketLink link, Throwable cause) {
-    reportLinkFailure("with " + link.getPeerName(), cause);
+    reportLinkFailure("with " + link.getPeerName(), link, cause);
     link.reportClose();
   }
 }

@@ -107,7 +107,8 @@ final class Reconciler implements SnapshotHandoff.Listener {
             parts.handoff.isReceiving(),
             requiresLowLatency(),
             parts.watchdog.isStalled(),
-            parts.handoff.lacksSpace()),
+            parts.handoff.lacksSpace(),
+            parts.uplink.getUploadDelayMillis()),
         parts.uplink.isReceivingFrames(),
         parts.fanOut);
     parts.uplink.exchange();

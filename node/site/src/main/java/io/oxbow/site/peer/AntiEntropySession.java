@@ -1,5 +1,6 @@
 package io.oxbow.site.peer;
 
+import io.oxbow.engine.FeatureVersion;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.Blocks;
 import io.oxbow.replication.MessageLink;
@@ -36,7 +37,8 @@ public final class AntiEntropySession {
       boolean receivingSnapshot,
       boolean urgent,
       boolean diskStalled,
-      boolean lacksSpace) {}
+      boolean lacksSpace,
+      long uploadDelayMillis) {}
 
   private final MessageLink link;
   private final PeerState peer;
@@ -283,6 +285,8 @@ public final class AntiEntropySession {
                     .setDurable(Vectors.toWire(newlyCommitted.merge(tail.getDurableVector())))
                     .setConsumedBlockBytes(consumedBlockBytes)
                     .setSoftwareVersion(lineageChanged ? Release.VERSION : "")
+                    .setFeatureVersion(lineageChanged ? FeatureVersion.CURRENT : 0)
+                    .setUploadDelayMillis(flags.uploadDelayMillis())
                     .setReady(flags.ready())
                     .setUrgent(flags.urgent())
                     .setDiskStalled(flags.diskStalled())

@@ -22,6 +22,7 @@ public final class PeerState {
   private Position position = Position.getDefaultInstance();
   private PeerStatus status = PeerStatus.getDefaultInstance();
   private String softwareVersion = "";
+  private int featureVersion;
   private VersionVector receivedVector = VersionVector.EMPTY;
   private VersionVector durableVector = VersionVector.EMPTY;
 
@@ -88,6 +89,10 @@ public final class PeerState {
     return isAlive() && status.getHasUplink();
   }
 
+  public long getUploadDelayMillis() {
+    return isAlive() ? status.getUploadDelayMillis() : 0;
+  }
+
   public boolean claimsUplink() {
     return isAlive() && status.getClaimsUplink();
   }
@@ -136,6 +141,7 @@ public final class PeerState {
     status = update;
     if (!update.getSoftwareVersion().isEmpty()) {
       softwareVersion = update.getSoftwareVersion();
+      featureVersion = update.getFeatureVersion();
     }
     position =
         update.getPosition().getPartitionsCount() > 0
@@ -157,6 +163,7 @@ public final class PeerState {
         .setName(identity.name())
         .setReady(isServing())
         .setSoftwareVersion(softwareVersion)
+        .setFeatureVersion(featureVersion)
         .setHistoryId(getPosition().getHistoryId())
         .build();
   }

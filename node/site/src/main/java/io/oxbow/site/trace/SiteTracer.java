@@ -4,6 +4,7 @@ import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Metrics;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Times acknowledgements, reads and a sample of verdicts. It derives the stages from the node's
@@ -22,6 +23,7 @@ public final class SiteTracer {
   private static final class SampledWrite {
     final long timestamp;
     final long acceptedNanos;
+    long uploadedNanos;
 
     /** The CSN of the first applied state that held the write, or 0 before there is one. */
     long csn;
@@ -31,6 +33,7 @@ public final class SiteTracer {
     SampledWrite(long timestamp, long acceptedNanos) {
       this.timestamp = timestamp;
       this.acceptedNanos = acceptedNanos;
+      uploadedNanos = acceptedNanos;
     }
   }
 
@@ -40,12 +43,13 @@ public final class SiteTracer {
   private final StageRecorder verdicts;
   private final Metrics.Histogram loopDelay;
   private final WatermarkHistory syncedWrites = new WatermarkHistory();
-  private final WatermarkHistory uploadedWrites = new WatermarkHistory();
   private final WatermarkHistory receivedCommits = new WatermarkHistory();
   private final WatermarkHistory syncedCommits = new WatermarkHistory();
   private final ArrayDeque<SampledWrite> samples = new ArrayDeque<>();
   private long acceptedTimestamp;
+  private long uploadedTimestamp;
   private long lastSampleNanos;
+  private long uploadDelayNanos;
 
   public SiteTracer(Clock clock, Metrics metrics) {
     this.clock = clock;
@@ -103,10 +107,10 @@ public final class SiteTracer {
     }
     while (!samples.isEmpty() && samples.getFirst().timestamp <= writes.published()) {
       SampledWrite sample = samples.removeFirst();
-      // If a peer uploaded the write, the commit stage includes the upload.
+      // If a peer uploaded the write, the commit stage includes its wait at that peer.
       verdicts.recordStages(
           sample.acceptedNanos,
-          uploadedWrites.findNanos(sample.timestamp, sample.acceptedNanos),
+          sample.uploadedNanos + uploadDelayNanos,
           receivedCommits.findNanos(sample.csn, sample.appliedNanos),
           syncedCommits.findNanos(sample.csn, sample.appliedNanos),
           sample.appliedNanos,
@@ -114,8 +118,23 @@ public final class SiteTracer {
     }
   }
 
+  /** Sets how long the site's blocks wait after they are sent, which is part of the upload. */
+  public void setUploadDelayMillis(long delayMillis) {
+    uploadDelayNanos = TimeUnit.MILLISECONDS.toNanos(delayMillis);
+  }
+
+  /** Notes that the entries after {@code timestamp} will be sent again, on a new link. */
+  public void restartUpload(long timestamp) {
+    uploadedTimestamp = timestamp;
+  }
+
   /** Notes that this node has sent its entries through {@code timestamp} to the commit group. */
   public void recordUpload(long timestamp) {
-    uploadedWrites.recordValue(timestamp, getNowNanos());
+    for (SampledWrite sample : samples) {
+      if (sample.timestamp > uploadedTimestamp && sample.timestamp <= timestamp) {
+        sample.uploadedNanos = getNowNanos();
+      }
+    }
+    uploadedTimestamp = Math.max(uploadedTimestamp, timestamp);
   }
 }

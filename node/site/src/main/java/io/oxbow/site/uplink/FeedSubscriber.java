@@ -272,8 +272,15 @@ final class FeedSubscriber implements MessageLink.Handler {
     if (refusal != null) {
       return refusal;
     }
+    String handshakeFailure = link.getHandshakeFailure();
+    if (handshakeFailure != null) {
+      return handshakeFailure;
+    }
     if (answered) {
       return "the link was lost";
+    }
+    if (opened && link.isMessageArriving()) {
+      return "the link is slow, and closed before its first frame had arrived";
     }
     return opened
         ? "connected without a feed (the node is not ready, or site "

@@ -44,6 +44,7 @@ final class TailUploadSource implements UploadSource {
   public void restartUpload(VersionVector leaderVector) {
     this.leaderVector = leaderVector;
     sentVector = VersionVector.EMPTY;
+    tracer.restartUpload(leaderVector.getTimestamp(replica.getOriginId()));
   }
 
   @Override
@@ -66,6 +67,11 @@ final class TailUploadSource implements UploadSource {
         .setBlock(builder.build(/* allowCompression= */ true))
         .setUnsentWriteCount(tail.countWritesAfter(sentVector))
         .build();
+  }
+
+  @Override
+  public long countUnsentWrites() {
+    return hasUnsentWrites() ? replica.getTail().countWritesAfter(sentVector) : 0;
   }
 
   @Override

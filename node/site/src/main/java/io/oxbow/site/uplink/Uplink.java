@@ -1,5 +1,6 @@
 package io.oxbow.site.uplink;
 
+import io.oxbow.engine.FeatureVersion;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.SiteNodeState;
 import io.oxbow.runtime.Environment;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether this node carries its site's traffic to the commit group. There is no election:
@@ -43,6 +45,7 @@ public final class Uplink {
   /** The delay per earlier name before a node tries, so that normally only one does. */
   private static final long STAGGER_MILLIS = 200;
 
+  private static final long DELAY_STEP_MILLIS = 100;
   private static final long MAX_CLAIM_MILLIS = 1500;
 
   /** More than one tick, since the first may come right after the claim. */
@@ -62,6 +65,7 @@ public final class Uplink {
   private final LeaderWatch leaderWatch;
   private final BooleanSupplier awaitsPeerWrites;
   private final UploadHorizon horizon;
+  private final SiteTracer tracer;
   private final RecoveryReporter reporter;
   private long vacantMillis;
   private long claimedMillis;
@@ -91,7 +95,8 @@ public final class Uplink {
     this.handoff = parts.handoff();
     this.peerLinks = parts.peerLinks();
     this.watchdog = parts.watchdog();
-    diagnosis = new UplinkDiagnosis(identity.commitNodeNames());
+    this.tracer = parts.tracer();
+    diagnosis = new UplinkDiagnosis(identity.commitNodeNames(), this::describeAttempt);
     feed = new FeedSubscriber(environment, disk, identity, parts, diagnosis, onEvent);
     awaitsPeerWrites = parts.awaitsPeerWrites();
     horizon = new UploadHorizon(environment, disk, replica.getTail(), onEvent);
@@ -138,9 +143,40 @@ public final class Uplink {
   public void describe(Map<String, Object> details) {
     details.put("site_connected", isSiteConnected());
     details.put("has_uplink", isConnected());
+    details.put("upload_delay_ms", getSiteUploadDelayMillis());
     if (!isSiteConnected()) {
       details.put("uplink_error", diagnosis.describeFailures());
     }
+  }
+
+  /** Returns the delay of this node's upload, in steps that rarely change its peers' status. */
+  public long getUploadDelayMillis() {
+    return uploader.getDelayMillis() / DELAY_STEP_MILLIS * DELAY_STEP_MILLIS;
+  }
+
+  private long getSiteUploadDelayMillis() {
+    long delayMillis = getUploadDelayMillis();
+    for (PeerState peer : peers) {
+      delayMillis = Math.max(delayMillis, peer.getUploadDelayMillis());
+    }
+    return delayMillis;
+  }
+
+  /** Describes a link of the site that has yet to bring its first frame, or returns null. */
+  private @Nullable String describeAttempt() {
+    MessageLink link = feed.getConnection().getOpenLink();
+    if (link != null && link.isMessageArriving()) {
+      return "%s: the link is slow, and its first frame is still arriving (%d bytes so far)"
+          .formatted(link.getPeerName(), link.getReceivedBytes());
+    }
+    return peers.stream()
+        .filter(PeerState::claimsUplink)
+        .map(
+            peer ->
+                peer.getIdentity().name()
+                    + " has reached a commit node, and awaits its first frame")
+        .findFirst()
+        .orElse(null);
   }
 
   public boolean isReceivingFrames() {
@@ -171,11 +207,14 @@ public final class Uplink {
         elapsedMillis,
         uploader.isConnected() || membership.getPeers().stream().anyMatch(PeerState::hasUplink));
     reporter.handleTick();
+    uploader.measureDelay(feed.getConnection().getOpenLink());
+    tracer.setUploadDelayMillis(getSiteUploadDelayMillis());
     diagnosis.handleTick(elapsedMillis, isSiteConnected());
     millisSinceReport += elapsedMillis;
     if (millisSinceReport >= REPORT_INTERVAL_MILLIS) {
       millisSinceReport = 0;
       uploader.sendReport();
+      uploader.sendOverdueReport(feed.getConnection().getOpenLink());
     }
   }
 
@@ -217,6 +256,7 @@ public final class Uplink {
             .setName(nodeName)
             .setReady(!watchdog.isStalled())
             .setSoftwareVersion(Release.VERSION)
+            .setFeatureVersion(FeatureVersion.CURRENT)
             .setHistoryId(replica.getCommitLog().getPosition().getHistoryId())
             .build();
     return Stream.concat(Stream.of(self), peers.stream().map(PeerState::createReport)).toList();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,11 +19,15 @@ final class UplinkDiagnosis {
   private static final long MAX_WARNING_INTERVAL_MILLIS = 600_000;
 
   private final Supplier<List<String>> commitNodeNames;
+  private final Supplier<@Nullable String> currentAttempt;
   private final Map<String, String> failuresByMember = new HashMap<>();
   private long disconnectedMillis;
   private long nextWarningMillis = FIRST_WARNING_MILLIS;
 
-  UplinkDiagnosis(Supplier<List<String>> commitNodeNames) {
+  /** {@code currentAttempt} describes a link that is making progress, or returns null. */
+  UplinkDiagnosis(
+      Supplier<List<String>> commitNodeNames, Supplier<@Nullable String> currentAttempt) {
+    this.currentAttempt = currentAttempt;
     this.commitNodeNames = commitNodeNames;
   }
 
@@ -30,8 +35,12 @@ final class UplinkDiagnosis {
     failuresByMember.put(member, failure);
   }
 
-  /** Returns how the last link to each commit node ended. */
+  /** Returns the current attempt, or else how the last link to each commit node ended. */
   String describeFailures() {
+    String attempt = currentAttempt.get();
+    if (attempt != null) {
+      return attempt;
+    }
     Map<String, List<String>> membersByFailure = new LinkedHashMap<>();
     for (String member : commitNodeNames.get()) {
       String failure = failuresByMember.getOrDefault(member, "no attempt has ended yet");

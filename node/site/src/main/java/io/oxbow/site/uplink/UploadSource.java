@@ -17,5 +17,8 @@ public interface UploadSource {
   /** Returns the next block. Call it only directly after {@link #hasUnsentWrites} was true. */
   Upload buildUpload();
 
+  /** Returns how many writes no block of this link has had. */
+  long countUnsentWrites();
+
   SiteReport createReport();
 }

@@ -5,6 +5,7 @@ import io.oxbow.replication.Vectors;
 import io.oxbow.replication.wire.Block;
 import io.oxbow.replication.wire.Credit;
 import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.SiteReport;
 import io.oxbow.replication.wire.Upload;
 import io.oxbow.replication.wire.UploadOpen;
 import io.oxbow.runtime.Channel;
@@ -14,6 +15,7 @@ import io.oxbow.runtime.Metrics;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.peer.ReconnectingLink;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Uploads the tail to any commit member, in tentative order and only against credits. A new link
@@ -43,6 +45,9 @@ public final class Uploader implements MessageLink.Handler {
   private long sentBytes;
   private long limitBytes;
   private long unsentWriteCount;
+  private long sentWriteCount;
+  private long delayMillis;
+  private UploadDelay delay = new UploadDelay(0);
   private long blockIntervalMillis = MIN_BLOCK_INTERVAL_MILLIS;
   private boolean paused;
 
@@ -108,7 +113,10 @@ public final class Uploader implements MessageLink.Handler {
     Upload upload = source.buildUpload();
     Block block = upload.getBlock();
     unsentWriteCount = upload.getUnsentWriteCount();
-    link.send(Envelope.newBuilder().setUpload(upload));
+    sentWriteCount += block.getWriteCount();
+    link.send(
+        Envelope.newBuilder()
+            .setUpload(upload.toBuilder().setTotalWriteCount(sentWriteCount + unsentWriteCount)));
     sentBytes += block.getRawBytes();
     uploadedWrites.add(block.getWriteCount());
     uploadedBytes.add(block.getSerializedSize());
@@ -120,7 +128,43 @@ public final class Uploader implements MessageLink.Handler {
     if (link == null || !credited) {
       return;
     }
-    link.send(Envelope.newBuilder().setSiteReport(source.createReport()));
+    link.send(Envelope.newBuilder().setSiteReport(createReport().setSentMillis(getNowMillis())));
+  }
+
+  /** Also reports over {@code feedLink}, while the upload's reports wait behind its blocks. */
+  void sendOverdueReport(@Nullable MessageLink feedLink) {
+    if (credited
+        && feedLink != null
+        && feedLink.hasCurrentProtocol()
+        && delay.isReportOverdue(getNowMillis())) {
+      SiteReport.Builder report =
+          createReport().setTotalWriteCount(sentWriteCount + source.countUnsentWrites());
+      feedLink.send(Envelope.newBuilder().setSiteReport(report));
+    }
+  }
+
+  /** Returns how long a block currently waits on its way to the member. */
+  long getDelayMillis() {
+    return credited ? delayMillis : 0;
+  }
+
+  /** Updates {@link #getDelayMillis}. {@code feedLink} shares the downlink with the receipts. */
+  void measureDelay(@Nullable MessageLink feedLink) {
+    MessageLink link = connection.getOpenLink();
+    // A member of the previous release sends no receipts.
+    delayMillis =
+        link == null || !link.hasCurrentProtocol()
+            ? 0
+            : delay.getDelayMillis(
+                getNowMillis(), feedLink != null && feedLink.isMessageArriving());
+  }
+
+  private SiteReport.Builder createReport() {
+    return source.createReport().toBuilder().setUploadDelayMillis(getDelayMillis());
+  }
+
+  private long getNowMillis() {
+    return environment.getClock().getMonotonicMillis();
   }
 
   @Override
@@ -133,6 +177,7 @@ public final class Uploader implements MessageLink.Handler {
   public void onMessage(MessageLink link, Envelope message) {
     switch (message.getBodyCase()) {
       case UPLOAD_REDIRECT -> connection.redirect(message.getUploadRedirect().getMemberName());
+      case REPORT_RECEIPT -> delay.recordReceipt(message.getReportReceipt(), getNowMillis());
       case CREDIT -> handleCredit(message.getCredit());
       default -> throw new MalformedDataException(message.getBodyCase() + " on an upload link");
     }
@@ -154,6 +199,8 @@ public final class Uploader implements MessageLink.Handler {
             credit.getBlockIntervalMillis(), MIN_BLOCK_INTERVAL_MILLIS, MAX_BLOCK_INTERVAL_MILLIS);
     if (!credited) {
       credited = true;
+      delay = new UploadDelay(getNowMillis());
+      delayMillis = 0;
       source.restartUpload(Vectors.fromWire(credit.getCommitted()));
       sendReport();
     }

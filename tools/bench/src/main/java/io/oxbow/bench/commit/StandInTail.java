@@ -104,6 +104,11 @@ final class StandInTail implements UploadSource {
   }
 
   @Override
+  public long countUnsentWrites() {
+    return unsentWriteCount;
+  }
+
+  @Override
   public SiteReport createReport() {
     return SiteReport.newBuilder().setCsn(csn).setTentativeCount(writeCount).build();
   }

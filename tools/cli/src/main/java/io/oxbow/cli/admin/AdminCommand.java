@@ -26,6 +26,7 @@ import picocli.CommandLine.Command;
       RecoveryCommands.Recover.class,
       RecoveryCommands.Report.class,
       BackupCommands.AuthorizeHistory.class,
+      UpgradeCommands.class,
       AotCacheCommand.class,
       StatusCommand.class
     })

@@ -1,0 +1,33 @@
+# Upgrading a fleet while old sites run
+
+**Problem.** Up to 0.6.0, nodes of different releases refused each other. A site got no verdicts from the members' restart until its own turn.
+
+## The handshake
+
+Release 0.6.0 refuses any first byte but 6, in the hello and in its reply, and ignores trailing bytes in both.
+
+| Option | Result |
+| --- | --- |
+| Send 7, and connect again with 6 after a refusal | Two handshakes for each link to an old node, a warning in its log, and state about each peer's release. Not built |
+| Send the lowest version first and the highest in a trailing byte (chosen) | One round trip in all four pairings. The reply has the negotiated version |
+
+The reply also got a trailing kind of refusal. Before, a node recognized its revocation by the end of the message, which can repeat a name from the hello. Only a reply of 0.6.0 is still read that way.
+
+Once the catalog is finalized, a node refuses protocol 6. It also closes such a link at its next message, since the periodic check of links would let newer formats pass for 2 s.
+Members always refuse it from each other, because 0.6.0 would execute newer commands differently.
+
+## A new fleet starts finalized
+
+| Option | Why not |
+| --- | --- |
+| `create-group` stores the record | A member with an empty disk gets its state from the log, and would lack it |
+| A catalog without sites counts as finalized | The log of a 0.6.0 group starts with such a catalog, and must replay as it did |
+| The tools finalize before the first topology | Procedures may be registered first, and scripts call `put_site` themselves |
+
+So the leader of a group at CSN 0 submits `finalize_upgrade` as its first write, and no member is ready before CSN 1. That shifted every simulation slightly.
+`HintTest.lateHintsChangeNoRecord` had relied on its seed for a late hint, and now delays some itself.
+
+## Who has been upgraded
+
+Nodes report the feature version that they support, not only their release's name, which does not change between builds. An old node that carries the uplink drops that field of its peers, but blocks `finalize` anyway.
+The command checks the reports, and the procedure does not: reports are not replicated state, so members could not agree on them. Finalizing too early stops an old site's verdicts, and loses nothing.

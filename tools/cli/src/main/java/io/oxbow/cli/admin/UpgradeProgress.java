@@ -1,0 +1,108 @@
+package io.oxbow.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import io.oxbow.api.StatusReply;
+import io.oxbow.cli.CommandException;
+import io.oxbow.cli.TextTable;
+import io.oxbow.client.OxbowClient;
+import io.oxbow.client.View;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.FeatureVersion;
+import io.oxbow.engine.SiteRecord;
+import io.oxbow.fleet.CatalogAdmin;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What remains of an upgrade, as a commit node knows it from the sites' reports. Commit nodes need
+ * no check, since they refuse a member of the previous release.
+ */
+record UpgradeProgress(Catalog catalog, List<PendingNode> pendingNodes) {
+  private static final String UNKNOWN = "unknown";
+
+  /** A node that has not reported this release's feature version. */
+  record PendingNode(String site, String name, String softwareVersion, boolean siteConnected) {}
+
+  static UpgradeProgress fetch(OxbowClient client) {
+    Catalog catalog = new CatalogAdmin(client).readCatalog(View.LATEST);
+    StatusReply status = client.getStatus();
+    if (!status.details().has("sites")) {
+      throw new CommandException(status.name() + " is not a commit node");
+    }
+    return new UpgradeProgress(catalog, listPendingNodes(catalog, status.details().path("sites")));
+  }
+
+  static List<PendingNode> listPendingNodes(Catalog catalog, JsonNode siteReports) {
+    Map<String, JsonNode> reportsBySite = indexByName(siteReports);
+    List<PendingNode> pendingNodes = new ArrayList<>();
+    for (SiteRecord site : catalog.getSites()) {
+      JsonNode report = reportsBySite.getOrDefault(site.name(), MissingNode.getInstance());
+      Map<String, JsonNode> nodesByName = indexByName(report.path("nodes"));
+      site.nodes().forEach(name -> nodesByName.putIfAbsent(name, MissingNode.getInstance()));
+      if (nodesByName.isEmpty()) {
+        // The site has neither registered nor reported its nodes.
+        nodesByName.put(UNKNOWN, MissingNode.getInstance());
+      }
+      nodesByName.forEach(
+          (name, node) -> {
+            if (node.path("feature_version").asInt() < FeatureVersion.CURRENT) {
+              pendingNodes.add(
+                  new PendingNode(
+                      site.name(),
+                      name,
+                      node.path("software_version").asText(UNKNOWN),
+                      report.path("connected").asBoolean()));
+            }
+          });
+    }
+    return pendingNodes;
+  }
+
+  private static Map<String, JsonNode> indexByName(JsonNode elements) {
+    Map<String, JsonNode> elementsByName = new TreeMap<>();
+    elements.forEach(element -> elementsByName.put(element.path("name").asText(), element));
+    return elementsByName;
+  }
+
+  Map<String, Object> describe() {
+    return Map.of(
+        "feature_version",
+        catalog.getFeatureVersion(),
+        "supported_feature_version",
+        FeatureVersion.CURRENT,
+        "finalized",
+        catalog.isUpgradeFinalized(),
+        "pending_nodes",
+        pendingNodes);
+  }
+
+  String formatText() {
+    String state =
+        "The fleet has feature version %d, and is %sfinalized."
+            .formatted(catalog.getFeatureVersion(), catalog.isUpgradeFinalized() ? "" : "not ");
+    if (pendingNodes.isEmpty()) {
+      return state
+          + " Every site node runs this release."
+          + (catalog.isUpgradeFinalized() ? "" : " Run `oxbow admin upgrade finalize`.");
+    }
+    return state
+        + " These nodes have not reported this release"
+        + (catalog.isUpgradeFinalized() ? ", and an older one gets no verdicts:\n" : ":\n")
+        + formatTable(pendingNodes);
+  }
+
+  static TextTable formatTable(List<PendingNode> nodes) {
+    TextTable table = new TextTable("SITE", "NODE", "RELEASE", "UPLINK");
+    for (PendingNode node : nodes) {
+      table.addRow(
+          node.site(),
+          node.name(),
+          node.softwareVersion(),
+          node.siteConnected() ? "connected" : "disconnected");
+    }
+    return table;
+  }
+}

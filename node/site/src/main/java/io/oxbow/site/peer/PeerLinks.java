@@ -8,9 +8,11 @@ import io.oxbow.runtime.Environment;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.replica.Replica;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,10 @@ public final class PeerLinks implements MessageLink.Handler {
   private final Map<String, AntiEntropySession> sessions = new LinkedHashMap<>();
   private final Map<String, ReconnectingLink> connections = new LinkedHashMap<>();
   private final Map<String, RetirementProbe> probes = new LinkedHashMap<>();
+
+  /** Links from a peer that has a session. One may be an abandoned attempt that a cut delayed. */
+  private final Set<MessageLink> unconfirmedLinks = new HashSet<>();
+
   private final SiteRouting routing;
   private boolean isSelectionDue;
 
@@ -179,8 +185,15 @@ public final class PeerLinks implements MessageLink.Handler {
     if (membership.isSiteRetired(link.getPeerSite())) {
       // The other node closes the link, since closing it here could discard the message.
       link.send(Envelope.newBuilder().setSiteRetired(SiteRetired.getDefaultInstance()));
-      return;
+    } else if (sessions.containsKey(link.getPeerName())
+        && !connections.containsKey(link.getPeerName())) {
+      unconfirmedLinks.add(link);
+    } else {
+      startSession(link);
     }
+  }
+
+  private void startSession(MessageLink link) {
     PeerState peer = peers.get(link.getPeerName());
     ReconnectingLink connection = connections.get(link.getPeerName());
     boolean isProbe = connection != null && !link.equals(connection.getOpenLink());
@@ -200,6 +213,9 @@ public final class PeerLinks implements MessageLink.Handler {
 
   @Override
   public void onMessage(MessageLink link, Envelope message) {
+    if (!unconfirmedLinks.isEmpty() && unconfirmedLinks.remove(link)) {
+      startSession(link);
+    }
     AntiEntropySession session = findSession(link);
     if (session != null && message.hasSiteRetired()) {
       handleRetirement();
@@ -216,6 +232,7 @@ public final class PeerLinks implements MessageLink.Handler {
 
   @Override
   public void onClose(MessageLink link) {
+    unconfirmedLinks.remove(link);
     if (findSession(link) != null) {
       sessions.remove(link.getPeerName());
     }

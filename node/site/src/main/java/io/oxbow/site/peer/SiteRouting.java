@@ -77,8 +77,17 @@ final class SiteRouting {
   boolean carriesData(PeerState peer) {
     return peer.isSameSite()
         || selectedPeerNames.contains(getName(peer))
-        || peer.getSelectedPeerNames().contains(nodeName)
+        || (peer.getSelectedPeerNames().contains(nodeName) && knowsLastMove(peer))
         || isAheadOfLiveNode(peer);
+  }
+
+  /** A peer that has yet to learn of a move still selects the link that was found slow. */
+  private boolean knowsLastMove(PeerState peer) {
+    SiteRoute route = routesBySite.get(getSite(peer));
+    long moveCount = route == null ? 0 : route.getMoves().getCount();
+    return moveCount == 0
+        || peer.getRouteMoves().stream()
+            .anyMatch(moves -> moves.getSite().equals(siteName) && moves.getCount() >= moveCount);
   }
 
   /** A selected link may end at a node that has not followed a restore, and relays no frame. */

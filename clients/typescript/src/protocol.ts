@@ -51,6 +51,8 @@ export interface WriteReply<Result = Json> {
   /** While tentative. With `site`, no other site can change the outcome. */
   conflict_scope?: "site" | "fleet";
   csn?: number;
+  /** The verdict did not wait for the witnesses, so the loss of headquarters could change it. */
+  unprotected?: boolean;
   result?: Result;
   reason?: Reason;
   /** In a tentative acknowledgement: opaque text, which a session sends with every retry. */

@@ -24,6 +24,7 @@ public record BatchReply(List<Result> results) {
         @JsonProperty("observations") @Nullable String observations,
         @JsonProperty("changed") boolean changed,
         @JsonProperty("predicted") WriteReply.@Nullable Prediction predicted,
+        @JsonProperty("unprotected") boolean unprotected,
         @JsonProperty("error") @Nullable Problem error) {
       return error != null
           ? new Result(null, error)
@@ -40,7 +41,8 @@ public record BatchReply(List<Result> results) {
                   conflictScope,
                   observations,
                   changed,
-                  predicted),
+                  predicted,
+                  unprotected),
               null);
     }
   }

@@ -1,6 +1,7 @@
 package io.oxbow.api;
 
 import com.fasterxml.jackson.annotation.JsonGetter;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param observations in a tentative acknowledgement, opaque text that a retry should send
  * @param changed whether this is a verdict whose outcome or result differs from the acknowledgement
  * @param predicted what was acknowledged; present if and only if {@code changed}
+ * @param unprotected whether this is a verdict that did not wait for the witnesses, so that the
+ *     loss of headquarters could change it
  */
 public record WriteReply(
     String session,
@@ -27,7 +30,8 @@ public record WriteReply(
     @Nullable ConflictScope conflictScope,
     @Nullable String observations,
     boolean changed,
-    @Nullable Prediction predicted) {
+    @Nullable Prediction predicted,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unprotected) {
   /** Creates a prediction, or a verdict that equals its prediction. */
   public WriteReply(
       String session,
@@ -52,7 +56,8 @@ public record WriteReply(
         conflictScope,
         observations,
         false,
-        null);
+        null,
+        false);
   }
 
   /** Creates a reply without observations. */
@@ -118,7 +123,8 @@ public record WriteReply(
         conflictScope,
         observations,
         differing != null,
-        differing);
+        differing,
+        unprotected);
   }
 
   /** As in the API, only a verdict's JSON has the field. */

@@ -134,6 +134,14 @@ public interface NodeService extends ReadService, AutoCloseable {
 
   NodeStatus getStatus();
 
+  /**
+   * Returns whether the verdict at {@code csn} was given without waiting for the fleet's witnesses,
+   * and the node has not heard that they have caught up since.
+   */
+  default boolean isUnprotected(long csn) {
+    return false;
+  }
+
   /** Returns a token that covers {@code token}, with as few marks as this node can give it. */
   default SessionToken compactToken(SessionToken token) {
     return token;

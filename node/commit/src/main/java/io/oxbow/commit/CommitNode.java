@@ -184,7 +184,7 @@ public final class CommitNode implements NodeService {
                 readers,
                 log,
                 settings.consensus().maxPendingEntries() / 2,
-                pipeline::isStorageLagging,
+                () -> pipeline.isStorageLagging() || log.getProtection().isCatchingUp(),
                 pipeline::getExecutionDelayMicros));
     forwarder = new WriteForwarder(environment, settings.requests(), admission.getLeaderLink());
     ViewReads viewReads =
@@ -393,6 +393,11 @@ public final class CommitNode implements NodeService {
     // A blocked member cannot learn that its term has ended.
     boolean isLeader = admission.isLeader() && log.getHealth() != MemberHealth.BLOCKED;
     return new NodeStatus(readiness.isReady(), isLeader, applied.csn(), 0, details);
+  }
+
+  @Override
+  public boolean isUnprotected(long csn) {
+    return csn > state.getUnprotectedCsns().findAfterCsn().orElse(Long.MAX_VALUE);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.oxbow.commit;
 
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.commit.state.UnprotectedCsns;
 import io.oxbow.consensus.Protection;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.consensus.WitnessContext;
@@ -55,10 +54,10 @@ final class MemberProtection implements WitnessContext {
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("state", formatName(protection.state()));
     fields.put("witnessed_index", protection.witnessedIndex());
-    long afterCsn = state.getUnprotectedCsns().getAfterCsn();
-    if (afterCsn != UnprotectedCsns.NONE) {
-      fields.put("unprotected_after_csn", afterCsn);
-    }
+    state
+        .getUnprotectedCsns()
+        .findAfterCsn()
+        .ifPresent(csn -> fields.put("unprotected_after_csn", csn));
     if (protection.fenceReason() != null) {
       fields.put("fence_reason", protection.fenceReason());
     }

@@ -16,12 +16,14 @@ final class Delivery {
 
   private final MemberContext context;
   private final EntryLog log;
+  private final WitnessGate gate;
   private final Deque<DeliveredBatch> window = new ArrayDeque<>();
   private long windowBytes;
   private long deliveredIndex;
   private boolean installing;
 
-  Delivery(MemberContext context, EntryLog log, long appliedIndex) {
+  Delivery(MemberContext context, EntryLog log, WitnessGate gate, long appliedIndex) {
+    this.gate = gate;
     this.context = context;
     this.log = log;
     this.deliveredIndex = appliedIndex;
@@ -61,6 +63,7 @@ final class Delivery {
 
   /** Has the state machine install the downloaded state at {@code index}. */
   void installCheckpoint(long index, Runnable onInstalled) {
+    gate.releaseCheckpoint(index, deliveredIndex);
     replaceState(
         store -> store.installCheckpoint(DiskLayout.INCOMING_CHECKPOINT_DIRECTORY, index),
         onInstalled);

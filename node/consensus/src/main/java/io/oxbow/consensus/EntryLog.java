@@ -157,6 +157,10 @@ final class EntryLog {
 
   /** Returns entries from {@code firstIndex} through at most {@code maxIndex}; at least one. */
   List<LogRecord> readBatch(long firstIndex, long maxIndex) {
+    return readBatch(firstIndex, maxIndex, settings.maxBatchBytes());
+  }
+
+  List<LogRecord> readBatch(long firstIndex, long maxIndex, int maxBytes) {
     List<LogRecord> batch = new ArrayList<>();
     SegmentLog.Cursor cursor = null;
     long batchBytes = 0;
@@ -167,7 +171,7 @@ final class EntryLog {
         record = LogRecord.decode(cursor.readNext());
       }
       batchBytes += record.getWeightBytes();
-      if (batchBytes > settings.maxBatchBytes() && !batch.isEmpty()) {
+      if (batchBytes > maxBytes && !batch.isEmpty()) {
         break;
       }
       batch.add(record);

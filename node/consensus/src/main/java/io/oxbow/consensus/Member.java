@@ -80,8 +80,8 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
             Math.max(appliedIndex, group.getBaseIndex()));
     this.messenger = new Messenger(links, restartRule, group.getHistoryId());
     this.receiver = new LogReceiver(log, messenger);
-    this.delivery = new Delivery(context, log, appliedIndex);
     this.gate = new WitnessGate(context, metadata);
+    this.delivery = new Delivery(context, log, gate, appliedIndex);
     this.readIndexRequests = new ReadIndexRequests(context, messenger, () -> core);
     this.checkpoints = new CheckpointTransfers(context, group.getHistoryId(), peerReports, this);
     this.catchUp =
@@ -520,7 +520,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
 
   Protection describeProtection() {
     return leadership == null
-        ? gate.describeProtection(false, List.of())
+        ? gate.describeProtection()
         : leadership.getWitnesses().describeProtection();
   }
 

@@ -46,7 +46,7 @@ final class MemberHost implements ReplicatedLog {
         new GroupLinks(context, Channel.CONSENSUS, context.raftLoop(), this::handleMessage);
     this.discovery = new GroupDiscovery(context.name(), metadata, links, appliedIndex > 0);
     this.status = createDiscoveryStatus();
-    this.protection = new WitnessGate(context, metadata).describeProtection(false, List.of());
+    this.protection = new WitnessGate(context, metadata).describeProtection();
     this.lastTickMillis = getNowMillis();
   }
 

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param witnessedIndex the last entry that two witnesses are known to have synced
  * @param needsBackup at the leader: a witness lacks entries that follow the newest backup, or is
  *     nearly full
+ * @param isCatchingUp at the leader: the witnesses have just begun to catch up with an unprotected
+ *     group, so backlog should wait
  * @param witnesses empty except at the leader
  * @param fenceReason null unless the group is fenced
  */
@@ -17,6 +19,7 @@ public record Protection(
     State state,
     long witnessedIndex,
     boolean needsBackup,
+    boolean isCatchingUp,
     List<WitnessProgress> witnesses,
     @Nullable String fenceReason) {
   /** Whether entries wait for the witnesses. */

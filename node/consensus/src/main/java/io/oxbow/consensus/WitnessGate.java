@@ -105,10 +105,19 @@ final class WitnessGate {
       announceProtection(PROTECTED);
     } else if (isUnprotected()) {
       announceProtection(witnessedIndex);
-    } else if (witnessedIndex >= deliveredIndex) {
+    } else if (witnessedIndex >= Math.max(1, deliveredIndex)) {
       announceProtection(PROTECTED);
     }
     return Math.min(commitIndex, releasedIndex);
+  }
+
+  /**
+   * Precedes the installation of a checkpoint at {@code index}. Its sender has executed that entry,
+   * perhaps after a release that has not reached this member.
+   */
+  void releaseCheckpoint(long index, long deliveredIndex) {
+    releasedIndex = Math.max(releasedIndex, index);
+    var _ = releaseEntries(index, deliveredIndex);
   }
 
   /** Returns the last index that can be truncated from a log of {@code logBytes}. */
@@ -122,7 +131,13 @@ final class WitnessGate {
     return hasWitnesses && !exceedsQuota ? witnessedIndex : Long.MAX_VALUE;
   }
 
-  Protection describeProtection(boolean needsBackup, List<WitnessProgress> witnesses) {
+  /** Returns the view of a member that does not lead. */
+  Protection describeProtection() {
+    return describeProtection(false, false, List.of());
+  }
+
+  Protection describeProtection(
+      boolean needsBackup, boolean isCatchingUp, List<WitnessProgress> witnesses) {
     Protection.State state;
     if (isFenced()) {
       state = Protection.State.FENCED;
@@ -131,7 +146,8 @@ final class WitnessGate {
     } else {
       state = isUnprotected() ? Protection.State.UNPROTECTED : Protection.State.PROTECTED;
     }
-    return new Protection(state, witnessedIndex, needsBackup, witnesses, getFenceReason());
+    return new Protection(
+        state, witnessedIndex, needsBackup, isCatchingUp, witnesses, getFenceReason());
   }
 
   private void announceProtection(long index) {

@@ -9,6 +9,7 @@ import io.oxbow.witness.WitnessProgress;
 import io.oxbow.witness.WitnessShipper;
 import io.oxbow.witness.wire.Entry;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +20,15 @@ import org.slf4j.LoggerFactory;
  */
 final class WitnessReplication implements EntrySource, WitnessShipper.Host {
   private static final Logger LOG = LoggerFactory.getLogger(WitnessReplication.class);
+
+  /** A witness acknowledges only whole messages, so a large one would delay its first entries. */
+  private static final int BATCH_BYTES = 256 << 10;
+
+  /** Witnesses that have acknowledged nothing for this long are not catching up. */
+  private static final long MAX_STALL_MILLIS = 1_000;
+
+  /** Witnesses that are slower than the live writes must not hold backlog back for good. */
+  private static final long MAX_CATCH_UP_MILLIS = 30_000;
 
   /** The indexes of the oldest and the newest verified backup; 0 without any. */
   record Backups(long oldestIndex, long newestIndex) {
@@ -41,6 +51,11 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
   private boolean hasWitnesses;
   private boolean hasTimedOut;
   private boolean closed;
+
+  /** When the witnessed index first and last grew since the timeout; null before that. */
+  private @Nullable Long catchUpStartMillis;
+
+  private long progressMillis;
 
   WitnessReplication(
       MemberContext context,
@@ -94,6 +109,12 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
       shipper.advance();
       long witnessedIndex = shipper.getWitnessedIndex();
       updateTimeout(Math.max(witnessedIndex, gate.getWitnessedIndex()));
+      if (!hasTimedOut) {
+        catchUpStartMillis = null;
+      } else if (witnessedIndex > gate.getWitnessedIndex()) {
+        progressMillis = context.getMonotonicMillis();
+        catchUpStartMillis = Objects.requireNonNullElse(catchUpStartMillis, progressMillis);
+      }
       decision
           .setWitnessedIndex(witnessedIndex)
           .setReleasedIndex(hasTimedOut ? getCommitIndex() : witnessedIndex)
@@ -110,7 +131,7 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
             .anyMatch(
                 witness ->
                     witness.firstIndex() > backups.newestIndex() + 1 || witness.isNearlyFull());
-    return gate.describeProtection(needsBackup, witnesses);
+    return gate.describeProtection(needsBackup, isCatchingUp(), witnesses);
   }
 
   void close() {
@@ -135,7 +156,9 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
 
   @Override
   public List<Entry> readEntries(long startIndex, long maxIndex) {
-    return log.readBatch(startIndex, maxIndex).stream().map(LogRecord::toWitnessEntry).toList();
+    return log.readBatch(startIndex, maxIndex, BATCH_BYTES).stream()
+        .map(LogRecord::toWitnessEntry)
+        .toList();
   }
 
   @Override
@@ -195,6 +218,13 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
             new Branch(
                 context.witnesses().getGeneration(), group.getHistoryId(), group.getBaseIndex()))
         : Lineage.decode(group.getLineage().toByteArray());
+  }
+
+  private boolean isCatchingUp() {
+    long nowMillis = context.getMonotonicMillis();
+    return catchUpStartMillis != null
+        && nowMillis - catchUpStartMillis < MAX_CATCH_UP_MILLIS
+        && nowMillis - progressMillis < MAX_STALL_MILLIS;
   }
 
   private boolean isSynchronous() {

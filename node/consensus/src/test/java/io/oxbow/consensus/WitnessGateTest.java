@@ -72,6 +72,21 @@ class WitnessGateTest {
   }
 
   @Test
+  void checkpointIsUnprotectedUntilLeaderSaysOtherwise() {
+    startGroup(GateSettings.DEFAULTS);
+    group.commitEverywhere(200);
+    group.simulation.runFor(1_000);
+    String follower = group.getFollowers().getFirst();
+    group.discardState(follower);
+    group.simulation.getNetwork().cut(follower, group.awaitLeader().getName());
+    killTwoWitnesses();
+    group.commitEverywhere(5);
+    group.startMember(follower);
+    waitUntil(() -> group.getMember(follower).getAppliedIndex() == group.history.getLastIndex());
+    assertThat(group.getMember(follower).isUnprotected()).isTrue();
+  }
+
+  @Test
   void faultOfOneWitnessDelaysNoEntry() {
     startGroup(GateSettings.DEFAULTS);
     List<Consumer<SimulatedNode>> faults =

@@ -72,6 +72,7 @@ final class FakeService implements NodeService {
   volatile byte[] scanValue;
   volatile boolean isReady = true;
   volatile boolean isAlone;
+  volatile long unprotectedAfterCsn = Long.MAX_VALUE;
   volatile boolean acceptsResends;
   volatile RuntimeException readFailure;
   volatile int listedVerdictCount;
@@ -318,6 +319,11 @@ final class FakeService implements NodeService {
       Responder<T> responder) {
     long csn = request.afterCsn();
     responder.respond(encoder.apply(new LogPage(csn, csn, csn, List.of())), context.token());
+  }
+
+  @Override
+  public boolean isUnprotected(long csn) {
+    return csn > unprotectedAfterCsn;
   }
 
   @Override

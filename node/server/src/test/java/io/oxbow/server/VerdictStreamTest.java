@@ -55,6 +55,17 @@ final class VerdictStreamTest extends FleetTestBase {
   }
 
   @Test
+  void marksOnlyUnprotectedVerdicts() throws Exception {
+    service.unprotectedAfterCsn = 101;
+    service.addVerdict(createVerdict(1, null));
+    service.addVerdict(createVerdict(2, null));
+    try (BufferedReader stream = openStream("")) {
+      assertThat(readEvent(stream).getLast()).contains("\"csn\":101").doesNotContain("unprotected");
+      assertThat(readEvent(stream).getLast()).contains("\"csn\":102,\"unprotected\":true");
+    }
+  }
+
+  @Test
   void endsWhenTheTokenIsRevoked() throws Exception {
     try (BufferedReader stream = openStream("")) {
       service.addRevocation("principal", "ana");

@@ -23,6 +23,7 @@ import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.Query;
 import io.oxbow.replication.wire.QueryReply;
 import io.oxbow.replication.wire.SiteRetired;
+import io.oxbow.replication.wire.SnapshotChunk;
 import io.oxbow.replication.wire.SnapshotRequest;
 import io.oxbow.replication.wire.Subscribe;
 import io.oxbow.runtime.Channel;
@@ -35,6 +36,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -111,6 +113,7 @@ public final class FeedServer {
             settings,
             source,
             retention,
+            components.state().getUnprotectedCsns(),
             environment.getMetrics().getCounter("commit_feed_bytes", "Chunk bytes in frames"));
     snapshotViews =
         new SnapshotViews(
@@ -365,10 +368,16 @@ public final class FeedServer {
                 chunk -> {
                   snapshotBytes = Math.max(0, snapshotBytes) + chunk.getSerializedSize();
                   snapshotCsn = chunk.getCsn();
-                  from.send(Envelope.newBuilder().setSnapshotChunk(chunk));
+                  SnapshotChunk.Builder marked = chunk.toBuilder();
+                  findUnprotectedCsn().ifPresent(marked::setUnprotectedAfterCsn);
+                  from.send(Envelope.newBuilder().setSnapshotChunk(marked));
                 });
       }
       snapshotSender.onRequest(request);
+    }
+
+    private OptionalLong findUnprotectedCsn() {
+      return components.state().getUnprotectedCsns().findAfterCsn();
     }
 
     private void answerQuery(MessageLink from, Query query) {
@@ -381,6 +390,7 @@ public final class FeedServer {
                         QueryReply.newBuilder()
                             .setQueryId(query.getQueryId())
                             .setPayload(UnsafeByteOperations.unsafeWrap(limited));
+                    findUnprotectedCsn().ifPresent(reply::setUnprotectedAfterCsn);
                     from.send(Envelope.newBuilder().setQueryReply(reply));
                   });
       environment

@@ -2,6 +2,7 @@ package io.oxbow.commit.feed;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.commit.settings.FeedSettings;
+import io.oxbow.commit.state.UnprotectedCsns;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
@@ -30,6 +31,7 @@ final class Subscription {
       FeedSettings settings,
       ChangeSource source,
       FeedRetention retention,
+      UnprotectedCsns unprotectedCsns,
       Metrics.Counter bytes) {}
 
   private record SentFrame(long toCsn, long sizeBytes) {}
@@ -161,6 +163,7 @@ final class Subscription {
     }
     Frame.Builder frame =
         Frame.newBuilder().setFromCsn(sentCsn).setToCsn(range.getToCsn()).setSenderCsn(sourceCsn);
+    context.unprotectedCsns().findAfterCsn().ifPresent(frame::setUnprotectedAfterCsn);
     range.getChunks().forEach(chunk -> frame.addChunks(UnsafeByteOperations.unsafeWrap(chunk)));
     link.send(Envelope.newBuilder().setFrame(frame));
     context.bytes().add(range.getSizeBytes());

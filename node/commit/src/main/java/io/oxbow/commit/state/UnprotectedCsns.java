@@ -4,6 +4,7 @@ import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
+import java.util.OptionalLong;
 
 /**
  * The CSN after which this member may have executed commands that two witnesses lack. It depends on
@@ -11,9 +12,7 @@ import io.oxbow.storage.Disk;
  * changes it, and any thread may read it.
  */
 public final class UnprotectedCsns {
-  /** Two witnesses have everything that was executed, or the fleet has none. */
-  public static final long NONE = Long.MAX_VALUE;
-
+  private static final long NONE = Long.MAX_VALUE;
   private static final String FILE = "unprotected-after";
   private static final int FORMAT_VERSION = 1;
 
@@ -32,8 +31,10 @@ public final class UnprotectedCsns {
     }
   }
 
-  public long getAfterCsn() {
-    return afterCsn;
+  /** Returns nothing if two witnesses have all that was executed, or the fleet has none. */
+  public OptionalLong findAfterCsn() {
+    long csn = afterCsn;
+    return csn == NONE ? OptionalLong.empty() : OptionalLong.of(csn);
   }
 
   /** Durably marks what follows {@code applied}, unless an earlier mark stands. */

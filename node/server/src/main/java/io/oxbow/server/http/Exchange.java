@@ -24,6 +24,7 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
 import io.oxbow.engine.Caller;
 import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.service.NodeService;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
@@ -226,6 +227,10 @@ final class Exchange {
 
   private static boolean isTooLong(SessionToken merged) {
     return merged.encode().length() > SessionToken.MAX_REQUEST_TEXT_LENGTH;
+  }
+
+  NodeService getService() {
+    return server.api().service();
   }
 
   /**

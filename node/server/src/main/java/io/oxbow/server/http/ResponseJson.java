@@ -10,6 +10,7 @@ import io.oxbow.engine.Outcome;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.value.Values;
+import io.oxbow.service.NodeService;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.WriteStatus;
@@ -50,7 +51,8 @@ final class ResponseJson {
   private ResponseJson() {}
 
   /** Writes a status. An acknowledgement states its durability even if it has a verdict. */
-  static void writeWriteStatus(JsonGenerator json, WriteStatus status, boolean isAcknowledgement)
+  static void writeWriteStatus(
+      JsonGenerator json, NodeService service, WriteStatus status, boolean isAcknowledgement)
       throws IOException {
     json.writeStartObject();
     json.writeFieldName(SESSION);
@@ -64,6 +66,9 @@ final class ResponseJson {
       json.writeString(status.isRejected() ? REJECTED : COMMITTED);
       json.writeFieldName(CSN);
       json.writeNumber(status.csn());
+      if (service.isUnprotected(status.csn())) {
+        json.writeBooleanField("unprotected", true);
+      }
     }
     if (status.isTentative() || isAcknowledgement) {
       json.writeFieldName(DURABILITY);
@@ -86,11 +91,12 @@ final class ResponseJson {
     return status.isTentative() && status.singleDisk();
   }
 
-  static void writeWriteStatuses(JsonGenerator json, String field, List<WriteStatus> statuses)
+  static void writeWriteStatuses(
+      JsonGenerator json, NodeService service, String field, List<WriteStatus> statuses)
       throws IOException {
     json.writeArrayFieldStart(field);
     for (WriteStatus status : statuses) {
-      writeWriteStatus(json, status, false);
+      writeWriteStatus(json, service, status, false);
     }
     json.writeEndArray();
   }

@@ -40,7 +40,8 @@ final class SessionEndpoints {
             service.getWrite(exchange.getContext(), session, sequence, waitMillis, responder),
         status ->
             exchange.sendJson(
-                HttpResponseStatus.OK, json -> ResponseJson.writeWriteStatus(json, status, false)));
+                HttpResponseStatus.OK,
+                json -> ResponseJson.writeWriteStatus(json, service, status, false)));
   }
 
   void getSession(Exchange exchange) {
@@ -56,7 +57,7 @@ final class SessionEndpoints {
                   json.writeNumberField("next_sequence", status.nextSequence());
                   json.writeNumberField("verdict_sequence", status.verdictSequence());
                   json.writeNumberField("pending_count", status.pendingCount());
-                  ResponseJson.writeWriteStatuses(json, "pending", status.pending());
+                  ResponseJson.writeWriteStatuses(json, service, "pending", status.pending());
                   json.writeEndObject();
                 }));
   }
@@ -80,7 +81,7 @@ final class SessionEndpoints {
                 HttpResponseStatus.OK,
                 json -> {
                   json.writeStartObject();
-                  ResponseJson.writeWriteStatuses(json, "verdicts", verdicts);
+                  ResponseJson.writeWriteStatuses(json, service, "verdicts", verdicts);
                   json.writeNumberField(
                       "next", verdicts.isEmpty() ? after : verdicts.getLast().sequence());
                   json.writeEndObject();

@@ -64,7 +64,9 @@ final class VerdictStream {
       afterSequence = verdict.sequence();
       events.writeCharSequence("id: " + afterSequence + "\n", US_ASCII);
       EventStream.appendEvent(
-          events, "verdict", json -> ResponseJson.writeWriteStatus(json, verdict, false));
+          events,
+          "verdict",
+          json -> ResponseJson.writeWriteStatus(json, exchange.getService(), verdict, false));
     }
     events.writeCharSequence(
         verdicts.isEmpty() ? ":\n\n" : "event: token\ndata: " + exchange.encodeToken() + "\n\n",
@@ -84,7 +86,9 @@ final class VerdictStream {
     if (socket.isWritable() && prediction.sequence() > afterSequence) {
       ByteBuf event = socket.alloc().ioBuffer();
       EventStream.appendEvent(
-          event, "prediction", json -> ResponseJson.writeWriteStatus(json, prediction, false));
+          event,
+          "prediction",
+          json -> ResponseJson.writeWriteStatus(json, exchange.getService(), prediction, false));
       var _ = socket.writeAndFlush(new DefaultHttpContent(event));
     }
   }

@@ -10,6 +10,7 @@ import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Invariants;
 import io.oxbow.server.http.WriteParser.ParsedWrite;
 import io.oxbow.service.DryRun;
+import io.oxbow.service.NodeService;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
@@ -109,7 +110,8 @@ final class WriteEndpoints {
         results -> {
           onResults.run();
           exchange.sendJson(
-              HttpResponseStatus.OK, json -> writeBatchResults(json, writes, results));
+              HttpResponseStatus.OK,
+              json -> writeBatchResults(exchange.getService(), json, writes, results));
         });
   }
 
@@ -133,7 +135,7 @@ final class WriteEndpoints {
         ResponseJson.isSingleDisk(status)
             ? HttpResponseStatus.ACCEPTED
             : HttpResponseStatus.CREATED,
-        json -> ResponseJson.writeWriteStatus(json, status, true));
+        json -> ResponseJson.writeWriteStatus(json, exchange.getService(), status, true));
   }
 
   private void submitWrites(
@@ -257,12 +259,13 @@ final class WriteEndpoints {
   }
 
   private static void writeBatchResults(
-      JsonGenerator json, List<ParsedWrite> writes, List<WriteResult> results) throws IOException {
+      NodeService service, JsonGenerator json, List<ParsedWrite> writes, List<WriteResult> results)
+      throws IOException {
     json.writeStartObject();
     json.writeArrayFieldStart("results");
     for (int index = 0; index < results.size(); index++) {
       switch (results.get(index)) {
-        case WriteStatus status -> ResponseJson.writeWriteStatus(json, status, true);
+        case WriteStatus status -> ResponseJson.writeWriteStatus(json, service, status, true);
         case Refusal refusal -> {
           json.writeStartObject();
           writeId(json, writes.get(index));

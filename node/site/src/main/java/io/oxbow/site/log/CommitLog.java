@@ -12,6 +12,7 @@ import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.RetentionClock;
 import io.oxbow.storage.GroupCommit;
 import io.oxbow.storage.SegmentLog;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ public final class CommitLog {
   private Position position;
   private long startCsn;
   private long durableCsn;
+  private OptionalLong unprotectedAfterCsn = OptionalLong.empty();
 
   /** Indexes the frames of {@code log} that lead up to, or continue, {@code storePosition}. */
   public CommitLog(
@@ -83,6 +85,16 @@ public final class CommitLog {
     return frames.isEmpty() ? 0 : clock.getMillis() - frames.get(0, RECEIVE_TIME);
   }
 
+  /** Returns the CSN after which the witnesses may lack commits, as of the latest frame. */
+  public OptionalLong getUnprotectedAfterCsn() {
+    return unprotectedAfterCsn;
+  }
+
+  /** Takes that CSN from a snapshot or a query's reply, whose verdicts are ahead of the frames. */
+  public void markUnprotected(long afterCsn) {
+    unprotectedAfterCsn = OptionalLong.of(Math.min(afterCsn, unprotectedAfterCsn.orElse(afterCsn)));
+  }
+
   public long getSizeBytes() {
     return log.getSizeBytes();
   }
@@ -99,6 +111,9 @@ public final class CommitLog {
   public boolean appendFrame(Frame frame) {
     if (frame.getFromCsn() > getCsn()) {
       return false;
+    }
+    if (frame.getToCsn() >= getCsn()) {
+      unprotectedAfterCsn = findUnprotectedCsn(frame);
     }
     if (frame.getToCsn() > getCsn()) {
       long nowMillis = clock.getMillis();
@@ -189,6 +204,7 @@ public final class CommitLog {
         startCsn = record.frame().getFromCsn();
       }
       lastCsn = record.frame().getToCsn();
+      unprotectedAfterCsn = findUnprotectedCsn(record.frame());
       indexFrame(lastCsn, logPosition, record.receiveTimeMillis());
     }
     if (lastCsn < getCsn() || startCsn > getCsn()) {
@@ -197,6 +213,12 @@ public final class CommitLog {
       position = position.toBuilder().setCsn(lastCsn).build();
       durableCsn = lastCsn;
     }
+  }
+
+  private static OptionalLong findUnprotectedCsn(Frame frame) {
+    return frame.hasUnprotectedAfterCsn()
+        ? OptionalLong.of(frame.getUnprotectedAfterCsn())
+        : OptionalLong.empty();
   }
 
   private record LogRecord(

@@ -202,6 +202,7 @@ final class Components implements AutoCloseable {
             identity.commitNodeNames(),
             identity.nodeName().hashCode(),
             uplink::isSiteConnected);
+    queries.setUnprotectedListener(replica.getCommitLog()::markUnprotected);
     peerReads = new PeerReads(environment, membership.getSitePeers());
     readiness = new SiteReadiness(clock, membership, catchUp, watchdog, handoff);
     demand = new DemandMonitor(readiness, waiters, peerLinks, handoff);

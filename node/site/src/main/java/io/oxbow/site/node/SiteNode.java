@@ -319,6 +319,11 @@ public final class SiteNode implements NodeService {
   }
 
   @Override
+  public boolean isUnprotected(long csn) {
+    return csn > replica.getCommitLog().getUnprotectedAfterCsn().orElse(Long.MAX_VALUE);
+  }
+
+  @Override
   public SessionToken compactToken(SessionToken token) {
     return parts.readiness.isReady() ? sessionReads.compactToken(token) : token;
   }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -43,6 +44,7 @@ public final class QueryLink implements QueryClient.Transport, MessageLink.Handl
   private long lastQueryIdAtOpen;
   private long highestAnsweredQueryId;
   private long idleMillis;
+  private LongConsumer onUnprotected = _ -> {};
 
   /** {@code firstCandidateIndex} spreads the nodes' links over the candidates. */
   public QueryLink(
@@ -55,6 +57,11 @@ public final class QueryLink implements QueryClient.Transport, MessageLink.Handl
     this.isReachable = isReachable;
     connection =
         new ReconnectingLink(environment, channel, candidateNames, firstCandidateIndex, this);
+  }
+
+  /** {@code listener} gets a reply's {@code unprotected_after_csn}, before the reply is used. */
+  public void setUnprotectedListener(LongConsumer listener) {
+    onUnprotected = listener;
   }
 
   /** Returns whether a query has a chance of an answer. */
@@ -113,6 +120,9 @@ public final class QueryLink implements QueryClient.Transport, MessageLink.Handl
   public void onMessage(MessageLink link, Envelope message) {
     if (!message.hasQueryReply()) {
       throw new MalformedDataException(message.getBodyCase() + " on a query link");
+    }
+    if (message.getQueryReply().hasUnprotectedAfterCsn()) {
+      onUnprotected.accept(message.getQueryReply().getUnprotectedAfterCsn());
     }
     long queryId = message.getQueryReply().getQueryId();
     highestAnsweredQueryId = Math.max(highestAnsweredQueryId, queryId);

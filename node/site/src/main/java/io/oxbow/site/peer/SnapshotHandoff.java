@@ -321,6 +321,9 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     if (chunk.getRefusal() == SnapshotChunk.Refusal.WITHDRAWN) {
       stopReceiving();
     } else if (state == State.TRANSFERRING || state == State.PREFETCHING) {
+      if (chunk.hasUnprotectedAfterCsn()) {
+        commitLog.markUnprotected(chunk.getUnprotectedAfterCsn());
+      }
       receiver.onChunk(chunk);
       relay.addChunk(chunk);
     }

@@ -6,6 +6,7 @@ import io.oxbow.replication.snapshot.SnapshotSource;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.SnapshotChunk;
 import io.oxbow.replication.wire.SnapshotRequest;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
@@ -70,7 +71,11 @@ final class SnapshotServer {
   private SnapshotSender openSender(MessageLink link) {
     return source.openSender(
         partition -> commitLog.getPosition().getPartitionsList().contains(partition),
-        chunk -> link.send(Envelope.newBuilder().setSnapshotChunk(chunk)));
+        chunk -> {
+          SnapshotChunk.Builder marked = chunk.toBuilder();
+          commitLog.getUnprotectedAfterCsn().ifPresent(marked::setUnprotectedAfterCsn);
+          link.send(Envelope.newBuilder().setSnapshotChunk(marked));
+        });
   }
 
   private CompletableFuture<StateView> openView(long minimumCsn) {

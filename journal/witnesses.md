@@ -1,0 +1,57 @@
+# Witnesses: keeping the order outside headquarters
+
+## The problem
+
+Destroying the five commit disks lost every commit since the last backup that no site could supply. In one trial with the archive on, that was 30 of 231 acknowledged headquarters writes.
+Recovery from the sites had to reconstruct an order that the system had thrown away, and a growing share of all bugs was in it. Witnesses keep the order instead.
+[docs/internals/witnesses.md](../docs/internals/witnesses.md) describes the result. This file has the choices behind it. Unless a number is given, an option was reasoned about and not built.
+
+## Where the gate is
+
+| Option | For | Against |
+| --- | --- | --- |
+| Between speculation and the executor loop | Speculation overlaps the witnesses' round trip | The pipeline, the checkpoint catch-up and the leader's readiness would each need a rule. Every member needs the index on a second thread |
+| **In the log's delivery** | Nothing above the log knows of the gate. A checkpoint holds only released entries, because its sender executed them | Speculation of a live command starts one round trip later, which is well under a millisecond of work |
+| Ship entries before they commit | Saves one sync in each verdict | Witnesses would hold entries that Raft later replaces, and need terms and truncation within a generation. A restore could replay an entry that never committed |
+
+A follower used to get one message for each new commit index. With witnesses it gets one for each new released index instead, so the gate adds no message between members.
+
+## Who keeps the entries for an absent witness
+
+The first plan truncated the Raft log only behind all three witnesses. One witness that is down for a day would then cost every member 100 GB or more, and a replaced witness would get only the leader's 2 GiB,
+so three replacements in turn would make every older backup useless. Now the Raft log waits only for the second witness, and the leader relays older entries from one witness to another.
+The same code repairs the witnesses after a restore: the start record is shipped as a log of one entry.
+
+Direct links between witnesses would save the leader's bandwidth, but need a second protocol and credentials in both directions. The relay reads 512 KiB at a time, so that the source's acknowledgements wait about 4 ms at 1 Gbit/s.
+
+A witness that missed a range keeps its older entries, and records a hole. Clearing its log was simpler, but a loss of headquarters before the next backup would then have lost those entries too.
+
+## New disks without links between witnesses
+
+The model lets a new witness read the other two's promises. Here the leader does it: a refusal by any witness stops the group, so two fresh acceptances prove that neither has promised more.
+Two details were not in the model, whose steps are atomic:
+
+- A deposed leader has an old commit index, and would admit a witness too early. So the witness must also reach the last indexes that the other two report.
+- A claim reaches witness 1, which is wiped and readmitted by the old group, and only then reaches witness 2. The restore would count two promises while the old group has two witnesses. So a claim has a second round, which asks again.
+
+Applying the rule to every restart, as the members' restart rule does, would cover undetected old disks. It would also stop a group with one dead and one restarted witness, and every restore with one witness down. The leader therefore treats a disk as old only if it has seen it go back.
+
+## Saying that a verdict was unprotected
+
+A flag in the verdict record cannot be deterministic. The commands that wait when the timeout fires are already committed, and one leader may release as protected what its successor would time out on.
+A marker command covers only later commands, and so misses exactly the verdicts that waited. The mark is therefore one CSN beside the state, which frames carry. It changes no stored format, and sites of 0.6.0 ignore it.
+
+Wrong guess: a restarted member with an empty state saw "witnessed 0, delivered 0", took that for protection, and deleted its saved mark. It then marked everything that it executed again. `WitnessedVerdictTest` found it.
+
+The simulator's check found a second gap, in 1 of the first 75 seeds. A member installed a checkpoint of unprotected entries, but had not heard the release from the leader, which then lost power.
+It held those verdicts without a mark. A checkpoint's index now counts as released before it is installed (`WitnessGateTest.checkpointIsUnprotectedUntilLeaderSaysOtherwise`).
+
+## A group that has lost entries
+
+After `override-restart-rule` on an old disk, a group can reuse positions that the witnesses already hold. Starting a new generation there would discard entries that the witnesses could give back.
+Instead the leader compares each witness's last entry with its own, by term and checksum. On a difference it first confirms its leadership, since a deposed leader sees its successor's entries, and then fences the group.
+
+## Batches
+
+Appends first used Raft's batches of 4 MiB. On a link of 400 kB/s, a witness that caught up then acknowledged nothing for 5 s, and the leader took it for stalled. Appends are now at most 256 KiB.
+Witnesses that keep up share one encoded message, so the leader copies a command once for all three, and never compresses it again.

@@ -106,7 +106,13 @@ final class RaftScheduler extends Clock implements RaftNodeExecutor {
 
   private void runTimer(Runnable task) {
     if (!closed) {
-      task.run();
+      try {
+        task.run();
+      } catch (RuntimeException e) {
+        // This throws the cause that the library has logged, which must not outlive the member.
+        afterTimer.run();
+        throw e;
+      }
       afterTimer.run();
     }
   }

@@ -22,6 +22,9 @@ public final class WitnessShipper {
   /** Any two of the three witnesses share one with any other two. */
   public static final int QUORUM_SIZE = 2;
 
+  /** Per witness and call, so that reading old entries from disk delays no other work for long. */
+  private static final int MAX_ADVANCE_BYTES = 1 << 20;
+
   /** The shipper's owner. Calls arrive on the shipper's loop, and must not call back at once. */
   public interface Host {
     /** Returns the names of the witnesses. It is called ten times a second. */
@@ -87,7 +90,12 @@ public final class WitnessShipper {
     EncodedAppend shared = null;
     for (Witness witness : witnesses.values()) {
       WitnessStream stream = witness.stream;
+      long byteCount = 0;
       while (stream.canAppend() && stream.getSentIndex() < source.getCommitIndex()) {
+        if (byteCount >= MAX_ADVANCE_BYTES) {
+          host.onChange();
+          break;
+        }
         long baseIndex = source.getBaseIndex();
         EncodedAppend append;
         if (stream.getSentIndex() >= baseIndex) {
@@ -102,8 +110,9 @@ public final class WitnessShipper {
           break;
         }
         stream.sendAppend(append.request(), append.lastIndex());
-        sentBytes.add(append.request().length);
+        byteCount += append.request().length;
       }
+      sentBytes.add(byteCount);
       advanceReadmission(witness);
     }
   }

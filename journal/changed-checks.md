@@ -95,3 +95,5 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 | `BookingImportTest`'s files without versions, `ChunkUploaderTest` | They overwrite explicitly | An import only creates by default |
 | `HintTest.lateHintsChangeNoRecord` | It delays every eighth hint | It had relied on its seed for a late hint, and a group's founding write shifted the run |
 | `LinkTest.acceptsANodeThatWasAddedToTheTopologyOnline` | The new member speaks protocol 7, and is also refused with 6 | Members refuse the previous protocol from each other |
+| `CommitServiceTest.retryWithALowerRoleIsNotRefusedWhileItsFirstCopyIsForwarded` | It delays the forwarded first copy by 200 ms | It had relied on its seed for the retry's look-up to precede that copy's commit. In the other order the retry rightly gets the verdict |
+| The simulator's runs under faults | Seven in eight have witnesses and their faults, so every seed draws another run | A new mechanism |

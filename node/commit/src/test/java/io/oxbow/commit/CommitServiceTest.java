@@ -13,6 +13,7 @@ import io.oxbow.engine.Role;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
+import io.oxbow.runtime.Channel;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
@@ -95,6 +96,13 @@ final class CommitServiceTest {
             "put_site",
             Map.of("site", "site-1", "subscriptions", List.of(), "writable_partitions", List.of()));
     Caller admin = new Caller("ana", "ana-key", Role.ADMIN, Caller.ANY_SITE);
+    // Otherwise the first copy may commit before the retry's look-up, which then finds its verdict.
+    group
+        .simulation
+        .getNetwork()
+        .interceptMessages(
+            Channel.UPLOAD,
+            (message, send) -> group.simulation.schedule(200, () -> send.accept(message)));
     group
         .getMember(follower)
         .submitWrites(

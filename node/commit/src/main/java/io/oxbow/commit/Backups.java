@@ -47,7 +47,7 @@ public final class Backups {
    *     become hard links, so either backup is complete without the other
    * @throws DamagedDataException if the checkpoint is damaged, which the manifest would conceal
    */
-  static long writeBackup(Disk source, String directory, Path target, @Nullable Path base) {
+  public static long writeBackup(Disk source, String directory, Path target, @Nullable Path base) {
     if (base != null && !Files.exists(base.resolve(MANIFEST_FILE))) {
       throw new UnusableDirectoryException("base " + base + " holds no complete backup");
     }

@@ -96,12 +96,18 @@ record ClusterFiles(Path directory) {
     long historyId = GroupFounder.generateHistoryId();
     for (Topology.Node node : topology.listCommitNodes()) {
       GroupFounder.createMember(
-          topology, getNodeDirectory(node.name()).getDataDirectory(), historyId);
+          topology,
+          getNodeDirectory(node.name()).getDataDirectory(),
+          historyId,
+          options.getLoadedBackup());
     }
     manifest.withPhase(Phase.FOUNDED).writeTo(directory);
   }
 
   private void updateCluster(ClusterOptions options, ClusterManifest previous) throws IOException {
+    if (options.getLoadedBackup() != null) {
+      throw new ClusterException("--from needs a new cluster, and " + directory + " has one");
+    }
     Topology stored = Topology.read(getTopologyFile());
     if (stored.sites().size() != options.getSiteCount()
         || (options.isSecure() && !previous.secure())

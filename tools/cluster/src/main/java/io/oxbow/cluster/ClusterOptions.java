@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How {@link LocalCluster#start} creates a cluster. Setters return this object. Not thread-safe.
@@ -39,6 +40,7 @@ public final class ClusterOptions {
   private OptionalInt basePort = OptionalInt.empty();
   private boolean secure;
   private boolean hasOwners;
+  private @Nullable Path loadedBackup;
   private boolean detached;
   private boolean sitesStarted = true;
   private boolean linksProxied = true;
@@ -71,6 +73,16 @@ public final class ClusterOptions {
   public ClusterOptions enableOwners() {
     hasOwners = true;
     return this;
+  }
+
+  /** Makes a new cluster start with the output of a bulk load. */
+  public ClusterOptions setLoadedBackup(@Nullable Path backup) {
+    loadedBackup = backup;
+    return this;
+  }
+
+  @Nullable Path getLoadedBackup() {
+    return loadedBackup;
   }
 
   /** Adds a partition that every site holds and may write. */

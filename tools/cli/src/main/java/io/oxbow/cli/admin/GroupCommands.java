@@ -6,6 +6,7 @@ import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.client.ClientOptions;
 import io.oxbow.client.OxbowClient;
+import io.oxbow.commit.Backups;
 import io.oxbow.fleet.GroupFounder;
 import io.oxbow.fleet.NodeDirectory;
 import io.oxbow.server.config.Topology;
@@ -17,6 +18,7 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -61,8 +63,12 @@ final class GroupCommands {
       return topology;
     }
 
+    Path getDataDirectory() {
+      return new NodeDirectory(machineDirectory, nodeName).getDataDirectory();
+    }
+
     Path getEmptyDataDirectory(String adviceIfNotEmpty) throws IOException {
-      Path directory = new NodeDirectory(machineDirectory, nodeName).getDataDirectory();
+      Path directory = getDataDirectory();
       if (Files.exists(directory)) {
         try (Stream<Path> entries = Files.list(directory)) {
           if (entries.findAny().isPresent()) {
@@ -78,6 +84,12 @@ final class GroupCommands {
       name = "create-group",
       description = "Founds the commit group. Run it once, for one member, before its first start.")
   static final class CreateGroup implements Callable<Integer> {
+    @Option(
+        names = "--from",
+        paramLabel = "BACKUP",
+        description = "The output of `oxbow import --bulk`.")
+    private @Nullable Path loadedBackup;
+
     @Mixin private Founder founder;
     @Mixin private Output output;
 
@@ -86,11 +98,14 @@ final class GroupCommands {
       long historyId = GroupFounder.generateHistoryId();
       GroupFounder.createMember(
           founder.readTopology(),
-          founder.getEmptyDataDirectory(
-              "a fleet needs create-group only once, and never to repair a member. Only if `admin"
-                  + " status` shows the phase awaiting_group on every commit node, stop this"
-                  + " node, move the directory away and repeat the command"),
-          historyId);
+          loadedBackup != null && Backups.holdsIncompleteRestore(founder.getDataDirectory())
+              ? founder.getDataDirectory()
+              : founder.getEmptyDataDirectory(
+                  "a fleet needs create-group only once, and never to repair a member. Only if `admin"
+                      + " status` shows the phase awaiting_group on every commit node, stop this"
+                      + " node, move the directory away and repeat the command"),
+          historyId,
+          loadedBackup);
       output.printResult(
           "Created the commit group on %s. It starts once all other commit nodes run with empty"
                   .formatted(founder.nodeName)

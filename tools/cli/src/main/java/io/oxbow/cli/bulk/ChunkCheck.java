@@ -7,14 +7,12 @@ import io.oxbow.engine.WriteExecutor;
 import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.Values;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Executes an import's chunks on a copy of the stored records, in the order in which they will be
@@ -86,25 +84,10 @@ record ChunkCheck(RecordImportPlan plan, RecordSource source, StoredRecordCache 
     return reason.get("details") instanceof Map<?, ?> details
             && details.get("key") instanceof String key
             && rejection.keys().contains(key)
-        ? new InputException(findLine(rejection.partition(), key), cause)
+        ? new InputException(source.findLine(rejection.partition(), key), cause)
         : new InputException(
             rejection.chunk().lineNumber(),
             "a write of %d rows from here on would be rejected: %s"
                 .formatted(rejection.keys().size(), cause));
-  }
-
-  private long findLine(String partition, String key) {
-    AtomicLong lineNumber = new AtomicLong();
-    try {
-      source.readRecords(
-          row -> {
-            if (row.key().equals(key) && row.partition().equals(partition)) {
-              lineNumber.set(row.lineNumber());
-            }
-          });
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return lineNumber.get();
   }
 }

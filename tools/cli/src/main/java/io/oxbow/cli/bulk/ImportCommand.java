@@ -14,12 +14,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -34,6 +36,8 @@ import picocli.CommandLine.Parameters;
         "%nExample: oxbow import stock.csv --partition region-01 --key 'stock/{sku}'"
             + " --type available=integer")
 public final class ImportCommand implements Callable<Integer> {
+  private static final String DEFAULT_PARTITION = "{partition}";
+
   @Parameters(paramLabel = "FILE", description = "A .csv, .tsv or .jsonl file.")
   private Path file;
 
@@ -41,7 +45,7 @@ public final class ImportCommand implements Callable<Integer> {
       names = "--partition",
       paramLabel = "TEMPLATE",
       description = "A name, or a template. Default: {partition}.")
-  private String partition = "{partition}";
+  private String partition = DEFAULT_PARTITION;
 
   @Option(
       names = "--key",
@@ -93,11 +97,17 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(names = "--dry-run", description = "Checks the file and prints its records; sends none.")
   private boolean dryRun;
 
+  @ArgGroup(exclusive = false, heading = "%nBulk load:%n")
+  private @Nullable BulkOptions bulk;
+
   @Mixin private Connection connection;
   @Mixin private Output output;
 
   @Override
   public Integer call() throws IOException, NoSuchAlgorithmException {
+    if (bulk != null) {
+      return importDirectory(bulk);
+    }
     checkOptions();
     try {
       return procedure == null ? importRecords() : importCalls(procedure);
@@ -115,21 +125,65 @@ public final class ImportCommand implements Callable<Integer> {
       throw new CommandException("--procedure excludes --key and --overwrite");
     }
     if ((!types.isEmpty() || localeTag != null)
-        && (getFormat() == FileFormat.JSONL || (key == null && procedure == null))) {
+        && (getFormat(file) == FileFormat.JSONL || (key == null && procedure == null))) {
       throw new CommandException(
           "--type and --locale apply only to a CSV file with --key or --procedure");
     }
   }
 
-  private int importRecords() throws IOException, NoSuchAlgorithmException {
+  private int importDirectory(BulkOptions options) throws IOException {
+    if (!Files.isDirectory(file)) {
+      throw new CommandException("--bulk needs a directory, and " + file + " is none");
+    }
+    if (procedure != null
+        || overwrite
+        || dryRun
+        || !runName.isEmpty()
+        || !partition.equals(DEFAULT_PARTITION)) {
+      throw new CommandException(
+          "--bulk excludes --procedure, --partition, --overwrite, --run and --dry-run");
+    }
+    if (!connection.namesNodes() && !allowsUnknownPartition) {
+      throw new CommandException(
+          "--bulk needs the fleet's --topology to check the partitions' names, or --allow-unknown-partition");
+    }
+    new BulkImport(
+            output,
+            (partitionName, path) -> {
+              String template =
+                  options.keysByFileName.getOrDefault(path.getFileName().toString(), key);
+              return createSource(
+                  path, createRecordLayout(partitionName, template, types.keySet()));
+            })
+        .loadDirectory(
+            file.toAbsolutePath().normalize(),
+            options,
+            Arrays.asList(
+                    key, options.keysByFileName, new TreeMap<>(types), localeTag, format, encoding)
+                .toString(),
+            connection.namesNodes() ? connection.getTopology() : null,
+            allowsUnknownPartition);
+    return ExitCode.OK;
+  }
+
+  private ImportLayout createRecordLayout(
+      String partitionTemplate, @Nullable String keyTemplate, Set<String> optionalColumns) {
     ImportLayout layout =
         new ImportLayout(
-            new KeyTemplate(partition), key == null ? null : new KeyTemplate(key), types, Set.of());
+            new KeyTemplate(partitionTemplate),
+            keyTemplate == null ? null : new KeyTemplate(keyTemplate),
+            types,
+            optionalColumns);
     if (layout.hasCalls()) {
-      throw new CommandException("--key " + key + " names no field, as stock/{sku} does");
+      throw new CommandException("--key " + keyTemplate + " names no field, as stock/{sku} does");
     }
+    return layout;
+  }
+
+  private int importRecords() throws IOException, NoSuchAlgorithmException {
+    ImportLayout layout = createRecordLayout(partition, key, Set.of());
     if (dryRun && !connection.namesNodes()) {
-      RecordSource source = createSource(layout);
+      RecordSource source = createSource(file, layout);
       return printRows(
           source,
           InputCheck.checkRecords(source, (_, _) -> {}),
@@ -157,7 +211,7 @@ public final class ImportCommand implements Callable<Integer> {
         }
         String movesId = moves.finishWriting(importId);
         try (StoredRecordCache records = new StoredRecordCache(client)) {
-          ChunkCheck check = new ChunkCheck(plan, createSource(layout), records);
+          ChunkCheck check = new ChunkCheck(plan, createSource(file, layout), records);
           check.checkChunks(moves);
           check.checkChunks(spool);
         }
@@ -166,7 +220,7 @@ public final class ImportCommand implements Callable<Integer> {
         }
       }
       if (dryRun) {
-        return printRows(createSource(layout), report.getRowCount(), "valid");
+        return printRows(createSource(file, layout), report.getRowCount(), "valid");
       }
       ImportUpload.uploadChunks(this::createUploadOptions, plan, spool, importId, report);
       return printSummary(report);
@@ -186,7 +240,7 @@ public final class ImportCommand implements Callable<Integer> {
         CallLedger.checkNoneRepeated(ledgerScope, importId, spool);
       }
       if (dryRun) {
-        return printRows(createSource(layout), report.getRowCount(), "valid");
+        return printRows(createSource(file, layout), report.getRowCount(), "valid");
       }
       try (CallLedger ledger = new CallLedger(ledgerScope, importId, report)) {
         ImportUpload.uploadChunks(this::createUploadOptions, plan, spool, importId, ledger);
@@ -195,11 +249,11 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private FileFormat getFormat() {
-    return format == null ? FileFormat.fromFileName(file) : format;
+  private FileFormat getFormat(Path path) {
+    return format == null ? FileFormat.fromFileName(path) : format;
   }
 
-  private RecordSource createSource(ImportLayout layout) {
+  private RecordSource createSource(Path path, ImportLayout layout) {
     Locale locale = localeTag == null ? null : Locale.forLanguageTag(localeTag.replace('_', '-'));
     if (locale != null
         && (locale.getLanguage().isEmpty()
@@ -207,9 +261,9 @@ public final class ImportCommand implements Callable<Integer> {
       throw new CommandException(
           "--locale " + localeTag + " is not a locale such as en-US or de-DE");
     }
-    return switch (getFormat()) {
-      case CSV -> new CsvSource(new TextFile(file, encoding), layout, locale);
-      case JSONL -> new JsonLinesSource(new TextFile(file, encoding), layout);
+    return switch (getFormat(path)) {
+      case CSV -> new CsvSource(new TextFile(path, encoding), layout, locale);
+      case JSONL -> new JsonLinesSource(new TextFile(path, encoding), layout);
     };
   }
 
@@ -229,7 +283,7 @@ public final class ImportCommand implements Callable<Integer> {
   private ImportReport readChunks(ImportLayout layout, ImportPlan plan, ChunkSpool spool)
       throws IOException {
     ProgressMeter meter = new ProgressMeter(output);
-    RecordSource source = createSource(layout);
+    RecordSource source = createSource(file, layout);
     RecordSource meteredSource =
         consumer ->
             source.readRecords(
@@ -250,11 +304,11 @@ public final class ImportCommand implements Callable<Integer> {
       return false;
     }
     boolean hasJsonInput =
-        getFormat() == FileFormat.JSONL
+        getFormat(file) == FileFormat.JSONL
             || layout.key() == null
             || types.containsValue(ColumnType.JSON);
     EarlierImports.checkNoneBegun(
-        client, createSource(layout.toLegacy()), hasJsonInput, plan, runName);
+        client, createSource(file, layout.toLegacy()), hasJsonInput, plan, runName);
     return true;
   }
 

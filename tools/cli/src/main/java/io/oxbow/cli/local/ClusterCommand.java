@@ -15,6 +15,7 @@ import io.oxbow.fleet.AotCache;
 import io.oxbow.fleet.ClusterException;
 import io.oxbow.server.config.Topology;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -64,6 +65,12 @@ public final class ClusterCommand {
     private boolean hasOwners;
 
     @Option(
+        names = "--from",
+        paramLabel = "BACKUP",
+        description = "A new cluster's records, from `oxbow import --bulk`.")
+    private @Nullable Path loadedBackup;
+
+    @Option(
         names = "--set",
         paramLabel = "KEY=VALUE",
         description = "A setting for all nodes. It lasts across restarts; KEY= removes it.")
@@ -93,6 +100,7 @@ public final class ClusterCommand {
           new ClusterOptions(directory.getPath(), getSiteCount())
               .useGrowingHeaps()
               .setDetached(true)
+              .setLoadedBackup(loadedBackup)
               .setSecure(secure);
       if (basePort != null) {
         options.setBasePort(basePort);

@@ -1,0 +1,127 @@
+package io.oxbow.fleet.load;
+
+import io.oxbow.engine.Caller;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.FeatureVersion;
+import io.oxbow.engine.IndexRecord;
+import io.oxbow.engine.IndexStep;
+import io.oxbow.engine.PutRecords;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
+import io.oxbow.engine.Role;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteExecutor;
+import io.oxbow.engine.WriteRefusedException;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.WriteValidator;
+import io.oxbow.engine.value.Values;
+import io.oxbow.fleet.CatalogAdmin;
+import io.oxbow.fleet.ClusterException;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.runtime.ByteWriter;
+import io.oxbow.server.config.Topology;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The procedures and indexes under which records are loaded. One thread builds it. */
+public final class LoadCatalog {
+  static final Caller CALLER = new Caller("import", "import", Role.ADMIN, Caller.ANY_SITE);
+
+  private final NavigableMap<RecordKey, Effect> records = new TreeMap<>();
+  private final RecordReader reader =
+      key -> records.containsKey(key) ? records.get(key).value() : null;
+  private Catalog catalog = Catalog.EMPTY;
+  private long csn;
+
+  public LoadCatalog() {
+    commitCall(
+        "the feature version",
+        FeatureVersion.FINALIZE_PROCEDURE,
+        Values.fromJava(Map.of("feature_version", FeatureVersion.CURRENT)));
+  }
+
+  /** Runs an admin's call, or throws a {@link ClusterException} that names {@code source}. */
+  public void commitCall(String source, String procedure, byte[] arguments) {
+    applyEffects(executeCall(source, procedure, arguments));
+    for (IndexRecord index : catalog.getIndexes()) {
+      if (index.state() == IndexRecord.State.BUILDING) {
+        byte[] cursor = IndexStep.readCursor(reader, index);
+        applyEffects(
+            new IndexStep(index.id(), false, cursor, List.of(), new byte[0])
+                .execute(catalog, reader));
+      }
+    }
+  }
+
+  /** Returns the catalog that is stored, which has no sites. */
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  /** Returns it with the sites of {@code topology}. They own no partition before they exist. */
+  public Catalog addSites(Topology topology) {
+    Map<String, Object> arguments =
+        new HashMap<>(CatalogAdmin.describeTopology(topology.withRevision(0)));
+    arguments.put(
+        "sites",
+        topology.sites().stream()
+            .map(
+                site -> {
+                  Map<String, Object> fields =
+                      new HashMap<>(
+                          CatalogAdmin.describeSite(site, topology.listNodeNames(site.name())));
+                  fields.put("owned_partitions", List.of());
+                  return fields;
+                })
+            .toList());
+    return catalog.withEffects(
+        executeCall("the topology", "apply_topology", Values.fromJava(arguments)), csn + 1);
+  }
+
+  List<Effect> listRecords() {
+    return records.values().stream().filter(record -> !record.isDeletion()).toList();
+  }
+
+  long getCsn() {
+    return csn;
+  }
+
+  String computeDigest() {
+    ByteWriter output = new ByteWriter(1 << 16);
+    for (Effect record : listRecords()) {
+      output.writeBytes(record.key().getEncoded());
+      output.writeBytes(record.getLiveValue());
+    }
+    return PutRecords.computeDigest(output.toByteArray());
+  }
+
+  /** The time is constant, so that a resumed load has the same catalog. */
+  private Execution executeCall(String source, String procedure, byte[] arguments) {
+    try {
+      WriteRequest request =
+          WriteRequest.createCall("catalog", csn + 1, procedure, arguments).withCsns(csn, 0);
+      Write write =
+          new WriteValidator().validate(catalog, request, CALLER, Catalog.HEADQUARTERS, 0);
+      Execution execution = WriteExecutor.createForCommitGroup().execute(catalog, write, reader);
+      byte[] reason = execution.getReason();
+      if (reason != null) {
+        throw new ClusterException(source + ": " + Values.toJavaMap(reason).get("message"));
+      }
+      return execution;
+    } catch (WriteRefusedException e) {
+      throw new ClusterException(source + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void applyEffects(Execution execution) {
+    catalog = catalog.withEffects(execution, ++csn);
+    for (int index = 0; index < execution.getEffectCount(); index++) {
+      RecordKey key = execution.getEffectKey(index);
+      records.put(key, new Effect(key, csn, execution.getEffectValue(index)));
+    }
+  }
+}

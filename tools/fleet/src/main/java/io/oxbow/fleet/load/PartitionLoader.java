@@ -1,0 +1,213 @@
+package io.oxbow.fleet.load;
+
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Execution;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteExecutor;
+import io.oxbow.engine.WriteRefusedException;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.WriteValidator;
+import io.oxbow.engine.value.MapValues;
+import io.oxbow.engine.value.Values;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.EffectRuns;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one partition's records through the engine in chunks, as an import's writes do, and stores
+ * the effects as sorted table files. One thread uses it.
+ */
+public final class PartitionLoader {
+  private static final int MAX_CHUNK_RECORDS = 1000;
+  private static final int MAX_CHUNK_BYTES = 128 << 10;
+  private static final int BATCH_EFFECT_COUNT = 1024;
+
+  /** The heap that the objects of one buffered effect take, besides its key and value. */
+  private static final int EFFECT_OVERHEAD_BYTES = 160;
+
+  private static final byte[] TRUE = Values.fromJava(true);
+
+  /** A chunk of records cannot be loaded. */
+  public static final class RejectedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final String key;
+    private final boolean isKeyAtFault;
+
+    private RejectedException(String message, String key, boolean isKeyAtFault) {
+      super(message);
+      this.key = key;
+      this.isKeyAtFault = isKeyAtFault;
+    }
+
+    /** Returns the key of the record at fault if that is known, or else the chunk's first. */
+    public String getKey() {
+      return key;
+    }
+
+    public boolean isKeyAtFault() {
+      return isKeyAtFault;
+    }
+  }
+
+  private final OfflineLoader loader;
+  private final String partition;
+  private final RecordKey partitionPrefix;
+  private final long maxBufferBytes;
+  private final WriteValidator validator = new WriteValidator();
+  private final WriteExecutor executor = WriteExecutor.createForCommitGroup();
+  private final Map<String, byte[]> chunk = new HashMap<>();
+  private final Map<RecordKey, Effect> buffer = new HashMap<>();
+  private final Map<RecordKey, Effect> internalEffects = new HashMap<>();
+  private String firstChunkKey = "";
+  private int chunkBytes;
+  private long chunkCount;
+  private long bufferBytes;
+  private long recordCount;
+  private boolean hasStoredRuns;
+
+  public PartitionLoader(OfflineLoader loader, String partition, long maxBufferBytes) {
+    this.loader = loader;
+    this.partition = partition;
+    this.maxBufferBytes = maxBufferBytes;
+    partitionPrefix = RecordKey.of(partition, "");
+  }
+
+  /** Adds a record with a canonical {@code value}. Its rules see all earlier ones. */
+  public void addRecord(String key, byte[] value) {
+    if (chunk.containsKey(key)) {
+      flushChunk();
+    }
+    firstChunkKey = chunk.isEmpty() ? key : firstChunkKey;
+    chunk.put(key, value);
+    chunkBytes += key.length() + value.length;
+    if (chunk.size() == MAX_CHUNK_RECORDS || chunkBytes >= MAX_CHUNK_BYTES) {
+      flushChunk();
+    }
+  }
+
+  /** Executes the records that were added, or throws {@link RejectedException}. */
+  public void flushChunk() {
+    if (chunk.isEmpty()) {
+      return;
+    }
+    bufferEffects(executeWrite(createWrite()));
+    recordCount += chunk.size();
+    chunk.clear();
+    chunkBytes = 0;
+    if (bufferBytes >= maxBufferBytes) {
+      storeBuffer(OptionalLong.empty());
+    }
+  }
+
+  /** Makes the partition durable, and returns its number of records. */
+  public long finishPartition() {
+    flushChunk();
+    loader.saveInternalEffects(partition, internalEffects.values());
+    storeBuffer(OptionalLong.of(recordCount));
+    return recordCount;
+  }
+
+  private Write createWrite() {
+    byte[] arguments =
+        MapValues.joinMap(
+            Map.of(
+                "partition",
+                Values.fromJava(partition),
+                "records",
+                MapValues.joinMap(chunk),
+                "allow_unknown_partition",
+                TRUE,
+                "create_only",
+                TRUE));
+    WriteRequest request =
+        WriteRequest.createCall("load-" + partition, ++chunkCount, "put_records", arguments)
+            .withCsns(loader.getCsn(), 0);
+    try {
+      return validator.validate(
+          loader.getCatalog(),
+          request,
+          LoadCatalog.CALLER,
+          Catalog.HEADQUARTERS,
+          System.currentTimeMillis());
+    } catch (WriteRefusedException e) {
+      throw new RejectedException(String.valueOf(e.getMessage()), firstChunkKey, false);
+    }
+  }
+
+  private Execution executeWrite(Write write) {
+    Execution execution = executor.execute(loader.getCatalog(), write, this::readRow);
+    byte[] encodedReason = execution.getReason();
+    if (encodedReason != null) {
+      Map<String, ?> reason = Values.toJavaMap(encodedReason);
+      String message = String.valueOf(reason.get("message"));
+      throw reason.get("details") instanceof Map<?, ?> details
+              && details.get("key") instanceof String key
+              && chunk.containsKey(key)
+          ? new RejectedException(message, key, true)
+          : new RejectedException(message, firstChunkKey, false);
+    }
+    if (!execution.getCauses().isEmpty()) {
+      throw createUnsupportedError("lists an exception");
+    }
+    return execution;
+  }
+
+  private byte @Nullable [] readRow(RecordKey key) {
+    if (key.isInternal()) {
+      Effect effect = internalEffects.get(key);
+      return effect != null ? effect.value() : loader.readStored(key);
+    }
+    if (!key.hasSamePartition(partitionPrefix)) {
+      throw createUnsupportedError("reads " + key);
+    }
+    Effect buffered = buffer.get(key);
+    return buffered != null ? buffered.value() : hasStoredRuns ? loader.readStored(key) : null;
+  }
+
+  private void bufferEffects(Execution execution) {
+    for (int index = 0; index < execution.getEffectCount(); index++) {
+      RecordKey key = execution.getEffectKey(index);
+      Effect effect = new Effect(key, loader.getCsn(), execution.getEffectValue(index));
+      if (key.hasSamePartition(partitionPrefix)) {
+        buffer.put(key, effect);
+        bufferBytes += effect.getSizeBytes() + EFFECT_OVERHEAD_BYTES;
+      } else if (key.isInternal()) {
+        internalEffects.put(key, effect);
+      } else {
+        throw createUnsupportedError("changes " + key);
+      }
+    }
+  }
+
+  /** Partitions load in no order, and a new fleet has no exception list yet. */
+  private RejectedException createUnsupportedError(String action) {
+    return new RejectedException(
+        "a record rule " + action + ", which needs a running fleet; import those rows afterwards",
+        firstChunkKey,
+        false);
+  }
+
+  private void storeBuffer(OptionalLong finalCount) {
+    Effect[] effects = buffer.values().toArray(Effect[]::new);
+    buffer.clear();
+    bufferBytes = 0;
+    Arrays.sort(effects, Comparator.comparing(Effect::key));
+    try (EffectRuns runs = loader.createRuns()) {
+      for (int start = 0; start < effects.length; start += BATCH_EFFECT_COUNT) {
+        runs.addEffects(
+            Arrays.asList(effects)
+                .subList(start, Math.min(start + BATCH_EFFECT_COUNT, effects.length)));
+      }
+      runs.finishRun();
+      loader.ingestRuns(partition, runs, finalCount);
+    }
+    hasStoredRuns = true;
+  }
+}

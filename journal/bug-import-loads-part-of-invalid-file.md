@@ -18,6 +18,9 @@ The argument is added when a chunk is sent, so a file keeps its import id, and a
 
 A file that has an existing record is refused, not loaded without that row: the user may have named the wrong partition. A row whose value is already stored is skipped, so a longer version of a file loads.
 
+The first version ran chunks in parallel without comparing their reads, since the import's sessions give them no order either. An independent tester (a model) then loaded part of a file in which a rule
+forbade two rows of different chunks to share a serial number. A chunk now runs again if an earlier one has changed what it read.
+
 ## Cost
 
 One run each, with 1,000,000 stock rows in random order, on a 32-core machine with a load average of 70:

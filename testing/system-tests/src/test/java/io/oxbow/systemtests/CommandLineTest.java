@@ -448,13 +448,64 @@ class CommandLineTest {
     assertThat(runCommand(load, file, directory).output()).contains("2 were rejected");
     runForJson(receive, "K2", directory);
 
-    Files.writeString(file, header + "K2,k2,1\nK1,k1,1\nK1,k3,2\n");
+    Files.writeString(
+        file, "sku,reservation_id,quantity,min_quantity\nK2,k2,1,\nK1,k1,1,\nK1,k3,2,1\n");
     for (String option : List.of(" --dry-run", "")) {
       assertThat(runForError(load + option, file, directory))
           .contains("line 3: ", "1 rows", "--run");
     }
     Files.writeString(file, header + "K2,k2,1\nK1,k3,2\n");
     assertThat(runForJson(load, file, directory).path("imported_count").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void callThatNeverArrivedMayBeImportedAgain() throws Exception {
+    String load = "import %s --procedure receive_stock --partition global --timeout 1s --dir %s";
+    Path file = Files.writeString(files.resolve("unsent.csv"), "sku,quantity\nunsent,1\n");
+    Commands.runInterceptedImport(
+        load,
+        file,
+        directory,
+        () -> {
+          throw new IllegalStateException("the link is down");
+        });
+
+    Files.writeString(file, "sku,quantity\nunsent,1\nunsent,2\n");
+
+    assertThat(
+            runForJson(load.replace(" --timeout 1s", ""), file, directory)
+                .path("imported_count")
+                .asInt())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void ruleThatRelatesRowsOfDifferentChunksLoadsNothing() throws Exception {
+    String rule =
+        """
+        {"name": "serial_rule", "rule": {"prefix": "device/", "procedures": []},
+         "parameters": {"partition": "partition", "key": "string"},
+         "let": {"serial_key": "'serial/' + read(partition, key).serial"},
+         "check": "read(partition, serial_key) == null",
+         "update": [{"put": {"partition": "partition", "key": "serial_key", "value": {"device": "key"}}}],
+         "merge": [{"reject": {"code": "duplicate_serial", "details": {"key": "key"}}}]}
+        """;
+    runForJson(
+        "procedure register %s --dir %s",
+        Files.writeString(files.resolve("serial.json"), rule), directory);
+    Path input =
+        Files.writeString(
+            files.resolve("devices.csv"),
+            IntStream.range(0, 3_000)
+                .mapToObj(index -> "D" + index + ",N" + (index == 2_500 ? 10 : index))
+                .collect(Collectors.joining("\n", "id,serial\n", "")));
+
+    assertThat(
+            runForError(
+                "import %s --partition checked --key device/{id} --dir %s", input, directory))
+        .contains("line 2502: ");
+    assertThat(runForJson("scan checked --view latest --dir %s", directory).path("records"))
+        .isEmpty();
   }
 
   @Test

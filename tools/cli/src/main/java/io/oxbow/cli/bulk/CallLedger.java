@@ -6,7 +6,12 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.oxbow.api.Reason;
 import io.oxbow.cli.CommandException;
+import io.oxbow.client.OxbowClient;
 import io.oxbow.engine.PutRecords;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.value.Encoding;
+import io.oxbow.engine.value.MapValues;
+import io.oxbow.engine.value.Values;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,65 +22,94 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HexFormat;
-import java.util.LongSummaryStatistics;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * Remembers on this machine which calls an import has sent, so that a corrected file does not
- * repeat them. An import's file has the hash of each line's call, or 0 if that was not sent or was
- * rejected.
+ * repeat them. For each line, an import's file has the hash of its call, or 0 if that was not sent
+ * or was rejected, and the call's sequence until it has committed.
  */
 final class CallLedger implements ChunkUploader.Listener, Closeable {
   private static final Duration RETENTION = Duration.ofDays(7);
 
+  private static final int ENTRY_BYTES = 2 * Long.BYTES;
+  private static final int MAX_LISTED_RANGES = 20;
+
+  /** What an import's calls may not repeat: those of other imports with the same {@code name}. */
+  record Scope(String name, CallImportPlan plan) {
+    private String formatPrefix() {
+      return PutRecords.computeDigest(name.getBytes(UTF_8)) + "-";
+    }
+
+    /** Calls that the node reads alike have one hash, however their cells are spelled. */
+    private long computeHash(Chunk chunk) {
+      Write write =
+          plan.validator()
+              .createWrite(
+                  chunk.lineNumber(),
+                  plan.procedure(),
+                  Values.fromJson(plan.formatArguments(chunk)));
+      Map<String, byte[]> arguments = MapValues.splitMap(write.getArgs());
+      arguments.values().removeIf(value -> value[0] == Encoding.NULL);
+      return HexFormat.fromHexDigitsToLong(PutRecords.computeDigest(MapValues.joinMap(arguments)));
+    }
+  }
+
+  private final Scope scope;
   private final FileChannel file;
   private final ChunkUploader.Listener listener;
 
-  /** Imports with one {@code scope} may not repeat each other's calls. */
-  CallLedger(String scope, String importId, ChunkUploader.Listener listener) throws IOException {
+  CallLedger(Scope scope, String importId, ChunkUploader.Listener listener) throws IOException {
+    this.scope = scope;
     this.listener = listener;
     file =
-        FileChannel.open(createDirectory().resolve(formatPrefix(scope) + importId), CREATE, WRITE);
+        FileChannel.open(createDirectory().resolve(scope.formatPrefix() + importId), CREATE, WRITE);
   }
 
-  /** Throws {@link InputException} if another import in {@code scope} has sent one of the calls. */
-  static void checkNoneRepeated(String scope, String importId, ChunkSpool spool)
+  /** Throws {@link InputException} if another import in {@code scope} has made one of the calls. */
+  static void checkNoneRepeated(OxbowClient client, Scope scope, String importId, ChunkSpool spool)
       throws IOException {
-    long[] sentHashes = readOtherHashes(formatPrefix(scope), importId);
-    LongSummaryStatistics lines = new LongSummaryStatistics();
+    long[] madeHashes = readOtherHashes(client, scope.formatPrefix(), importId);
+    if (madeHashes.length == 0) {
+      return;
+    }
+    BitSet lines = new BitSet();
     spool.readChunks(
-        chunk -> {
-          if (Arrays.binarySearch(sentHashes, computeHash(chunk)) >= 0) {
-            lines.accept(chunk.lineNumber());
-          }
-        });
-    if (lines.getCount() > 0) {
+        chunk ->
+            lines.set(
+                Math.toIntExact(chunk.lineNumber()),
+                Arrays.binarySearch(madeHashes, scope.computeHash(chunk)) >= 0));
+    if (!lines.isEmpty()) {
       throw new InputException(
-          lines.getMin(),
-          ("an import of the last %d days has made this call. That holds for %,d rows through line"
-                  + " %d, so nothing was sent. Remove those rows, or pass --run with a new name to"
-                  + " make their calls again")
-              .formatted(RETENTION.toDays(), lines.getCount(), lines.getMax()));
+          lines.nextSetBit(0),
+          ("an import of the last %d days has made the calls of %,d rows, on the lines %s. Nothing"
+                  + " was sent. Remove those rows, or pass --run with a new name to make their calls again")
+              .formatted(RETENTION.toDays(), lines.cardinality(), formatRanges(lines)));
     }
   }
 
   @Override
-  public void onSending(Chunk chunk) {
-    writeHash(chunk, computeHash(chunk));
-    listener.onSending(chunk);
+  public void onSending(Chunk chunk, long sequence) {
+    writeFields(chunk, 0, scope.computeHash(chunk), sequence);
+    listener.onSending(chunk, sequence);
   }
 
   @Override
   public void onCommitted(Chunk chunk, boolean isFromEarlierRun) {
+    writeFields(chunk, 1, 0);
     listener.onCommitted(chunk, isFromEarlierRun);
   }
 
   @Override
   public void onRejected(Chunk chunk, Reason reason) {
-    writeHash(chunk, 0);
+    writeFields(chunk, 0, 0, 0);
     listener.onRejected(chunk, reason);
   }
 
@@ -86,16 +120,19 @@ final class CallLedger implements ChunkUploader.Listener, Closeable {
     }
   }
 
-  private void writeHash(Chunk chunk, long hash) {
+  private void writeFields(Chunk chunk, long firstIndex, long... values) {
+    ByteBuffer bytes = ByteBuffer.allocate(values.length * Long.BYTES);
+    bytes.asLongBuffer().put(values);
     try {
-      file.write(ByteBuffer.allocate(Long.BYTES).putLong(0, hash), chunk.lineNumber() * Long.BYTES);
+      file.write(bytes, chunk.lineNumber() * ENTRY_BYTES + firstIndex * Long.BYTES);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   /** Returns them sorted, and deletes the files that are older than {@link #RETENTION}. */
-  private static long[] readOtherHashes(String prefix, String importId) throws IOException {
+  private static long[] readOtherHashes(OxbowClient client, String prefix, String importId)
+      throws IOException {
     LongStream.Builder hashes = LongStream.builder();
     Instant expiry = Instant.now().minus(RETENTION);
     try (Stream<Path> paths = Files.list(createDirectory())) {
@@ -105,8 +142,14 @@ final class CallLedger implements ChunkUploader.Listener, Closeable {
           Files.deleteIfExists(path);
         } else if (name.startsWith(prefix) && !name.equals(prefix + importId)) {
           LongBuffer stored = ByteBuffer.wrap(Files.readAllBytes(path)).asLongBuffer();
-          while (stored.hasRemaining()) {
-            hashes.add(stored.get());
+          while (stored.remaining() >= 2) {
+            long hash = stored.get();
+            long sequence = stored.get();
+            if (sequence == 0
+                || ImportUpload.mayHaveCommitted(
+                    client, name.substring(prefix.length()), sequence)) {
+              hashes.add(hash);
+            }
           }
         }
       }
@@ -131,11 +174,14 @@ final class CallLedger implements ChunkUploader.Listener, Closeable {
     }
   }
 
-  private static String formatPrefix(String scope) {
-    return PutRecords.computeDigest(scope.getBytes(UTF_8)) + "-";
-  }
-
-  private static long computeHash(Chunk chunk) {
-    return HexFormat.fromHexDigitsToLong(PutRecords.computeDigest(chunk.argumentsJson()));
+  private static String formatRanges(BitSet lines) {
+    List<String> ranges = new ArrayList<>();
+    int start = lines.nextSetBit(0);
+    while (start >= 0 && ranges.size() < MAX_LISTED_RANGES) {
+      int end = lines.nextClearBit(start);
+      ranges.add(end == start + 1 ? Integer.toString(start) : start + "-" + (end - 1));
+      start = lines.nextSetBit(end);
+    }
+    return String.join(", ", ranges) + (start < 0 ? "" : " and more");
   }
 }

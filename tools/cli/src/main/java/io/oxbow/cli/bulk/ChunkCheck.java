@@ -8,10 +8,10 @@ import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.Values;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -23,8 +23,12 @@ record ChunkCheck(RecordImportPlan plan, RecordSource source, StoredRecordCache 
   private static final int PARALLEL_CHUNK_COUNT = 64;
 
   /** {@code keys} are those of the chunk's rows. */
-  private record Rejection(
-      Chunk chunk, String partition, Set<String> keys, Map<String, ?> reason) {}
+  private record Result(
+      Chunk chunk,
+      String partition,
+      Set<String> keys,
+      List<RecordKey> readKeys,
+      Execution execution) {}
 
   /** Throws {@link InputException} for the first chunk that is rejected. */
   void checkChunks(ChunkSpool spool) throws IOException {
@@ -43,17 +47,39 @@ record ChunkCheck(RecordImportPlan plan, RecordSource source, StoredRecordCache 
     }
   }
 
-  /** Empties {@code batch}. The import's sessions give its chunks no order either. */
+  /** Empties {@code batch}. A chunk runs again if an earlier one has changed what it read. */
   private void executeBatch(List<Chunk> batch) {
-    for (Optional<Rejection> rejection : ParallelTasks.mapAll(batch, this::executeChunk)) {
-      if (rejection.isPresent()) {
-        throw createError(rejection.get());
+    Set<RecordKey> changedKeys = new HashSet<>();
+    List<Execution> unapplied = new ArrayList<>();
+    for (Result speculative : ParallelTasks.mapAll(batch, this::executeChunk)) {
+      Result result = speculative;
+      if (result.readKeys().stream().anyMatch(changedKeys::contains)) {
+        applyExecutions(unapplied);
+        result = executeChunk(result.chunk());
       }
+      Execution execution = result.execution();
+      byte[] reason = execution.getReason();
+      if (reason != null) {
+        throw createError(result, Values.toJavaMap(reason));
+      }
+      for (int index = 0; index < execution.getEffectCount(); index++) {
+        if (!changedKeys.add(execution.getEffectKey(index))) {
+          applyExecutions(unapplied);
+        }
+      }
+      unapplied.add(execution);
     }
+    applyExecutions(unapplied);
     batch.clear();
   }
 
-  private Optional<Rejection> executeChunk(Chunk chunk) {
+  /** Empties {@code executions}, no two of which change one key. */
+  private void applyExecutions(List<Execution> executions) {
+    ParallelTasks.runAll(executions, records::applyEffects);
+    executions.clear();
+  }
+
+  private Result executeChunk(Chunk chunk) {
     byte[] arguments = Values.fromJson(plan.formatArguments(chunk));
     Map<String, byte[]> fields = MapValues.splitMap(arguments);
     String partition =
@@ -63,22 +89,20 @@ record ChunkCheck(RecordImportPlan plan, RecordSource source, StoredRecordCache 
     records.prefetchRecords(
         keys.stream().map(key -> RecordKey.of(partition, key)).sorted().toList());
     CallValidator validator = plan.validator();
+    List<RecordKey> readKeys = new ArrayList<>();
     Execution execution =
         WriteExecutor.createForCommitGroup()
             .execute(
                 validator.getCatalog(),
                 validator.createWrite(chunk.lineNumber(), plan.getProcedure(), arguments),
-                records);
-    byte[] reason = execution.getReason();
-    if (reason != null) {
-      return Optional.of(new Rejection(chunk, partition, keys, Values.toJavaMap(reason)));
-    }
-    records.applyEffects(execution);
-    return Optional.empty();
+                key -> {
+                  readKeys.add(key);
+                  return records.read(key);
+                });
+    return new Result(chunk, partition, keys, readKeys, execution);
   }
 
-  private InputException createError(Rejection rejection) {
-    Map<String, ?> reason = rejection.reason();
+  private InputException createError(Result rejection, Map<String, ?> reason) {
     String cause =
         reason.get("message") + RecordImportPlan.getAdvice(String.valueOf(reason.get("code")));
     return reason.get("details") instanceof Map<?, ?> details

@@ -36,7 +36,7 @@ final class ChunkUploader {
   /** Called on any thread. */
   interface Listener {
     /** Precedes the first attempt to send {@code chunk}. */
-    default void onSending(Chunk chunk) {}
+    default void onSending(Chunk chunk, long sequence) {}
 
     void onCommitted(Chunk chunk, boolean isFromEarlierRun);
 
@@ -106,7 +106,7 @@ final class ChunkUploader {
     List<PendingChunk> remaining = batch;
     batch = new ArrayList<>();
     batchBytes = 0;
-    remaining.forEach(pending -> listener.onSending(pending.chunk()));
+    remaining.forEach(pending -> listener.onSending(pending.chunk(), pending.sequence()));
     inFlight =
         CompletableFuture.runAsync(
             () -> {

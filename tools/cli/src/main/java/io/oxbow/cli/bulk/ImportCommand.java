@@ -235,9 +235,10 @@ public final class ImportCommand implements Callable<Integer> {
       ImportReport report = readChunks(layout, plan, spool);
       String salt = ImportUpload.createSalt(plan, runName);
       String importId = spool.finishWriting(salt);
-      String ledgerScope = client.getStatus().clusterId() + " " + salt;
+      CallLedger.Scope ledgerScope =
+          new CallLedger.Scope(client.getStatus().clusterId() + " " + salt, plan);
       if (isNewImport(client, layout, plan, importId)) {
-        CallLedger.checkNoneRepeated(ledgerScope, importId, spool);
+        CallLedger.checkNoneRepeated(client, ledgerScope, importId, spool);
       }
       if (dryRun) {
         return printRows(createSource(file, layout), report.getRowCount(), "valid");

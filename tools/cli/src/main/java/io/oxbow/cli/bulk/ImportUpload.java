@@ -34,6 +34,21 @@ final class ImportUpload {
         .sum();
   }
 
+  /** Returns false if that call of an import of calls was rejected, or never arrived. */
+  static boolean mayHaveCommitted(OxbowClient client, String importId, long sequence) {
+    try {
+      return client
+          .getWrite(formatSession(importId + "-0", 1), sequence, Duration.ZERO)
+          .filter(write -> write.status() != WriteReply.Status.REJECTED)
+          .isPresent();
+    } catch (RefusedException e) {
+      if (e.hasCode(ErrorCode.EXPIRED)) {
+        return true;
+      }
+      throw e;
+    }
+  }
+
   /** Returns once every chunk has its verdict. */
   static void uploadChunks(
       Supplier<ClientOptions> optionsFactory,

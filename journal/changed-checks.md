@@ -97,3 +97,9 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 | `LinkTest.acceptsANodeThatWasAddedToTheTopologyOnline` | The new member speaks protocol 7, and is also refused with 6 | Members refuse the previous protocol from each other |
 | `CommitServiceTest.retryWithALowerRoleIsNotRefusedWhileItsFirstCopyIsForwarded` | It delays the forwarded first copy by 200 ms | It had relied on its seed for the retry's look-up to precede that copy's commit. In the other order the retry rightly gets the verdict |
 | The simulator's runs under faults | Seven in eight have witnesses and their faults, so every seed draws another run | A new mechanism |
+| `SearchTest.cutSiteGetsTheNextPalletIfAnotherTookTheOldest`, the tutorial's run in `JavaClientTest`, `check-warehouse.ts`, `indexes.py` | They expect the rejection of the one call, and unchanged later calls | A call [keeps its choice](choices.md) |
+| The checker's models of `reserve_oldest_pallet` and `book_next_slot` | A site's write gets its predicted choice if the model has that free | The same |
+| The simulator's `QueueConsumer` | Its checked calls use a copy of the procedure with `reselect`, and the index is registered first | They compare a range read with the order of the keys |
+| `CutoffRuleTest.supersededVersionIsRefusedUnlessItIsKeptOpen` | Closing the latest version has tests of its own | It is allowed now |
+| `RecoveryEnvironmentTest`'s redefinitions | They drop the index with `force` | A procedure uses it |
+| `FreightStore.assertRejected`, `WriteTest` | The first ignores `details.path`, and the second expects version 5 | New fields and formats |

@@ -132,10 +132,10 @@ def measure_cluster(cluster: Cluster, pallet_count: int, tail_length: int) -> No
         cluster.run_command("index", "drop", "by_location")
     cluster.run_command("index", "register", "--freight")
     reservation = create_call("reserve_oldest_pallet", sku="A", holder="ana")
-    # An older pallet changes the result of every write of the second tail.
+    # An older pallet commits before the second tail, whose writes must keep their pallets.
     for name, phantoms, last_index in (
         ("reservations", range(0), tail_length - 1),
-        ("reservations-with-phantom", range(-1, 0), 2 * tail_length - 2),
+        ("reservations-with-phantom", range(-1, 0), 2 * tail_length - 1),
     ):
         verdict = measure_tail(cluster, name, iter([reservation] * tail_length), phantoms)
         if verdict["result"] != {"pallet_id": f"P{last_index}"}:

@@ -32,11 +32,13 @@ import org.jspecify.annotations.Nullable;
 public final class FreightPack {
   /**
    * In the order of registration. An upgrade is not atomic, so whatever protects a holding or a
-   * marker precedes the procedures that create one.
+   * marker precedes the procedures that create one. A scheduled procedure precedes its callers.
    */
   public static final List<String> PROCEDURE_NAMES =
       List.of(
           "stock_rule",
+          "expire_reservation",
+          "announce_expiry",
           "reservation_rule",
           "pallet_rule",
           "booking_rule",
@@ -52,8 +54,6 @@ public final class FreightPack {
           "config_rule",
           "release_stock",
           "pick_stock",
-          "expire_reservation",
-          "announce_expiry",
           "create_pallet",
           "move_pallet",
           "release_pallet",

@@ -296,9 +296,10 @@ final class FreightStore {
     Execution execution = execute(procedure, fields);
     assertThat(execution.getOutcome()).as("%s", execution).isEqualTo(Outcome.CONFLICT);
     assertThat(execution.getEffectCount()).isZero();
-    assertThat(Values.toJavaMap(execution.getReason()))
-        .containsEntry("code", code)
-        .containsEntry("details", parseJson(details));
+    Map<String, Object> reason = Values.toJavaMap(execution.getReason());
+    // The path of an evaluation error changes with the layout of the definition.
+    ((Map<?, ?>) reason.get("details")).remove("path");
+    assertThat(reason).containsEntry("code", code).containsEntry("details", parseJson(details));
   }
 
   Map<String, Object> getRecord(String partition, String key) {

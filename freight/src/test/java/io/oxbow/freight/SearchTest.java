@@ -43,17 +43,85 @@ final class SearchTest {
     store.assertResult("reserve_oldest_pallet", RESERVE, Outcome.APPLIED, "{'pallet_id': 'P2'}");
   }
 
-  @Test
-  void cutSiteGetsTheNextPalletIfAnotherTookTheOldest() throws WriteRefusedException {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          claim_pallet | 'pallet_id': 'P1', 'holder': 'quality'                             | pallet_held
+          move_pallet  | 'pallet_id': 'P1', 'from': 'yard', 'to': 'x', 'to_partition': 'region' | unknown_pallet
+          put_records  | 'records': {'pallet/P1': {'location': 'yard', 'holder': null}}      | choice_unavailable
+          create_pallet | 'pallet_id': 'P0', 'location': 'yard', 'sku': 'A'                  | APPLIED
+          """)
+  void foreignChangeAffectsOnlyTheReservationOfItsPallet(
+      String procedure, String fields, String firstVerdict) throws WriteRefusedException {
     store.registerPalletIndex();
-    store.assertApplied("create_pallet", "'pallet_id': 'P1', 'location': 'yard', 'sku': 'A'");
+    for (int index = 1; index <= 4; index++) {
+      createPallet("P" + index, "A", "2027-01-01T00:00:00Z");
+    }
+    FreightStore cut = store.cutSite("second");
+    for (int index = 1; index <= 3; index++) {
+      cut.assertApplied("reserve_oldest_pallet", "'sku': 'A', 'holder': 'order-" + index + "'");
+    }
+    store.connectCaller("site", Role.ADMIN).assertApplied(procedure, fields);
+
+    assertThat(store.commitWrites(cut)).containsExactly(firstVerdict, "APPLIED", "APPLIED");
+    assertThat(store.getRecord("site", "pallet/P2")).containsEntry("holder", "order-2");
+    assertThat(store.getRecord("site", "pallet/P3")).containsEntry("holder", "order-3");
+    assertThat(store.getRecord("site", "pallet/P4")).containsEntry("holder", null);
+  }
+
+  @Test
+  void callWithoutAPredictedPalletChoosesAtItsCommit() throws WriteRefusedException {
+    store.registerPalletIndex();
+    FreightStore cut = store.cutSite("second");
+    cut.assertVerdict("reserve_oldest_pallet", RESERVE, "no_free_pallet");
+    cut.deferCall("reserve_oldest_pallet", RESERVE);
+    createPallet("P1", "A", "2027-01-01T00:00:00Z");
+    createPallet("P2", "A", "2027-01-01T00:00:00Z");
+
+    assertThat(store.commitWrites(cut)).containsExactly("APPLIED", "APPLIED");
+  }
+
+  @Test
+  void retryOfALostPalletChoosesAgain() throws WriteRefusedException {
+    store.registerPalletIndex();
+    createPallet("P1", "A", "2027-01-01T00:00:00Z");
     createPallet("P2", "A", "2027-01-01T00:00:00Z");
     FreightStore cut = store.cutSite("second");
-    cut.assertResult("reserve_oldest_pallet", RESERVE, Outcome.APPLIED, "{'pallet_id': 'P1'}");
+    cut.assertApplied("reserve_oldest_pallet", RESERVE);
     store.assertApplied("reserve_oldest_pallet", RESERVE);
+    assertThat(store.commitWrites(cut)).containsExactly("pallet_held");
 
-    assertThat(store.commitWrites(cut)).containsExactly("APPLIED");
+    store.connectCaller("second", Role.SUPERVISOR).retryLastWrite(cut);
     assertThat(store.getRecord("site", "pallet/P2")).containsEntry("holder_site", "second");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          book_next_slot | 'booking_id': 'x', 'minutes': 5, 'earliest_start': '2027-03-01T22:00:00Z', 'latest_end': '2027-03-02T01:00:00Z' | dock_unavailable | APPLIED
+          cancel_booking | 'booking_id': 'b0' | APPLIED      | APPLIED
+          set_docks      | 'docks': ['D2']    | unknown_dock | unknown_dock
+          """)
+  void bookingKeepsItsPredictedSlotOrIsRejected(
+      String procedure, String fields, String firstVerdict, String secondVerdict)
+      throws WriteRefusedException {
+    FreightStore supervisor = store.connectCaller("site", Role.SUPERVISOR);
+    supervisor.assertApplied("set_docks", "'docks': ['D1']");
+    assertSlot("b0", 30, "D1", "01T22:00", "01T22:30");
+    FreightStore cut = store.cutSite("second");
+    cut.assertApplied("book_next_slot", WINDOW + "'booking_id': 'b1', 'minutes': 30");
+    cut.assertApplied("book_next_slot", WINDOW + "'booking_id': 'b2', 'minutes': 30");
+    supervisor.assertApplied(procedure, fields);
+
+    assertThat(store.commitWrites(cut)).containsExactly(firstVerdict, secondVerdict);
+    assertThat(store.getRecord("site", "booking/b2"))
+        .isEqualTo(secondVerdict.equals("APPLIED") ? cut.getRecord("site", "booking/b2") : null);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.FeatureVersion;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Role;
@@ -226,9 +227,16 @@ class UpgradeTest {
   }
 
   /** Returns a scanner at a site that knows the new pack. */
+  private void finalizeUpgrade() throws Exception {
+    headquarters.executeRequest(
+        WriteRequest.createCall(
+            "upgrade", 1, FeatureVersion.FINALIZE_PROCEDURE, Map.of("feature_version", 2)));
+  }
+
   private FreightStore registerPack() throws Exception {
+    finalizeUpgrade();
     for (WriteRequest request : FreightPack.getRegistrationRequests()) {
-      headquarters.executeRequest(request);
+      assertThat(headquarters.executeRequest(request).isSuccess()).isTrue();
     }
     return headquarters.connectCaller("site", Role.SCANNER);
   }

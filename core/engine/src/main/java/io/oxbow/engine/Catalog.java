@@ -3,6 +3,7 @@ package io.oxbow.engine;
 import io.oxbow.engine.procedure.Footprint;
 import io.oxbow.engine.value.ValueNode;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code feature_version}: the {@link FeatureVersion}.
  *   <li>{@code site/NAME} and {@code retired_site/NAME}: a {@link SiteRecord}.
  *   <li>{@code procedure/NAME/VERSION}: a {@link ProcedureRecord}.
- *   <li>{@code procedure_state/NAME/VERSION}: the {@link VersionState} of a superseded version.
+ *   <li>{@code procedure_state/NAME/VERSION}: the {@link VersionState} of a superseded or closed
+ *       version.
  *   <li>{@code index/NAME}: an {@link IndexRecord}.
  *   <li>{@code revocation/credential/ID} and {@code revocation/principal/NAME}: a {@link
  *       Revocation}.
@@ -63,7 +65,7 @@ public final class Catalog {
   private final NameIndex<NavigableMap<Integer, ProcedureRecord>> procedureVersions;
   private final List<ProcedureRecord> latestProcedures;
   private final List<IndexRecord> maintainedIndexes;
-  private final NameIndex<VersionState[]> supersededVersions;
+  private final NameIndex<VersionState[]> versionStates;
   private final NameIndex<Revocation> revokedCredentials;
   private final NameIndex<Revocation> revokedPrincipals;
   private final Map<String, List<SiteRecord>> sitesByReplicaSet;
@@ -95,7 +97,7 @@ public final class Catalog {
     revokedCredentials = new NameIndex<>(records.revokedCredentials);
     revokedPrincipals = new NameIndex<>(records.revokedPrincipals);
     Map<String, VersionState[]> states = records.collectVersionStates(versions);
-    supersededVersions = new NameIndex<>(states);
+    versionStates = new NameIndex<>(states);
     fleetCutoffCsn =
         LongStream.concat(
                 states.values().stream()
@@ -245,6 +247,10 @@ public final class Catalog {
     return latestProcedures;
   }
 
+  Collection<ProcedureRecord> listProcedureVersions() {
+    return records.procedures.values();
+  }
+
   /** Returns the indexes in every state, ordered by name. */
   public List<IndexRecord> getIndexes() {
     return List.copyOf(records.indexes.values());
@@ -348,19 +354,23 @@ public final class Catalog {
 
   /** Returns whether nodes accept new writes for a registered version of a procedure. */
   public boolean isVersionOpen(String name, int version) {
-    return selectState(supersededVersions.get(name), version).isOpen();
+    return getVersionState(name, version).isOpen();
+  }
+
+  VersionState getVersionState(String name, int version) {
+    return selectState(versionStates.get(name), version);
   }
 
   VersionState getVersionState(Write write) {
     return selectState(
-        supersededVersions.get(write.getBuffer(), write.procedureStart, write.procedureEnd),
+        versionStates.get(write.getBuffer(), write.procedureStart, write.procedureEnd),
         write.getProcedureVersion());
   }
 
-  private static VersionState selectState(VersionState @Nullable [] superseded, int version) {
-    return superseded == null || version < 1 || version > superseded.length
+  private static VersionState selectState(VersionState @Nullable [] states, int version) {
+    return states == null || version < 1 || version > states.length
         ? VersionState.OPEN
-        : superseded[version - 1];
+        : states[version - 1];
   }
 
   public boolean isRevoked(Caller caller) {
@@ -482,14 +492,16 @@ public final class Catalog {
       return new Catalog(copy());
     }
 
-    /** Returns the states of each procedure's superseded versions, from version 1. */
+    /** Returns the states of each procedure's versions from 1. A latest one may be left out. */
     private Map<String, VersionState[]> collectVersionStates(
         Map<String, NavigableMap<Integer, ProcedureRecord>> versionsByName) {
       Map<String, VersionState[]> statesByName = new TreeMap<>();
       versionsByName.forEach(
           (name, versions) -> {
-            VersionState[] states = new VersionState[versions.lastKey() - 1];
-            Arrays.setAll(states, index -> getSupersededState(name, index + 1));
+            int latest = versions.lastKey();
+            VersionState[] states =
+                new VersionState[getStoredState(name, latest).wasLatest() ? latest : latest - 1];
+            Arrays.setAll(states, index -> getStoredState(name, index + 1));
             if (states.length > 0) {
               statesByName.put(name, states);
             }
@@ -498,10 +510,10 @@ public final class Catalog {
     }
 
     /** A version that release 0.1.0 superseded has no record, and its successor closed it. */
-    private VersionState getSupersededState(String name, int version) {
+    private VersionState getStoredState(String name, int version) {
       long successorCsn = procedureCsns.getOrDefault(name + "/" + (version + 1), 0L);
       return versionStates.getOrDefault(
-          name + "/" + version, new VersionState(successorCsn, false));
+          name + "/" + version, new VersionState(successorCsn, false, false));
     }
 
     private Builder copy() {

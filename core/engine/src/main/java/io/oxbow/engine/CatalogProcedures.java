@@ -82,7 +82,18 @@ final class CatalogProcedures {
         version++;
       }
       byte[] program = write.getProgram();
-      Procedure.link(program);
+      Procedure procedure = Procedure.link(program);
+      if (procedure.getFormatVersion() > Procedure.PREVIOUS_FORMAT_VERSION
+          && !catalog.isUpgradeFinalized()) {
+        return FeatureVersion.createConflict("procedure '" + name + "'");
+      }
+      Execution rejection =
+          write.hasFeature(WriteFeature.CHECKED_REFERENCES)
+              ? CatalogReferences.findMissingReference(catalog, name, procedure)
+              : null;
+      if (rejection != null) {
+        return rejection;
+      }
       byte[] record =
           Values.fromJava(
               Map.of(
@@ -98,7 +109,7 @@ final class CatalogProcedures {
       ProcedureRecord.decode(record);
       SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
       effects.put(ProcedureRecord.createKey(name, version), record);
-      if (latest != null && !isVersion1(write)) {
+      if (latest != null && !isVersion1(write) && catalog.isVersionOpen(name, latest.version())) {
         boolean isOpen = arguments.getField("keep_previous_open").withDefault(false).getBoolean();
         effects.put(VersionState.createKey(name, latest.version()), VersionState.encode(isOpen));
       }
@@ -110,7 +121,7 @@ final class CatalogProcedures {
     }
   }
 
-  /** Opens or closes a superseded version of a procedure. */
+  /** Opens or closes a version of a procedure. */
   static final class SetVersionState extends CatalogProcedure {
     private final boolean isOpen;
 
@@ -128,7 +139,8 @@ final class CatalogProcedures {
       ValueNode arguments = decodeArguments(write);
       String name = arguments.getField("name").getString();
       int version = (int) arguments.getField("version").getLong(1, Integer.MAX_VALUE);
-      if (catalog.getProcedure(name, version) == null) {
+      ProcedureRecord record = catalog.getProcedure(name, version);
+      if (record == null) {
         return Execution.createConflict(
             WriteValidator.UNKNOWN_PROCEDURE,
             "procedure '" + name + "' has no version " + version,
@@ -137,7 +149,13 @@ final class CatalogProcedures {
       if (catalog.isVersionOpen(name, version) == isOpen) {
         return Execution.NO_CHANGE;
       }
-      if (!catalog.isSuperseded(name, version)) {
+      // The latest version of a rule or a scheduled call would run whatever its state.
+      boolean isClosable =
+          write.hasFeature(WriteFeature.CLOSABLE_LATEST_VERSION)
+              && record.procedure().getRule() == null
+              && !record.procedure().isOnlyScheduled();
+      boolean closesLatest = !isOpen && !catalog.isSuperseded(name, version);
+      if (closesLatest && !isClosable) {
         return Execution.createConflict(
             "latest_version",
             "version "
@@ -148,7 +166,9 @@ final class CatalogProcedures {
             Map.of());
       }
       return Execution.createApplied(
-          null, VersionState.createKey(name, version), VersionState.encode(isOpen));
+          null,
+          VersionState.createKey(name, version),
+          closesLatest ? VersionState.encodeClosedLatest() : VersionState.encode(isOpen));
     }
   }
 

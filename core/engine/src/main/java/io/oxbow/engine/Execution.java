@@ -34,11 +34,12 @@ public final class Execution {
   private final byte[][] values;
   private final List<ExceptionCause> causes;
   private final byte @Nullable [] observed;
+  private final byte @Nullable [] choice;
 
   /** Takes ownership of the arrays. A null in {@code values} is a deletion. */
   public Execution(
       Outcome outcome, byte @Nullable [] resultOrReason, RecordKey[] keys, byte[][] values) {
-    this(outcome, resultOrReason, keys, values, List.of(), null);
+    this(outcome, resultOrReason, keys, values, List.of(), null, null);
   }
 
   private Execution(
@@ -47,13 +48,15 @@ public final class Execution {
       RecordKey[] keys,
       byte[][] values,
       List<ExceptionCause> causes,
-      byte @Nullable [] observed) {
+      byte @Nullable [] observed,
+      byte @Nullable [] choice) {
     this.outcome = outcome;
     this.resultOrReason = resultOrReason;
     this.keys = keys;
     this.values = values;
     this.causes = causes;
     this.observed = observed;
+    this.choice = choice;
   }
 
   /** Creates an applied or merged execution. A null value in {@code effects} is a deletion. */
@@ -98,7 +101,8 @@ public final class Execution {
   Execution withCauses(List<ExceptionCause> addedCauses) {
     List<ExceptionCause> extended = new ArrayList<>(causes);
     extended.addAll(addedCauses);
-    return new Execution(outcome, resultOrReason, keys, values, List.copyOf(extended), observed);
+    return new Execution(
+        outcome, resultOrReason, keys, values, List.copyOf(extended), observed, choice);
   }
 
   /** Returns a copy that also puts {@code value}, unless it has an effect on {@code key}. */
@@ -110,13 +114,13 @@ public final class Execution {
     byte[][] allValues = Arrays.copyOf(values, keys.length + 1);
     allKeys[keys.length] = key;
     allValues[keys.length] = value;
-    return new Execution(outcome, resultOrReason, allKeys, allValues, causes, observed);
+    return new Execution(outcome, resultOrReason, allKeys, allValues, causes, observed, choice);
   }
 
   Execution withEffects(SequencedMap<RecordKey, byte @Nullable []> effects) {
     RecordKey[] newKeys = effects.keySet().toArray(NO_KEYS);
     byte[][] newValues = effects.values().toArray(NO_VALUES);
-    return new Execution(outcome, resultOrReason, newKeys, newValues, causes, observed);
+    return new Execution(outcome, resultOrReason, newKeys, newValues, causes, observed, choice);
   }
 
   SequencedMap<RecordKey, byte @Nullable []> copyEffects() {
@@ -128,12 +132,26 @@ public final class Execution {
   }
 
   Execution withObserved(byte[] observedValues) {
-    return new Execution(outcome, resultOrReason, keys, values, causes, observedValues);
+    return new Execution(outcome, resultOrReason, keys, values, causes, observedValues, choice);
   }
 
   /** Returns what a write's first execution observed, which is stored with its prediction. */
   byte @Nullable [] getObserved() {
     return observed;
+  }
+
+  Execution withChoice(byte[] newChoice) {
+    return new Execution(outcome, resultOrReason, keys, values, causes, observed, newChoice);
+  }
+
+  /** Returns the {@link WriteExtension#CHOICE} that a write's first execution made, if any. */
+  byte @Nullable [] getChoice() {
+    return choice;
+  }
+
+  /** Returns whether the outcome is applied or merged. */
+  public boolean isSuccess() {
+    return outcome == Outcome.APPLIED || outcome == Outcome.MERGED;
   }
 
   public List<ExceptionCause> getCauses() {

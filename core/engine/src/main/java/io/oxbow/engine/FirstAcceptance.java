@@ -15,10 +15,22 @@ import org.jspecify.annotations.Nullable;
  * as the first, whichever of them commits.
  *
  * @param observed an encoded list, or null if the node observed nothing
+ * @param choice the write's {@link WriteExtension#CHOICE}, or null
  */
 public record FirstAcceptance(
-    String site, int procedureVersion, boolean wasDeferred, byte @Nullable [] observed) {
-  private static final int FORMAT_VERSION = 1;
+    String site,
+    int procedureVersion,
+    boolean wasDeferred,
+    byte @Nullable [] observed,
+    byte @Nullable [] choice) {
+  /** Version 2 adds the choice. Without one the text has version 1, which release 0.6.0 reads. */
+  private static final int FORMAT_VERSION = 2;
+
+  /** Creates the facts for a write that makes its own choice. */
+  public FirstAcceptance(
+      String site, int procedureVersion, boolean wasDeferred, byte @Nullable [] observed) {
+    this(site, procedureVersion, wasDeferred, observed, null);
+  }
 
   /** Returns null if a copy of {@code accepted}, a write with its prediction, needs nothing. */
   public static @Nullable FirstAcceptance fromWrite(Write accepted) {
@@ -28,7 +40,11 @@ public record FirstAcceptance(
     return observed == null && !accepted.mayChangeRecords()
         ? null
         : new FirstAcceptance(
-            accepted.getFirstSite(), accepted.getProcedureVersion(), wasDeferred, observed);
+            accepted.getFirstSite(),
+            accepted.getProcedureVersion(),
+            wasDeferred,
+            observed,
+            accepted.findExtension(WriteExtension.CHOICE));
   }
 
   /** Parses a client's text, or throws {@link MalformedDataException}. */
@@ -39,13 +55,18 @@ public record FirstAcceptance(
     } catch (IllegalArgumentException e) {
       throw new MalformedDataException("the text is not base64url", e);
     }
-    var _ = input.readVersion(FORMAT_VERSION, "observations");
+    int formatVersion = input.readVersion(FORMAT_VERSION, "observations");
     String site = input.readString();
     int procedureVersion = (int) input.readVarint();
     boolean wasDeferred = input.readByte() != 0;
     byte[] observed = input.readBytes();
+    byte[] choice = formatVersion == 1 ? null : input.readBytes();
+    if (choice != null && choice.length > ExecutionLimits.MAX_RESULT_BYTES) {
+      throw new MalformedDataException(
+          "the choice exceeds " + ExecutionLimits.MAX_RESULT_BYTES + " bytes");
+    }
     if (observed.length == 0) {
-      return new FirstAcceptance(site, procedureVersion, wasDeferred, null);
+      return new FirstAcceptance(site, procedureVersion, wasDeferred, null, choice);
     }
     Values.validate(observed);
     if (observed[0] != Encoding.LIST
@@ -53,16 +74,19 @@ public record FirstAcceptance(
       throw new MalformedDataException(
           "the values are not a list of at most " + ExecutionLimits.MAX_RESULT_BYTES + " bytes");
     }
-    return new FirstAcceptance(site, procedureVersion, wasDeferred, observed);
+    return new FirstAcceptance(site, procedureVersion, wasDeferred, observed, choice);
   }
 
   public String encode() {
     ByteWriter output = new ByteWriter(32);
-    output.writeByte(FORMAT_VERSION);
+    output.writeByte(choice == null ? 1 : FORMAT_VERSION);
     output.writeString(site);
     output.writeVarint(procedureVersion);
     output.writeByte(wasDeferred ? 1 : 0);
     output.writeBytes(observed == null ? new byte[0] : observed);
+    if (choice != null) {
+      output.writeBytes(choice);
+    }
     return Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
   }
 
@@ -75,8 +99,12 @@ public record FirstAcceptance(
     boolean isSiteValid =
         catalog.getSite(site) != null && (copy.getRetry() != null || caller.isValidAt(site));
     Write marked = copy.withFirstCopy(isSiteValid ? site : copy.getSite(), wasDeferred);
-    return observed == null || procedureVersion != copy.getProcedureVersion()
+    if (procedureVersion != copy.getProcedureVersion()) {
+      return marked;
+    }
+    marked = observed == null ? marked : marked.withObserved(observed);
+    return choice == null || !copy.hasFeature(WriteFeature.CHOICES)
         ? marked
-        : marked.withObserved(observed);
+        : marked.withExtension(WriteExtension.CHOICE, choice);
   }
 }

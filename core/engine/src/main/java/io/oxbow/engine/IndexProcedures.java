@@ -67,19 +67,32 @@ final class IndexProcedures {
   /** Makes an index unusable, and starts to delete its entries. */
   static final class DropIndex extends CatalogProcedures.CatalogProcedure {
     DropIndex() {
-      super("drop_index", "{\"name\": \"name\"}");
+      super(
+          "drop_index",
+          """
+          {"name": "name", "force": {"type": "bool", "optional": true}}
+          """);
     }
 
     @Override
     Execution execute(Catalog catalog, Write write, RecordReader reader) {
-      String name = decodeArguments(write).getField("name").getString();
+      ValueNode arguments = decodeArguments(write);
+      String name = arguments.getField("name").getString();
       IndexRecord index = catalog.getIndex(name);
       if (index == null) {
         return Execution.createConflict(
             "unknown_index", "index '" + name + "' is not registered", Map.of());
       }
-      return index.state() == IndexRecord.State.DROPPING
-          ? Execution.NO_CHANGE
+      if (index.state() == IndexRecord.State.DROPPING) {
+        return Execution.NO_CHANGE;
+      }
+      Execution rejection =
+          write.hasFeature(WriteFeature.CHECKED_REFERENCES)
+                  && !arguments.getField("force").withDefault(false).getBoolean()
+              ? CatalogReferences.findIndexUse(catalog, name, reader)
+              : null;
+      return rejection != null
+          ? rejection
           : Execution.createApplied(null, IndexRecord.createKey(name), index.encodeDrop());
     }
   }

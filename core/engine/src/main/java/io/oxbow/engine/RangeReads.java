@@ -8,10 +8,15 @@ import io.oxbow.engine.expression.RecordAccess;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.Values;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The functions {@code scan} and {@code lookup}. Each lists keys through the {@link RecordReader},
@@ -28,10 +33,44 @@ final class RangeReads {
 
   private final Frame frame;
   private final RecordAccess records;
+  private final WriteContext context;
 
-  RangeReads(Frame frame, RecordAccess records) {
+  /** The records that the range reads have returned, apart from those of an observation. */
+  private final SequencedMap<RecordKey, String> returnedIdsByKey = new LinkedHashMap<>();
+
+  private boolean isTruncated;
+  private @Nullable RangeChoice preferredChoice;
+
+  /** Created on first use, since it has a {@link Transaction} of its own. */
+  private @Nullable IndexMaintainer maintainer;
+
+  RangeReads(Frame frame, RecordAccess records, WriteContext context) {
     this.frame = frame;
     this.records = records;
+    this.context = context;
+  }
+
+  void reset() {
+    if (!returnedIdsByKey.isEmpty()) {
+      returnedIdsByKey.clear();
+    }
+    isTruncated = false;
+    preferredChoice = null;
+  }
+
+  /**
+   * Until the next reset, each range read lists the records of {@code choice} first, if they are in
+   * its range. The reader must return whole records.
+   */
+  void preferChoice(RangeChoice choice) {
+    preferredChoice = choice;
+  }
+
+  /** Returns what {@code execution}, the current one, selected, or null if it had no candidate. */
+  @Nullable RangeChoice findChoice(Execution execution) {
+    return returnedIdsByKey.isEmpty() || execution.getOutcome() == Outcome.CONFLICT
+        ? null
+        : RangeChoice.fromExecution(execution, returnedIdsByKey, isTruncated);
   }
 
   int scanRecords(RecordReader reader, int partition, int prefix, int limit) {
@@ -40,7 +79,7 @@ final class RangeReads {
     if (start.getKeyBytes().length > RecordKey.MAX_KEY_BYTES) {
       throw new EvaluationException("prefix exceeds " + RecordKey.MAX_KEY_BYTES + " bytes");
     }
-    return appendRecords(partition, keyPrefix, listKeys(reader, start, limit));
+    return appendRecords(partition, start, listKeys(reader, start, limit), limit, (_, _) -> true);
   }
 
   int lookUpRecords(
@@ -58,7 +97,20 @@ final class RangeReads {
     for (RecordKey entryKey : listKeys(reader, start, limit)) {
       keys.add(IndexEntries.getRecordKey(index, entryKey));
     }
-    return appendRecords(partition, index.prefix(), keys);
+    return appendRecords(
+        partition,
+        RecordKey.of(frame.getString(partition), index.prefix()),
+        keys,
+        limit,
+        (key, record) -> hasEntry(index, start, key, frame.copyValue(record)));
+  }
+
+  private boolean hasEntry(IndexRecord index, RecordKey entryPrefix, RecordKey key, byte[] record) {
+    maintainer = maintainer == null ? new IndexMaintainer() : maintainer;
+    long startSteps = maintainer.getTotalCostSteps();
+    RecordKey entryKey = maintainer.computeEntryKey(index, key, record, _ -> null);
+    frame.chargeSteps((int) (maintainer.getTotalCostSteps() - startSteps));
+    return entryKey != null && entryKey.startsWith(entryPrefix);
   }
 
   /**
@@ -89,9 +141,27 @@ final class RangeReads {
     return reader.listKeys(prefix, prefix.appendByte(IndexEntries.KEY_PREFIX), (int) count);
   }
 
-  /** Appends the list of {@code {id, key, value}}, where {@code id} lacks {@code keyPrefix}. */
-  private int appendRecords(int partition, String keyPrefix, List<RecordKey> keys) {
-    int prefixLength = keyPrefix.getBytes(StandardCharsets.UTF_8).length;
+  /**
+   * Appends the list of {@code {id, key, value}}, where {@code id} is the key without {@code
+   * prefix}.
+   *
+   * @param isInRange tests a record under {@code prefix}, given its key and its reference
+   */
+  private int appendRecords(
+      int partition,
+      RecordKey prefix,
+      List<RecordKey> firstKeys,
+      int limit,
+      BiPredicate<RecordKey, Integer> isInRange) {
+    SequencedSet<RecordKey> orderedKeys = listPreferredKeys(partition, prefix, isInRange);
+    orderedKeys.addAll(firstKeys);
+    List<RecordKey> keys = orderedKeys.stream().limit(frame.getInt(limit)).toList();
+    int prefixLength = prefix.getKeyBytes().length;
+    if (!context.isObserving()) {
+      int idStart = prefix.getKey().length();
+      keys.forEach(key -> returnedIdsByKey.putIfAbsent(key, key.getKey().substring(idStart)));
+      isTruncated |= keys.size() == frame.getInt(limit);
+    }
     int listBase = frame.getStackSize();
     for (RecordKey key : keys) {
       byte[] keyBytes = key.getKeyBytes();
@@ -104,6 +174,21 @@ final class RangeReads {
       frame.push(frame.popContainer(Encoding.MAP, mapBase));
     }
     return frame.popContainer(Encoding.LIST, listBase);
+  }
+
+  private SequencedSet<RecordKey> listPreferredKeys(
+      int partition, RecordKey prefix, BiPredicate<RecordKey, Integer> isInRange) {
+    SequencedSet<RecordKey> keys = new LinkedHashSet<>();
+    for (RecordKey key : preferredChoice == null ? List.<RecordKey>of() : preferredChoice.keys()) {
+      frame.chargeSteps(1);
+      if (key.startsWith(prefix)) {
+        int record = records.read(partition, frame.appendString(key.getKeyBytes()));
+        if (record != Frame.NULL && isInRange.test(key, record)) {
+          keys.add(key);
+        }
+      }
+    }
+    return keys;
   }
 
   private void pushField(byte[] name, int value) {

@@ -110,11 +110,13 @@ final class RecordRules implements RecordReader {
     try {
       return transaction.runProcedure(rule);
     } catch (EvaluationException e) {
+      Map<String, String> details = new HashMap<>(e.getDetails());
+      details.putAll(Map.of("partition", key.getPartition(), "key", key.getKey()));
       return Execution.createConflict(
           e.getCode(),
           "the record rule of %s in %s failed: %s"
               .formatted(key.getKey(), key.getPartition(), e.getMessage()),
-          Map.of("partition", key.getPartition(), "key", key.getKey()));
+          details);
     }
   }
 

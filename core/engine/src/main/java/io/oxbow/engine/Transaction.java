@@ -97,7 +97,7 @@ final class Transaction implements RecordAccess {
   Transaction(WriteContext context) {
     this.context = context;
     frame = new Frame(this, context);
-    rangeReads = new RangeReads(frame, this);
+    rangeReads = new RangeReads(frame, this, context);
   }
 
   WriteContext getContext() {
@@ -106,6 +106,10 @@ final class Transaction implements RecordAccess {
 
   Frame getFrame() {
     return frame;
+  }
+
+  RangeReads getRangeReads() {
+    return rangeReads;
   }
 
   /** Returns the site whose rights apply, or null for headquarters. */
@@ -136,6 +140,7 @@ final class Transaction implements RecordAccess {
     entriesByKey.clear();
     hashesEntries = false;
     writtenCount = 0;
+    rangeReads.reset();
     rangeReadCount = 0;
     rangePartitions.clear();
     observedRangePartitions.clear();
@@ -146,7 +151,12 @@ final class Transaction implements RecordAccess {
   /** Runs the body of {@code procedure}, whose arguments are bound. */
   Execution runProcedure(Procedure procedure) {
     hashesEntries = procedure.hasFeature(ProgramFeature.HASHED_ENTRIES);
-    Completion completion = procedure.run(frame);
+    Completion completion;
+    try {
+      completion = procedure.run(frame);
+    } catch (EvaluationException e) {
+      throw context.hasFeature(WriteFeature.ERROR_LOCATIONS) ? locateError(procedure, e) : e;
+    }
     frame.checkColdCost();
     return switch (completion) {
       case APPLIED -> createExecution(Outcome.APPLIED, procedure.getOutput(frame));
@@ -156,6 +166,14 @@ final class Transaction implements RecordAccess {
           throw new AbortException(
               WriteExecutor.MALFORMED_WRITE, "program ended without an outcome");
     };
+  }
+
+  private EvaluationException locateError(Procedure procedure, EvaluationException error) {
+    ErrorLocator locator = new ErrorLocator(frame, error);
+    for (int index = 0; index < entryCount; index++) {
+      locator.addRecord(entries[index].recordKey, entries[index].value);
+    }
+    return locator.createError(procedure.findPath(error));
   }
 
   /** Runs the body like {@link #runProcedure}, and prepares {@link #findCounterRange}. */
@@ -473,6 +491,7 @@ final class Transaction implements RecordAccess {
     entry.key = key;
     entry.isWritten = false;
     entry.isOnlyObserved = true;
+    entry.value = Frame.NULL;
     entry.recordKey = recordKey;
     return entry;
   }

@@ -5,14 +5,15 @@ import io.oxbow.engine.value.Values;
 import java.util.Map;
 
 /**
- * Whether a procedure version takes new writes. The latest version always does.
+ * Whether a procedure version takes new writes.
  *
  * @param cutoffCsn the CSN that closed the version, or {@link Long#MAX_VALUE} while it is open
  * @param listsLateWrites whether a write that runs after the closing is listed. False for a version
  *     that release 0.1.0 superseded, whose logged commands must replay with the same effects
+ * @param wasLatest whether it was closed as the latest version. Any other state needs a successor
  */
-record VersionState(long cutoffCsn, boolean listsLateWrites) {
-  static final VersionState OPEN = new VersionState(Long.MAX_VALUE, false);
+record VersionState(long cutoffCsn, boolean listsLateWrites, boolean wasLatest) {
+  static final VersionState OPEN = new VersionState(Long.MAX_VALUE, false, false);
 
   boolean isOpen() {
     return cutoffCsn == Long.MAX_VALUE;
@@ -26,9 +27,14 @@ record VersionState(long cutoffCsn, boolean listsLateWrites) {
     return Values.fromJava(Map.of("open", isOpen));
   }
 
+  static byte[] encodeClosedLatest() {
+    return Values.fromJava(Map.of("open", false, "latest", true));
+  }
+
   static VersionState decode(byte[] value, long version) {
-    return ValueNode.decode("state", value).getField("open").getBoolean()
+    ValueNode state = ValueNode.decode("state", value);
+    return state.getField("open").getBoolean()
         ? OPEN
-        : new VersionState(version, true);
+        : new VersionState(version, true, state.hasField("latest"));
   }
 }

@@ -294,7 +294,7 @@ public final class Write {
     return ByteHashing.computeHash(writer.getBuffer(), 0, writer.getLength());
   }
 
-  /** Returns a copy that records what {@code execution} observed, and what the client is told. */
+  /** Returns a copy that has what {@code execution} observed and chose, and what it predicts. */
   public Write withPrediction(Execution execution) {
     byte[] payload =
         switch (execution.getOutcome()) {
@@ -302,7 +302,10 @@ public final class Write {
           case CONFLICT -> isRejectOnPredictedConflict() ? execution.getReason() : null;
           case DEFERRED -> null;
         };
-    return copyWith(execution.getObserved(), execution.getOutcome().getCode() + 1, payload);
+    Write predicted =
+        copyWith(execution.getObserved(), execution.getOutcome().getCode() + 1, payload);
+    byte[] choice = execution.getChoice();
+    return choice == null ? predicted : predicted.withExtension(WriteExtension.CHOICE, choice);
   }
 
   /** Returns a copy with {@code observed}, a canonical value. This write must have none yet. */

@@ -8,8 +8,10 @@ import io.oxbow.engine.expression.Frame;
 import io.oxbow.engine.expression.WriteAccess;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.Timestamps;
+import io.oxbow.engine.value.ValueValidator;
 import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.MalformedDataException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,6 +47,7 @@ final class WriteContext implements WriteAccess {
   /** Null until a record rule runs. */
   private @Nullable RuleObservations ruleObservations;
 
+  private byte @Nullable [] newChoice;
   private boolean isObserved;
   private boolean isObserving;
   private boolean observesPresentState;
@@ -62,6 +65,7 @@ final class WriteContext implements WriteAccess {
             && (currentWrite.getPredictedOutcome() != Outcome.DEFERRED
                 || !DeferredObservations.isEnabled(currentCatalog, currentWrite));
     ruleObservations = null;
+    newChoice = null;
     isObserving = false;
     observesPresentState = false;
     newObservations.truncate(0);
@@ -97,9 +101,7 @@ final class WriteContext implements WriteAccess {
   /** Adds the calls that the write scheduled to {@code execution}, unless it is a conflict. */
   Execution addScheduledCalls(
       Execution execution, @Nullable SiteRecord rights, RecordReader reader) {
-    return scheduledCalls.isEmpty()
-            || execution.getOutcome() == Outcome.CONFLICT
-            || execution.getOutcome() == Outcome.DEFERRED
+    return scheduledCalls.isEmpty() || !execution.isSuccess()
         ? execution
         : ScheduledCalls.addCalls(
             catalog,
@@ -111,9 +113,26 @@ final class WriteContext implements WriteAccess {
             reader);
   }
 
-  /** Adds the new observations to {@code execution}, and the causes unless it is a conflict. */
+  boolean hasFeature(WriteFeature feature) {
+    return write != null && write.hasFeature(feature);
+  }
+
+  /** Sets what {@link #completeExecution} adds, unless the write can store no choice. */
+  void recordChoice(byte @Nullable [] choice) {
+    if (hasFeature(WriteFeature.CHOICES) && getWrite().getPredictedOutcome() == null) {
+      newChoice = choice;
+    }
+  }
+
+  /**
+   * Adds the new observations to {@code execution}, the causes unless it is a conflict, and the new
+   * choice if it is a success.
+   */
   Execution completeExecution(Execution execution) {
     Execution completed = execution;
+    if (newChoice != null && execution.isSuccess()) {
+      completed = completed.withChoice(newChoice);
+    }
     if (!causes.isEmpty() && execution.getOutcome() != Outcome.CONFLICT) {
       completed = completed.withCauses(causes);
     }
@@ -237,6 +256,25 @@ final class WriteContext implements WriteAccess {
    */
   boolean isObserving() {
     return isObserving;
+  }
+
+  @Override
+  public int appendChoice(Frame frame) {
+    byte[] choice = getWrite().findExtension(WriteExtension.CHOICE);
+    if (choice == null) {
+      return NO_CHOICE;
+    }
+    try {
+      ValueValidator.validate(choice, 0, choice.length, Values.MAX_DEPTH);
+    } catch (MalformedDataException e) {
+      throw WriteExecutor.createMalformedError(e);
+    }
+    return frame.appendEncoded(choice, 0, choice.length);
+  }
+
+  @Override
+  public void recordChoice(Frame frame, int value) {
+    recordChoice(Transaction.copyValue(frame, value, "choice", ExecutionLimits.MAX_RESULT_BYTES));
   }
 
   @Override

@@ -180,7 +180,8 @@ public final class WriteExecutor {
     } catch (AbortException e) {
       rows.checkNoHeadReturned();
       readRightsAtSite(write, reader);
-      return createConflict(e.getCode(), Objects.requireNonNull(e.getMessage()));
+      return Execution.createConflict(
+          e.getCode(), Objects.requireNonNull(e.getMessage()), e.getDetails());
     } catch (Transaction.DeferredException e) {
       transaction.getFrame().checkColdCost();
       return Execution.DEFERRED;
@@ -257,14 +258,52 @@ public final class WriteExecutor {
     if (isSuperseded) {
       rows.enableJoins();
     }
-    bindArguments(record.procedure(), write);
+    Procedure procedure = record.procedure();
+    bindArguments(procedure, write);
     Execution execution =
         counterKey == null || isSuperseded
-            ? transaction.runProcedure(record.procedure())
-            : transaction.traceProcedure(record.procedure(), counterKey);
+            ? transaction.runProcedure(procedure)
+            : transaction.traceProcedure(procedure, counterKey);
+    if (procedure.keepsRangeChoice()) {
+      execution = keepRangeChoice(catalog, write, procedure, execution, reader);
+    }
     return isSuperseded
         ? RecordRules.applyRules(catalog, write, execution, transaction, reader)
         : execution;
+  }
+
+  /**
+   * Returns {@code execution}, unless it selects a record that the prediction did not. The call
+   * then runs again with the predicted records first in its range reads, and is rejected if that
+   * does not help. So a check that fails on the true order still rejects the write.
+   */
+  private Execution keepRangeChoice(
+      Catalog catalog, Write write, Procedure procedure, Execution execution, RecordReader reader) {
+    byte[] stored = write.findExtension(WriteExtension.CHOICE);
+    RangeReads rangeReads = transaction.getRangeReads();
+    RangeChoice choice = stored == null && isCommitGroup ? null : rangeReads.findChoice(execution);
+    if (choice == null) {
+      return execution;
+    }
+    if (stored == null) {
+      context.recordChoice(choice.encode());
+      return execution;
+    }
+    RangeChoice predicted = RangeChoice.decode(stored);
+    if (predicted.allows(choice)) {
+      return execution;
+    }
+    rows.enableJoins();
+    context.reset(catalog, write);
+    transaction.restart(reader);
+    rangeReads.preferChoice(predicted);
+    bindArguments(procedure, write);
+    Execution repeated = transaction.runProcedure(procedure);
+    RangeChoice repeatedChoice = rangeReads.findChoice(repeated);
+    if (repeatedChoice == null || repeatedChoice.keys().isEmpty()) {
+      return predicted.createRejection(choice);
+    }
+    return predicted.allows(repeatedChoice) ? repeated : predicted.createRejection(repeatedChoice);
   }
 
   private Execution executeBuiltIn(Catalog catalog, Write write, RecordReader reader) {
@@ -373,7 +412,7 @@ public final class WriteExecutor {
         "procedure '" + write.getProcedure() + "' has no version " + write.getProcedureVersion());
   }
 
-  private static AbortException createMalformedError(MalformedDataException cause) {
+  static AbortException createMalformedError(MalformedDataException cause) {
     return new AbortException(MALFORMED_WRITE, Objects.requireNonNull(cause.getMessage()));
   }
 

@@ -31,7 +31,15 @@ public enum WriteFeature {
   /** The {@code site} of an exception step may have any type. */
   UNTYPED_EXCEPTION_SITE(4),
   /** The write can have {@link WriteExtension}s. */
-  EXTENSIONS(5);
+  EXTENSIONS(5),
+  /** The first execution stores its {@link WriteExtension#CHOICE}, and later ones keep it. */
+  CHOICES(5),
+  /** An evaluation error names its statement and its record. */
+  ERROR_LOCATIONS(5),
+  /** A change of the catalog must leave every procedure the indexes and calls that it names. */
+  CHECKED_REFERENCES(5),
+  /** The latest version of a procedure that clients call can be closed. */
+  CLOSABLE_LATEST_VERSION(5);
 
   private final int firstVersion;
 

@@ -170,11 +170,32 @@ class CutoffRuleTest {
     assertVersionRefused(2);
     assertApplied(store.commit(pinned), "version_closed");
     assertRejected(
-        store.commitCall("close_procedure_version", "{`name`:`copy`,`version`:4}"),
-        "latest_version");
-    assertRejected(
         store.commitCall("open_procedure_version", "{`name`:`copy`,`version`:5}"),
         "unknown_procedure");
+  }
+
+  @Test
+  void latestVersionCanBeClosedAndStaysClosedUnderItsSuccessor() throws Exception {
+    store.commitCall("close_procedure_version", "{`name`:`copy`,`version`:1}");
+    assertVersionRefused(1);
+    assertApplied(store.commit(pending), "version_closed");
+    store.commitCall("open_procedure_version", "{`name`:`copy`,`version`:1}");
+    assertApplied(store.commit(store.accept(COPY, SCANNER, "a")));
+
+    store.commitCall("close_procedure_version", "{`name`:`copy`,`version`:1}");
+    store.commitCall(
+        "register_procedure",
+        "{`keep_previous_open`:true,`definition`:" + DEFINITION.formatted(2) + "}");
+    assertVersionRefused(1);
+    assertApplied(store.commit(store.accept(COPY.withVersion(2), SCANNER, "a")));
+  }
+
+  @Test
+  void latestVersionThatNoClientCallsCannotBeClosed() throws Exception {
+    store.register("{`name`:`expire`,`role`:`scheduler`}");
+    assertRejected(
+        store.commitCall("close_procedure_version", "{`name`:`expire`,`version`:1}"),
+        "latest_version");
   }
 
   @Test

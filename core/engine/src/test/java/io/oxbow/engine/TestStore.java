@@ -19,7 +19,7 @@ final class TestStore {
 
   final NavigableMap<RecordKey, byte[]> records = new TreeMap<>();
   final List<String> readKeys = new ArrayList<>();
-  Catalog catalog = Catalog.EMPTY;
+  Catalog catalog = FeatureVersion.createFinalizedCatalog();
   private final WriteValidator validator = new WriteValidator();
   private final WriteExecutor executor = WriteExecutor.createForCommitGroup();
   long csn;

@@ -8,6 +8,7 @@ import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -25,11 +26,17 @@ final class QueueConsumer implements Participant {
   private static final RequestContext CONTEXT =
       new RequestContext(RunContext.createCaller("consumer"), SessionToken.EMPTY);
 
+  private static final String PROCEDURE = "use_queue";
+
+  /**
+   * It selects again in each execution, so that its range reads always have the order of the keys.
+   */
+  private static final String CHECKED_PROCEDURE = "check_queue";
+
   /** An item's rank is its negated id, so the index lists the queue backwards. */
   private static final String DEFINITION =
       """
-      {"name": "use_queue",
-       "parameters": {"p": "partition", "action": "string", "id": "string", "limit": "int",
+      {"parameters": {"p": "partition", "action": "string", "id": "string", "limit": "int",
                       "checked_ids": "list"},
        "let": {"found": "action == 'add' ? [] : action == 'scan' ? scan(p, 'queue/', limit)\
        : lookup(p, 'queue_by_rank', [], limit)"},
@@ -57,13 +64,18 @@ final class QueueConsumer implements Participant {
     this.run = run;
     writes = new UnrecordedWrites(run.cluster(), CONTEXT, "queue-");
     administrator.submitCall(
-        "register_procedure",
-        Map.of("definition", Values.toJavaMap(Values.fromJson(DEFINITION))),
-        _ -> runStep());
-    administrator.submitCall(
         "register_index",
         Map.of("name", "queue_by_rank", "prefix", "queue/", "fields", List.of("value.rank")),
         _ -> {});
+    registerProcedure(administrator, CHECKED_PROCEDURE, () -> {});
+    registerProcedure(administrator, PROCEDURE, this::runStep);
+  }
+
+  private static void registerProcedure(Administrator administrator, String name, Runnable onEnd) {
+    Map<String, Object> definition = new HashMap<>(Values.toJavaMap(Values.fromJson(DEFINITION)));
+    definition.putAll(Map.of("name", name, "reselect", name.equals(CHECKED_PROCEDURE)));
+    administrator.submitCall(
+        "register_procedure", Map.of("definition", definition), _ -> onEnd.run());
   }
 
   @Override
@@ -106,7 +118,7 @@ final class QueueConsumer implements Participant {
             1 + run.getRandom().nextInt(3),
             "checked_ids",
             isChecked ? orderedIds : List.of());
-    writes.submitCall(node, "use_queue", arguments);
+    writes.submitCall(node, isChecked ? CHECKED_PROCEDURE : PROCEDURE, arguments);
   }
 
   private void checkReport(String node) {

@@ -388,7 +388,7 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     startFleetWithIndexReader(laterBackup);
     WriteRequest first =
         commitCall(NODE_A, "inspect", Map.of("partition", "global", "text", "bay"));
-    commitCall("hq-1", "drop_index", Map.of("name", "by_text"));
+    commitCall("hq-1", "drop_index", Map.of("name", "by_text", "force", true));
     waitForConvergence();
     registerIndex("value.sku");
     commitCall(NODE_A, "inspect", Map.of("partition", "global", "text", "bolt"));
@@ -691,7 +691,7 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
   }
 
   private void redefineIndex(String field) {
-    commitCall("hq-1", "drop_index", Map.of("name", "by_text"));
+    commitCall("hq-1", "drop_index", Map.of("name", "by_text", "force", true));
     fleet.simulation.runFor(10_000);
     commitCall(
         "hq-1",

@@ -417,7 +417,7 @@ class JavaClientTest implements SessionListener {
       ana.awaitOutput(
           start,
           "verdict: reserve_oldest_pallet APPLIED {\"pallet_id\":\"T1\"}",
-          "verdict: reserve_oldest_pallet no_free_pallet",
+          "verdict: reserve_oldest_pallet pallet_held",
           "pallet/G1 in YARD, order-3",
           "verdict: ship_pallet APPLIED");
       ben.runCommand("reserve TEA order-4", "firm: APPLIED {\"pallet_id\":\"T3\"}");

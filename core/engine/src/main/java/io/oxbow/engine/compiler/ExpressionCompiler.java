@@ -16,7 +16,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Compiles the expressions and templates of one definition, and numbers its variables. */
+/** Compiles the expressions and templates of one definition. */
 final class ExpressionCompiler {
   /** Bounds the time that one definition can take to compile. */
   private static final int MAX_EXPRESSIONS = 2000;
@@ -26,15 +26,11 @@ final class ExpressionCompiler {
   /** An expression in the stored form, with its static type. */
   record Compiled(Object code, CelType type) {}
 
-  private int variableCount;
+  private final Variables variables;
   private int expressionCount;
 
-  int allocateSlot() {
-    return variableCount++;
-  }
-
-  int getVariableCount() {
-    return variableCount;
+  ExpressionCompiler(Variables variables) {
+    this.variables = variables;
   }
 
   /** Compiles CEL text whose type must be {@code expected}, or only known at run time. */
@@ -101,8 +97,7 @@ final class ExpressionCompiler {
     }
     CelAbstractSyntaxTree tree = CelEnvironment.checkExpression(source, scope);
     Object code =
-        new ExpressionTranslator(source, inputs, this::allocateSlot)
-            .translate(tree.getExpr(), scope);
+        new ExpressionTranslator(source, inputs, variables).translate(tree.getExpr(), scope);
     return new Compiled(code, tree.getResultType());
   }
 

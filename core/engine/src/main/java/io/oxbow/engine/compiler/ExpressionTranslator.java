@@ -13,19 +13,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Translates one checked CEL tree to the stored form, and refuses what is outside the subset. */
 final class ExpressionTranslator {
   private final ValueNode source;
   private final Inputs inputs;
-  private final IntSupplier slotAllocator;
+  private final Variables variables;
 
-  ExpressionTranslator(ValueNode source, Inputs inputs, IntSupplier slotAllocator) {
+  ExpressionTranslator(ValueNode source, Inputs inputs, Variables variables) {
     this.source = source;
     this.inputs = inputs;
-    this.slotAllocator = slotAllocator;
+    this.variables = variables;
   }
 
   static Object createConstant(@Nullable Object value) {
@@ -46,6 +45,7 @@ final class ExpressionTranslator {
         if (variable == null) {
           throw createUnsupportedError("the identifier '" + expression.ident().name() + "'");
         }
+        variables.addUse(variable.slot());
         yield variable.slot();
       }
       case SELECT ->
@@ -154,7 +154,7 @@ final class ExpressionTranslator {
 
   /** Recognizes a standard macro by the loop step that the parser expanded it to. */
   private Object translateComprehension(CelComprehension loop, Scope scope) {
-    int slot = slotAllocator.getAsInt();
+    int slot = variables.allocateSlot();
     Object range = translate(loop.iterRange(), scope);
     Scope body = scope.withVariable(loop.iterVar(), slot, SimpleType.DYN);
     CelCall step = loop.loopStep().call();

@@ -8,6 +8,7 @@ import dev.cel.common.types.SimpleType;
 import io.oxbow.engine.procedure.Parameter;
 import io.oxbow.engine.procedure.ParameterList;
 import io.oxbow.engine.procedure.Procedure;
+import io.oxbow.engine.procedure.ProgramFeature;
 import io.oxbow.engine.procedure.RuleScope;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
@@ -35,7 +36,13 @@ public final class ProcedureCompiler {
               "the dependency check failed and no fallback applied"),
           ExpressionTranslator.createConstant(Map.of()));
 
-  private final ExpressionCompiler expressions = new ExpressionCompiler();
+  /** The variable that holds the value of {@code choose}. */
+  private static final String CHOICE = "choice";
+
+  private final Variables variables = new Variables();
+  private final ExpressionCompiler expressions = new ExpressionCompiler(variables);
+  private final RebindingCheck rebindings = new RebindingCheck(variables);
+  private final StatementPaths paths;
   private final ValueNode definition;
   private final Scope parameterScope;
   private final int outputSlot;
@@ -43,18 +50,24 @@ public final class ProcedureCompiler {
   /** The variables of {@code observe}, which keep their values in every {@code retry_with}. */
   private final Map<String, Integer> observedSlots = new TreeMap<>();
 
+  /** The parameters and the choice, which {@code let} sees. */
+  private Scope inputScope = Scope.EMPTY;
+
+  private int formatVersion = Procedure.PREVIOUS_FORMAT_VERSION;
+
   private ProcedureCompiler(ValueNode definition) {
     this.definition = definition;
+    paths = new StatementPaths(definition);
     ValueNode declarations = definition.getField("parameters");
     ParameterList parameters = new ParameterList(declarations);
     Scope scope = Scope.EMPTY;
     for (String name : parameters.getNames()) {
-      int slot = expressions.allocateSlot();
+      int slot = variables.allocateSlot();
       checkIdentifier(name, declarations.getField(name));
       scope = scope.withVariable(name, slot, getStaticType(parameters.getParameter(slot)));
     }
     parameterScope = scope;
-    outputSlot = expressions.allocateSlot();
+    outputSlot = variables.allocateSlot();
   }
 
   public static byte[] compileDefinition(ValueNode definition) {
@@ -65,12 +78,15 @@ public final class ProcedureCompiler {
         "rule",
         "parameters",
         "preconditions",
+        "choose",
         "let",
         "observe",
         Procedure.OBSERVE_WHEN_DEFERRED,
         Procedure.RUN_AFTER_REVOCATION,
         Procedure.RUN_WITH_FORMER_RIGHTS,
         Procedure.REFUSE_RETRY,
+        Procedure.RESELECT,
+        Procedure.OPTIONAL_INDEXES,
         "check",
         "update",
         "merge",
@@ -79,7 +95,9 @@ public final class ProcedureCompiler {
     Procedure.parseFlag(definition, Procedure.OBSERVE_WHEN_DEFERRED);
     Procedure.parseFlag(definition, Procedure.RUN_AFTER_REVOCATION);
     Procedure.parseFlag(definition, Procedure.RUN_WITH_FORMER_RIGHTS);
-    Procedure.parseUnretryableCodes(definition);
+    Procedure.parseFlag(definition, Procedure.RESELECT);
+    Procedure.parseStrings(definition, Procedure.REFUSE_RETRY);
+    Procedure.parseStrings(definition, Procedure.OPTIONAL_INDEXES);
     RuleScope.parse(definition);
     return new ProcedureCompiler(definition).compileProgram();
   }
@@ -108,8 +126,8 @@ public final class ProcedureCompiler {
             .map(this::compilePrecondition)
             .toList();
     List<Object> body = new ArrayList<>();
-    Scope scope =
-        compileObserve(compileLet(definition.getField("let"), parameterScope, body), body);
+    inputScope = compileChoose(body);
+    Scope scope = compileObserve(compileLet(definition.getField("let"), inputScope, body), body);
     compileAttempt(scope, "applied", body);
     for (ValueNode fallback : definition.getField("merge").getElements()) {
       fallback.checkFieldNames("for", "in", "let", "check", "update", "retry_with", "reject");
@@ -120,19 +138,41 @@ public final class ProcedureCompiler {
       }
     }
     body.add(DEFAULT_REJECTION);
-    return encodeProgram(preconditions, body);
+    rebindings.checkBindings();
+    return encodeProgram(preconditions, body, paths.listPaths(body));
   }
 
-  private byte[] encodeProgram(List<?> preconditions, List<?> body) {
+  /** Returns the parameters, with the variable of {@code choose} if the definition has that. */
+  private Scope compileChoose(List<Object> block) {
+    ValueNode choose = definition.getField("choose");
+    if (!choose.isPresent()) {
+      return parameterScope;
+    }
+    choose.checkFieldNames("let", "value");
+    if (definition.hasField("rule")
+        || definition.hasField(Procedure.RESELECT)
+        || parameterScope.variables().containsKey(CHOICE)) {
+      throw choose.createError("cannot be used with rule, reselect or a parameter named choice");
+    }
+    formatVersion = Math.max(formatVersion, ProgramFeature.EXPLICIT_CHOICES.getFirstVersion());
+    List<Object> steps = new ArrayList<>();
+    Object value =
+        compileValue(choose, "value", compileLet(choose.getField("let"), parameterScope, steps));
+    int slot = variables.allocateSlot();
+    block.add(paths.addStatement(choose.getField("value"), List.of("choose", slot, steps, value)));
+    return parameterScope.withVariable(CHOICE, slot, SimpleType.DYN);
+  }
+
+  private byte[] encodeProgram(List<?> preconditions, List<?> body, List<String> statementPaths) {
     Map<String, Object> fields =
         new TreeMap<>(
             Map.of(
                 "format",
-                Procedure.FORMAT_VERSION,
+                formatVersion,
                 "parameters",
                 valueOrEmpty(definition.getField("parameters")),
                 "variable_count",
-                expressions.getVariableCount(),
+                variables.getSlotCount(),
                 "preconditions",
                 preconditions,
                 "body",
@@ -144,7 +184,9 @@ public final class ProcedureCompiler {
             Procedure.OBSERVE_WHEN_DEFERRED,
             Procedure.RUN_AFTER_REVOCATION,
             Procedure.RUN_WITH_FORMER_RIGHTS,
-            Procedure.REFUSE_RETRY)) {
+            Procedure.REFUSE_RETRY,
+            Procedure.RESELECT,
+            Procedure.OPTIONAL_INDEXES)) {
       fields.compute(name, (_, _) -> definition.getField(name).value());
     }
     if (definition.hasField("contested")) {
@@ -152,6 +194,12 @@ public final class ProcedureCompiler {
     }
     try {
       byte[] program = Values.fromJava(fields);
+      if (!statementPaths.isEmpty()) {
+        fields.put(Procedure.PATHS, statementPaths);
+        byte[] withPaths = Values.fromJava(fields);
+        // The paths must not make a definition too large that fits without them.
+        program = withPaths.length > Procedure.MAX_PROGRAM_BYTES ? program : withPaths;
+      }
       Procedure.link(program);
       return program;
     } catch (MalformedDataException e) {
@@ -186,7 +234,7 @@ public final class ProcedureCompiler {
   private byte[] compileListResult(List<Object> elements) {
     Object result = ExpressionTranslator.createOperation("list", elements);
     return encodeProgram(
-        List.of(), List.of(List.of("set", outputSlot, result), List.of("applied")));
+        List.of(), List.of(List.of("set", outputSlot, result), List.of("applied")), List.of());
   }
 
   private Object compilePrecondition(ValueNode precondition) {
@@ -206,8 +254,8 @@ public final class ProcedureCompiler {
       for (Map.Entry<String, ValueNode> binding : bindings.getFields().entrySet()) {
         checkIdentifier(binding.getKey(), binding.getValue());
         Object value = expressions.compileTemplate(binding.getValue(), scope).code();
-        int slot = expressions.allocateSlot();
-        block.add(List.of("observe", slot, value));
+        int slot = variables.allocateSlot();
+        block.add(paths.addStatement(binding.getValue(), List.of("observe", slot, value)));
         observedSlots.put(binding.getKey(), slot);
       }
     }
@@ -241,11 +289,12 @@ public final class ProcedureCompiler {
       action.addAll(compileSteps(fallback.getField("update"), scope));
       action.add(List.of("merged"));
     } else if (fallback.hasField("reject")) {
-      action.add(compileRejection(fallback.getField("reject"), scope));
+      ValueNode rejection = fallback.getField("reject");
+      action.add(paths.addStatement(rejection, compileRejection(rejection, scope)));
     } else {
       ValueNode replacements = fallback.getField("retry_with");
       replacements.checkFieldNames(parameterScope.variables().keySet().toArray(String[]::new));
-      Scope arguments = compileBindings(replacements, scope, parameterScope, action);
+      Scope arguments = compileBindings(replacements, scope, inputScope, action);
       Scope letScope = compileLet(definition.getField("let"), arguments, action);
       compileAttempt(addObservedVariables(letScope), "merged", action);
     }
@@ -257,8 +306,8 @@ public final class ProcedureCompiler {
     if (!check.isPresent()) {
       return block;
     }
-    return List.of(
-        List.of("if", expressions.compileTyped(check, scope, CelKind.BOOL), block, List.of()));
+    Object condition = expressions.compileTyped(check, scope, CelKind.BOOL);
+    return List.of(paths.addStatement(check, List.of("if", condition, block, List.of())));
   }
 
   /** Compiles one object of bindings, or a list of them in which each sees the earlier ones. */
@@ -288,10 +337,16 @@ public final class ProcedureCompiler {
       ValueNode bindings, Scope source, Scope target, List<Object> block) {
     Scope scope = target;
     for (Map.Entry<String, ValueNode> binding : bindings.getFields().entrySet()) {
-      checkIdentifier(binding.getKey(), binding.getValue());
-      ExpressionCompiler.Compiled value = expressions.compileTemplate(binding.getValue(), source);
-      int slot = expressions.allocateSlot();
-      block.add(List.of("set", slot, value.code()));
+      ValueNode template = binding.getValue();
+      checkIdentifier(binding.getKey(), template);
+      ExpressionCompiler.Compiled value =
+          rebindings.compileBinding(
+              binding.getKey(),
+              template,
+              source,
+              () -> expressions.compileTemplate(template, source));
+      int slot = variables.allocateSlot();
+      block.add(paths.addStatement(template, List.of("set", slot, value.code())));
       scope = scope.withVariable(binding.getKey(), slot, value.type());
     }
     return scope;
@@ -302,9 +357,9 @@ public final class ProcedureCompiler {
     String name = loop.getField("for").getString();
     checkIdentifier(name, loop.getField("for"));
     Object range = compileValue(loop, "in", scope);
-    int slot = expressions.allocateSlot();
-    return List.of(
-        "for", slot, range, bodyCompiler.apply(scope.withVariable(name, slot, SimpleType.DYN)));
+    int slot = variables.allocateSlot();
+    List<Object> body = bodyCompiler.apply(scope.withVariable(name, slot, SimpleType.DYN));
+    return paths.addStatement(loop.getField("in"), List.of("for", slot, range, body));
   }
 
   private List<Object> compileSteps(ValueNode steps, Scope outerScope) {
@@ -315,7 +370,10 @@ public final class ProcedureCompiler {
         step.checkFieldNames("let");
         scope = compileLet(step.getField("let"), scope, block);
       } else {
-        block.add(compileStep(step, scope));
+        Object statement = compileStep(step, scope);
+        // The field that names the step. A loop has noted its own path.
+        String kind = step.hasField("if") ? "if" : step.getFields().keySet().iterator().next();
+        block.add(paths.addStatement(step.getField(kind), statement));
       }
     }
     return block;
@@ -327,12 +385,19 @@ public final class ProcedureCompiler {
       return List.of(
           "if",
           expressions.compileTyped(step.getField("if"), scope, CelKind.BOOL),
-          compileSteps(step.getField("then"), scope),
-          compileSteps(step.getField("else"), scope));
+          rebindings.compileBlock(
+              /* isLoop= */ false, () -> compileSteps(step.getField("then"), scope)),
+          rebindings.compileBlock(
+              /* isLoop= */ false, () -> compileSteps(step.getField("else"), scope)));
     }
     if (step.hasField("for")) {
       step.checkFieldNames("for", "in", "do");
-      return compileLoop(step, scope, loopScope -> compileSteps(step.getField("do"), loopScope));
+      return compileLoop(
+          step,
+          scope,
+          loopScope ->
+              rebindings.compileBlock(
+                  /* isLoop= */ true, () -> compileSteps(step.getField("do"), loopScope)));
     }
     Map<String, ValueNode> fields = step.getFields();
     String kind = fields.size() == 1 ? fields.keySet().iterator().next() : "";

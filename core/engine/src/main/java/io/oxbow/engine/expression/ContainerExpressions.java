@@ -39,7 +39,7 @@ final class ContainerExpressions {
   static int getField(Frame frame, int map, int key) {
     int value = findField(frame, map, key);
     if (value == NOT_FOUND) {
-      throw new EvaluationException("map has no key '" + frame.abbreviateString(key) + "'");
+      throw new EvaluationException("map has no key '" + frame.abbreviateString(key) + "'", map);
     }
     return value;
   }

@@ -33,6 +33,8 @@ public final class ExpressionLinker {
   private final List<Integer> constantReferences = new ArrayList<>();
   private final Map<String, Expression> constantsByEncoding = new TreeMap<>();
   private final Set<String> fieldNames = new TreeSet<>();
+  private final Set<String> indexNames = new TreeSet<>();
+  private boolean hasRangeRead;
   private final boolean isTracing;
   private final Set<String> counterNames = new LinkedHashSet<>();
   private int nodeCount;
@@ -57,6 +59,15 @@ public final class ExpressionLinker {
   /** Returns the constant names of the fields that the linked expressions use. */
   public List<String> getFieldNames() {
     return List.copyOf(fieldNames);
+  }
+
+  /** Returns the constant names of the indexes that the linked expressions look up. */
+  public List<String> getIndexNames() {
+    return List.copyOf(indexNames);
+  }
+
+  public boolean hasRangeRead() {
+    return hasRangeRead;
   }
 
   /** Returns the constant names of the fields that are set to a sum or a difference, in order. */
@@ -128,8 +139,14 @@ public final class ExpressionLinker {
     Expression expression = linkOperation(operator, node);
     switch (operator) {
       case "index", "get_field", "set_field", "has", "remove_fields" ->
-          collectFieldNames(getOperands(node).get(1));
-      case "in" -> collectFieldNames(getOperands(node).getFirst());
+          collectStrings(getOperands(node).get(1), fieldNames);
+      case "in" -> collectStrings(getOperands(node).getFirst(), fieldNames);
+      case "scan", "lookup" -> {
+        hasRangeRead = true;
+        if (operator.equals("lookup")) {
+          collectStrings(getOperands(node).get(1), indexNames);
+        }
+      }
       default -> {}
     }
     String counterName =
@@ -157,16 +174,16 @@ public final class ExpressionLinker {
   }
 
   /** Adds the strings of {@code operand}, which has been linked, if it is a constant or a list. */
-  private void collectFieldNames(ValueNode operand) {
+  private static void collectStrings(ValueNode operand, Set<String> strings) {
     if (!(operand.value() instanceof List<?> elements)) {
       return;
     }
     if (getOperator(operand).equals("list")) {
-      getOperands(operand).forEach(this::collectFieldNames);
+      getOperands(operand).forEach(element -> collectStrings(element, strings));
     } else if (getOperator(operand).equals("const")) {
       for (Object value : elements.get(1) instanceof List<?> list ? list : elements.subList(1, 2)) {
         if (value instanceof String name) {
-          fieldNames.add(name);
+          strings.add(name);
         }
       }
     }

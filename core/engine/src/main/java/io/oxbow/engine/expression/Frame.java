@@ -95,6 +95,11 @@ public final class Frame {
     return bytes;
   }
 
+  /** Returns the number of bytes of the buffer that this execution has written. */
+  public int getLength() {
+    return length;
+  }
+
   public int getSlot(int slot) {
     return slots[slot];
   }
@@ -233,7 +238,7 @@ public final class Frame {
   public EvaluationException createTypeError(String expected, int value) {
     checkComplete(value);
     ValueType actual = Encoding.getType(bytes, value);
-    return new EvaluationException("expected " + expected + ", found " + actual);
+    return new EvaluationException("expected " + expected + ", found " + actual, value);
   }
 
   /** Appends bytes that are already encoded, and returns the offset of the first. */

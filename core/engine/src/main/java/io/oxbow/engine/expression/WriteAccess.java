@@ -4,6 +4,8 @@ package io.oxbow.engine.expression;
  * The write that an execution runs, and its catalog. Every int is a reference into {@code frame}.
  */
 public interface WriteAccess {
+  int NO_CHOICE = -1;
+
   int appendPrincipal(Frame frame);
 
   int appendSite(Frame frame);
@@ -19,6 +21,12 @@ public interface WriteAccess {
 
   /** Returns the next value that the accepting node observed, or else evaluates {@code value}. */
   int observe(Frame frame, Expression value);
+
+  /** Returns the value that the write's first execution chose, or {@link #NO_CHOICE}. */
+  int appendChoice(Frame frame);
+
+  /** Stores {@code value} with the write if this is its first execution, and that succeeds. */
+  void recordChoice(Frame frame, int value);
 
   /** Returns whether every observation so far is of the state on which the write was accepted. */
   boolean isObserved();

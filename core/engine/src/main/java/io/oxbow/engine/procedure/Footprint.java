@@ -74,6 +74,7 @@ public final class Footprint {
           visitBlock(statement.get(2));
           visitBlock(statement.get(3));
         }
+        case "choose" -> visitBlock(statement.get(2));
         case "for" -> visitBlock(statement.get(3));
         default -> {}
       }

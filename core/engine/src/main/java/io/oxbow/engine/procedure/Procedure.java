@@ -1,6 +1,7 @@
 package io.oxbow.engine.procedure;
 
 import io.oxbow.engine.expression.ConstantPool;
+import io.oxbow.engine.expression.EvaluationException;
 import io.oxbow.engine.expression.Expression;
 import io.oxbow.engine.expression.ExpressionLinker;
 import io.oxbow.engine.expression.Frame;
@@ -19,13 +20,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * A runnable procedure, linked from its <em>program</em>: the canonical map {@code {format,
  * parameters, variable_count, preconditions, body, role?, rule?, contested?,
- * observe_when_deferred?, run_after_revocation?, run_with_former_rights?, refuse_retry?}}. The
- * parameters take the first slots, and the result or reason takes the next one. Immutable and
- * thread-safe.
+ * observe_when_deferred?, run_after_revocation?, run_with_former_rights?, refuse_retry?, reselect?,
+ * optional_indexes?, paths?}}. The parameters take the first slots, and the result or reason takes
+ * the next one. Immutable and thread-safe.
  */
 public final class Procedure {
   /** Covers the operators, their semantics and their metering, all of which decide verdicts. */
-  public static final int FORMAT_VERSION = 5;
+  public static final int FORMAT_VERSION = 6;
+
+  /**
+   * The last version that a site of the previous release can link. A program gets this one unless
+   * it needs a later {@link ProgramFeature}.
+   */
+  public static final int PREVIOUS_FORMAT_VERSION = 5;
 
   public static final int MAX_PROGRAM_BYTES = 256 << 10;
   public static final int MAX_VARIABLES = 4096;
@@ -44,6 +51,15 @@ public final class Procedure {
 
   /** The same for {@link #refusesRetry}. */
   public static final String REFUSE_RETRY = "refuse_retry";
+
+  /** The field that turns {@link #keepsRangeChoice} off. */
+  public static final String RESELECT = "reselect";
+
+  /** The field with the indexes that {@link #listRequiredIndexes} leaves out. */
+  public static final String OPTIONAL_INDEXES = "optional_indexes";
+
+  /** The field of a program with the definition's path of each statement, nested ones included. */
+  public static final String PATHS = "paths";
 
   /** Leaves room for the catalog record around the program. */
   private static final int MAX_PROGRAM_DEPTH = Values.MAX_DEPTH - 4;
@@ -66,6 +82,10 @@ public final class Procedure {
   private final Statement[] body;
   private final ConstantPool constants;
   private final List<String> fieldNames;
+  private final List<String> indexNames;
+  private final List<String> optionalIndexNames;
+  private final List<String> paths;
+  private final boolean keepsRangeChoice;
   private final Footprint footprint;
   private final byte @Nullable [] contestedProgram;
 
@@ -83,7 +103,9 @@ public final class Procedure {
     observesWhenDeferred = parseFlag(program, OBSERVE_WHEN_DEFERRED);
     runsAfterRevocation = parseFlag(program, RUN_AFTER_REVOCATION);
     runsWithFormerRights = parseFlag(program, RUN_WITH_FORMER_RIGHTS);
-    unretryableCodes = parseUnretryableCodes(program);
+    unretryableCodes = parseStrings(program, REFUSE_RETRY);
+    optionalIndexNames = parseStrings(program, OPTIONAL_INDEXES);
+    paths = parseStrings(program, PATHS);
     role = parseRole(program);
     isOnlyScheduled = role.equals("SCHEDULER");
     rule = RuleScope.parse(program);
@@ -105,6 +127,11 @@ public final class Procedure {
     body = Statement.linkBlock(program.getField("body"), linker, outputSlot);
     constants = linker.buildConstantPool();
     fieldNames = linker.getFieldNames();
+    indexNames = linker.getIndexNames();
+    keepsRangeChoice =
+        linker.hasRangeRead()
+            && !parseFlag(program, RESELECT)
+            && Arrays.stream(body).noneMatch(Statement.Choosing.class::isInstance);
     counterNames = linker.getCounterNames().stream().map(Values::fromJava).toList();
     footprint = new Footprint(parameters, program.getField("body").value());
     Object contested = program.getField("contested").value();
@@ -152,11 +179,9 @@ public final class Procedure {
     return definition.getField(name).withDefault(false).getBoolean();
   }
 
-  /** Returns the field {@link #REFUSE_RETRY} of a definition or a program. */
-  public static List<String> parseUnretryableCodes(ValueNode definition) {
-    return definition.getField(REFUSE_RETRY).getElements().stream()
-        .map(ValueNode::getString)
-        .toList();
+  /** Returns the list of strings in the field {@code name} of a definition or a program. */
+  public static List<String> parseStrings(ValueNode definition, String name) {
+    return definition.getField(name).getElements().stream().map(ValueNode::getString).toList();
   }
 
   /** Returns whether the exception of a call that was rejected with {@code code} has no retry. */
@@ -174,6 +199,40 @@ public final class Procedure {
 
   public boolean hasObservations() {
     return Arrays.stream(body).anyMatch(Statement.Observation.class::isInstance);
+  }
+
+  /** Returns whether a call may select only the records of range reads that its prediction did. */
+  public boolean keepsRangeChoice() {
+    return keepsRangeChoice;
+  }
+
+  /** Returns the indexes that the procedure names as constants. */
+  public List<String> getIndexNames() {
+    return indexNames;
+  }
+
+  /** Returns those of {@link #getIndexNames} that must exist when the procedure is registered. */
+  public List<String> listRequiredIndexes() {
+    return indexNames.stream().filter(name -> !optionalIndexNames.contains(name)).toList();
+  }
+
+  public List<String> listScheduledProcedures() {
+    return Statement.flattenBlock(body)
+        .filter(Statement.Scheduling.class::isInstance)
+        .map(statement -> ((Statement.Scheduling) statement).procedure())
+        .toList();
+  }
+
+  /** Returns the definition's path of the statement that threw {@code error}, if it is known. */
+  @SuppressWarnings("ReferenceEquality") // Equal statements can stand at different paths.
+  public @Nullable String findPath(EvaluationException error) {
+    long index =
+        Statement.flattenBlock(body)
+            .takeWhile(statement -> statement != error.getStatement())
+            .count();
+    return index < paths.size() && !paths.get((int) index).isEmpty()
+        ? paths.get((int) index)
+        : null;
   }
 
   /** Returns whether a node that defers a call still observes its view, which may lag. */

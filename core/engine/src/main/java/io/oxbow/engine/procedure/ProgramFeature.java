@@ -12,12 +12,18 @@ public enum ProgramFeature {
   /** Beyond the first few, the used records are found by hash, and twice as many are allowed. */
   HASHED_ENTRIES(5),
   /** A value that a record rule replaces no longer counts towards the rules' byte limit. */
-  REFUNDED_RULE_BYTES(5);
+  REFUNDED_RULE_BYTES(5),
+  /** The statement {@code choose}. */
+  EXPLICIT_CHOICES(6);
 
   private final int firstVersion;
 
   ProgramFeature(int firstVersion) {
     this.firstVersion = firstVersion;
+  }
+
+  public int getFirstVersion() {
+    return firstVersion;
   }
 
   boolean isEnabledIn(int formatVersion) {

@@ -1,12 +1,16 @@
 package io.oxbow.engine.procedure;
 
+import io.oxbow.engine.expression.EvaluationException;
 import io.oxbow.engine.expression.Expression;
 import io.oxbow.engine.expression.ExpressionLinker;
 import io.oxbow.engine.expression.Frame;
 import io.oxbow.engine.expression.Iteration;
+import io.oxbow.engine.expression.WriteAccess;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.ValueNode;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,15 +21,37 @@ import org.jspecify.annotations.Nullable;
  * ["put", partition, key, value]  ["delete", partition, key]        ["applied"]  ["merged"]
  * ["reject", code, message, details]  ["exception", code, message, details, site]
  * ["observe", slot, value]        ["schedule_at", procedure, args, time]
- * ["schedule_after_seal", procedure, args, site]
+ * ["schedule_after_seal", procedure, args, site]                    ["choose", slot, block, value]
  * </pre>
  */
 sealed interface Statement {
   Completion run(Frame frame);
 
+  /** Returns the statements of {@code block}, each before those that are nested in it. */
+  static Stream<Statement> flattenBlock(Statement[] block) {
+    return Arrays.stream(block).flatMap(Statement::flatten);
+  }
+
+  private Stream<Statement> flatten() {
+    return Stream.concat(
+        Stream.of(this),
+        switch (this) {
+          case Branch branch ->
+              Stream.concat(flattenBlock(branch.whenTrue()), flattenBlock(branch.whenFalse()));
+          case Loop loop -> flattenBlock(loop.body());
+          case Choosing choosing -> flattenBlock(choosing.block());
+          default -> Stream.empty();
+        });
+  }
+
   static Completion runBlock(Statement[] block, Frame frame) {
     for (Statement statement : block) {
-      Completion completion = statement.run(frame);
+      Completion completion;
+      try {
+        completion = statement.run(frame);
+      } catch (EvaluationException e) {
+        throw e.addStatement(statement);
+      }
       if (completion != Completion.CONTINUE) {
         return completion;
       }
@@ -50,7 +76,7 @@ sealed interface Statement {
         switch (operator) {
           case "applied", "merged" -> 0;
           case "set", "observe", "delete" -> 2;
-          case "if", "for", "put", "reject", "schedule_at", "schedule_after_seal" -> 3;
+          case "if", "for", "choose", "put", "reject", "schedule_at", "schedule_after_seal" -> 3;
           case "exception" -> 4;
           default -> throw node.createError("has an unknown operator");
         };
@@ -62,6 +88,11 @@ sealed interface Statement {
           new Assignment(linker.linkSlot(operands.get(0)), linker.linkStored(operands.get(1)));
       case "observe" ->
           new Observation(linker.linkSlot(operands.get(0)), linker.link(operands.get(1)));
+      case "choose" ->
+          new Choosing(
+              linker.linkSlot(operands.get(0)),
+              linkBlock(operands.get(1), linker, outputSlot),
+              linker.link(operands.get(2)));
       case "put", "delete" ->
           new Store(
               linker.link(operands.get(0)),
@@ -149,6 +180,24 @@ sealed interface Statement {
     @Override
     public Completion run(Frame frame) {
       frame.setSlot(slot, frame.getWrite().observe(frame, value));
+      return Completion.CONTINUE;
+    }
+  }
+
+  /** Takes the write's stored choice, or else runs {@code block} and chooses {@code value}. */
+  record Choosing(int slot, Statement[] block, Expression value) implements Statement {
+    @Override
+    public Completion run(Frame frame) {
+      int choice = frame.getWrite().appendChoice(frame);
+      if (choice == WriteAccess.NO_CHOICE) {
+        Completion completion = runBlock(block, frame);
+        if (completion != Completion.CONTINUE) {
+          return completion;
+        }
+        choice = value.evaluate(frame);
+        frame.getWrite().recordChoice(frame, choice);
+      }
+      frame.setSlot(slot, choice);
       return Completion.CONTINUE;
     }
   }

@@ -98,11 +98,18 @@ final class DockModel {
         new Interval(
             parseTime(arguments.getText("earliest_start")),
             parseTime(arguments.getText("latest_end")));
-    Slot best = null;
     for (Object dock : docks) {
       if (list != null && !listedDocks.contains(dock)) {
         return createRejection("unknown_dock", partition, DOCK_LIST_KEY, "dock", dock);
       }
+    }
+    // A rejection has the interval of the booking in the way, which is in its own way too.
+    Fields choice = holders.findChoice("dock_unavailable");
+    if (choice != null && choice.findText("dock") != null) {
+      return bookChosenSlot(arguments, docks, window, parseSlot(choice));
+    }
+    Slot best = null;
+    for (Object dock : docks) {
       List<Instant> starts = new ArrayList<>(List.of(window.start()));
       for (String dayKey : new Slot((String) dock, window).getDayKeys()) {
         getBookings(partition, dayKey).forEach(booking -> starts.add(parseInterval(booking).end()));
@@ -121,6 +128,22 @@ final class DockModel {
     return best == null
         ? createRejection("no_free_slot", partition, DOCK_PREFIX, "dock_count", (long) docks.size())
         : grantSlot(arguments, null, best, true);
+  }
+
+  private ModelResult bookChosenSlot(Fields arguments, List<?> docks, Interval window, Slot slot) {
+    String partition = arguments.getText("partition");
+    if (!docks.contains(slot.dock())) {
+      return createRejection("unknown_dock", partition, DOCK_LIST_KEY, "dock", slot.dock());
+    }
+    ModelResult conflict = findConflict(arguments, slot);
+    if (conflict != null) {
+      return conflict;
+    }
+    Instant start = slot.interval().start();
+    Instant end = start.plus(Duration.ofMinutes(arguments.getInteger("minutes")));
+    return start.isBefore(window.start()) || end.isAfter(window.end())
+        ? createRejection("no_free_slot", partition, DOCK_PREFIX, "dock_count", (long) docks.size())
+        : grantSlot(arguments, null, new Slot(slot.dock(), new Interval(start, end)), true);
   }
 
   ModelResult rescheduleBooking(Fields arguments) {

@@ -5,6 +5,7 @@ import static io.oxbow.checker.model.ModelState.UNKNOWN_SITE;
 
 import io.oxbow.checker.history.HistoryEvent.SessionSite;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
+import java.util.Arrays;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,19 @@ final class HolderModel {
   /** Returns the result or the reason's details of a write that can have seen an older state. */
   Fields getSiteVerdict() {
     return site.equals(HEADQUARTERS) ? new Fields(Map.of()) : getReportedFields();
+  }
+
+  /**
+   * Returns the result that the write's site predicted, as far as its verdict shows: the result
+   * itself, or the details of a rejection with one of {@code lossCodes}. Returns null if the write
+   * has chosen in its turn.
+   */
+  @Nullable Fields findChoice(String... lossCodes) {
+    boolean isResult = !reported.isEmpty() && !reported.containsKey("code");
+    return !site.equals(HEADQUARTERS)
+            && (isResult || Arrays.stream(lossCodes).anyMatch(this::isSiteRejection))
+        ? getReportedFields()
+        : null;
   }
 
   void addHolding(Fields arguments, String key) {

@@ -129,14 +129,30 @@ final class PalletModel {
             receiptTimes.put(key, Instant.parse(titled.getText("received_at")));
           }
         });
-    if (receiptTimes.isEmpty()) {
+    String key = findChosenKey();
+    if (key == null && receiptTimes.isEmpty()) {
       return createRejection("no_free_pallet", partition, PALLET_PREFIX, "sku", sku);
     }
+    if (key == null) {
+      key = Collections.min(receiptTimes.entrySet(), Map.Entry.comparingByValue()).getKey();
+    } else if (!receiptTimes.containsKey(key)) {
+      Fields pallet = findPallet(partition, key);
+      return pallet != null && pallet.findText("holder") == null
+          ? createRejection("choice_unavailable", partition, key)
+          : rejectUnavailable(partition, key);
+    }
     Map<String, Object> claim = arguments.copyMap();
-    String oldestKey =
-        Collections.min(receiptTimes.entrySet(), Map.Entry.comparingByValue()).getKey();
-    claim.put("pallet_id", oldestKey.substring(PALLET_PREFIX.length()));
+    claim.put("pallet_id", key.substring(PALLET_PREFIX.length()));
     return claimPallet(new Fields(claim));
+  }
+
+  private @Nullable String findChosenKey() {
+    Fields choice = holders.findChoice("pallet_held", "unknown_pallet", "choice_unavailable");
+    if (choice == null) {
+      return null;
+    }
+    String palletId = choice.findText("pallet_id");
+    return palletId == null ? choice.findText("key") : PALLET_PREFIX + palletId;
   }
 
   ModelResult shipPallet(Fields arguments) {

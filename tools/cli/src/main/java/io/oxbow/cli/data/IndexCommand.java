@@ -113,11 +113,17 @@ public final class IndexCommand {
     @Parameters(paramLabel = "NAME", description = "The index.")
     private String name;
 
+    @Option(
+        names = "--force",
+        description = "Drops an index that a procedure uses. Its pending calls are then rejected.")
+    private boolean isForced;
+
     @Mixin private Change change;
 
     @Override
     public Integer call() throws InterruptedException {
-      change.commitChange("drop_index", Map.of("name", name), IndexRecord.State.DROPPING);
+      change.commitChange(
+          "drop_index", Map.of("name", name, "force", isForced), IndexRecord.State.DROPPING);
       return ExitCode.OK;
     }
   }

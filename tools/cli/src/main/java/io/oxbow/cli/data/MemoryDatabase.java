@@ -5,8 +5,10 @@ import io.oxbow.cli.JsonInput;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.FeatureVersion;
 import io.oxbow.engine.IndexRecord;
 import io.oxbow.engine.IndexStep;
+import io.oxbow.engine.PartitionSet;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.Role;
@@ -35,7 +37,7 @@ final class MemoryDatabase implements RecordReader {
   private final WriteValidator validator = new WriteValidator();
   private final WriteExecutor executor = WriteExecutor.createForCommitGroup();
   private final NavigableMap<RecordKey, byte[]> rows = new TreeMap<>();
-  private Catalog catalog = Catalog.EMPTY;
+  private Catalog catalog = FeatureVersion.createFinalizedCatalog();
   private long csn;
 
   MemoryDatabase copy() {
@@ -46,12 +48,45 @@ final class MemoryDatabase implements RecordReader {
     return copy;
   }
 
-  Execution runCall(
-      String procedure, byte[] args, Caller caller, String site, long acceptTimeMillis)
+  Catalog getCatalog() {
+    return catalog;
+  }
+
+  /** Validates a call as a node of {@code site} does that has this database's state. */
+  Write acceptCall(WriteRequest request, Caller caller, String site, long acceptTimeMillis)
       throws WriteRefusedException {
-    WriteRequest request =
-        WriteRequest.createCall("test", csn + 1, procedure, args).withCsns(csn, 0);
-    Write write = validator.validate(catalog, request, caller, site, acceptTimeMillis);
+    return validator.validate(catalog, request.withCsns(csn, 0), caller, site, acceptTimeMillis);
+  }
+
+  /**
+   * Runs {@code write} as its site does, with this database as the site's view. The committed
+   * prefix of that view does not advance.
+   */
+  Execution predictWrite(Write write) {
+    PartitionSet heldPartitions = new PartitionSet(catalog.getHeldPartitions(write.getSite()));
+    RecordReader view =
+        new RecordReader() {
+          @Override
+          public byte @Nullable [] read(RecordKey key) {
+            return MemoryDatabase.this.read(key);
+          }
+
+          @Override
+          public List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
+            return MemoryDatabase.this.listKeys(start, end, limit);
+          }
+
+          @Override
+          public boolean holdsPartition(RecordKey key) {
+            return heldPartitions.containsPartitionOf(key);
+          }
+        };
+    Execution prediction = WriteExecutor.createForSite().execute(catalog, write, view);
+    applyRows(prediction);
+    return prediction;
+  }
+
+  Execution commitWrite(Write write) {
     Execution execution = executor.execute(catalog, write, this);
     applyEffects(execution);
     catalog.getIndexes().stream()
@@ -60,10 +95,22 @@ final class MemoryDatabase implements RecordReader {
     return execution;
   }
 
-  /** Runs an admin's call at headquarters, and throws with {@code source} unless it commits. */
+  /**
+   * Runs an admin's call at headquarters, and throws with {@code source} unless it commits. A
+   * definition may name indexes and procedures that are absent, since only a cluster has them all.
+   */
   void commitAdminCall(String source, String procedure, byte[] args) {
     try {
-      byte[] reason = runCall(procedure, args, ADMIN, Catalog.HEADQUARTERS, 0).getReason();
+      WriteRequest request =
+          WriteValidator.compile(WriteRequest.createCall("setup", csn + 1, procedure, args));
+      Write write = acceptCall(request, ADMIN, Catalog.HEADQUARTERS, 0);
+      if (procedure.equals("register_procedure")) {
+        // A write from before the upgrade has no WriteFeature.CHECKED_REFERENCES.
+        write =
+            Write.create(
+                request, ADMIN, Catalog.HEADQUARTERS, 0, Write.selectFormatVersion(Catalog.EMPTY));
+      }
+      byte[] reason = commitWrite(write).getReason();
       if (reason != null) {
         throw new CommandException(source + ": rejected with " + Values.toJson(reason));
       }
@@ -115,6 +162,10 @@ final class MemoryDatabase implements RecordReader {
 
   private void applyEffects(Execution execution) {
     catalog = catalog.withEffects(execution, ++csn);
+    applyRows(execution);
+  }
+
+  private void applyRows(Execution execution) {
     for (int index = 0; index < execution.getEffectCount(); index++) {
       byte[] value = execution.getEffectValue(index);
       rows.compute(execution.getEffectKey(index), (_, _) -> value);

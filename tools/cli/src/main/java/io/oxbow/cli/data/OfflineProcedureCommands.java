@@ -20,7 +20,7 @@ final class OfflineProcedureCommands {
 
   @Command(
       name = "check",
-      description = "Checks definitions as registration does, without a cluster.")
+      description = "Compiles definitions as registration does, without a cluster.")
   static final class Check implements Callable<Integer> {
     @Parameters(
         arity = "1..*",

@@ -72,6 +72,27 @@ class OfflineProcedureCommandsTest {
     assertThat(runCommand(0, "test", writeFile(suite))).contains("1 passed");
   }
 
+  @Test
+  void testOfACutSiteShowsACallThatSelectsAgain() throws IOException {
+    String suite =
+        """
+        {"setup": [{"procedure": "register_procedure", "args": {"definition": {
+            "name": "take", "reselect": %s, "let": {"jobs": "scan('p', 'job/', 1)"},
+            "update": [{"delete": {"partition": "'p'", "key": "jobs[0].key"}}, {"result": "jobs[0].id"}]}}}],
+         "tests": [{"name": "cut", "records": {"p": {"job/1": {}, "job/2": {}, "job/3": {}}}, "calls": [
+          {"cut": "s"},
+          {"procedure": "take", "site": "s", "expect": {"status": "tentative", "result": "1"},
+           "expect_verdict": {"changed": true, "predicted": {"result": "1"}}},
+          {"procedure": "take", "site": "s", "expect": {"result": "2"}},
+          {"procedure": "take", "expect": {"result": "1"}},
+          {"heal": "s"},
+          {"procedure": "take", "site": "s", "expect": {"status": "committed", "result": "3"}}]}]}
+        """;
+    assertThat(runCommand(0, "test", writeFile(suite.formatted(false)))).contains("1 passed");
+    assertThat(runCommand(1, "test", writeFile(suite.formatted(true))))
+        .contains("calls[2].expect_verdict.changed: expected false, got true");
+  }
+
   private Path writeFile(String json) throws IOException {
     return Files.writeString(directory.resolve("input.json"), json);
   }

@@ -14,7 +14,7 @@ It asks and does not skip: Monday's and Tuesday's files may both receive five un
 
 An independent tester (a model) found two faults in the first version:
 
-- It hashed a row's cells, so an added empty column or another spelling of a time hid a repetition. It now hashes the validated arguments without nulls.
+- It hashed a row's cells, so an added empty column or another spelling of a time hid a repetition. It now hashes the arguments without nulls, and with each time in one spelling.
 - It counted a call as made once it was about to be sent. After an interruption, its advice to remove those rows lost them. It now asks the node about each call without a recorded verdict.
 
 `CommandLineTest.correctedFileRepeatsNoCall` and `callThatNeverArrivedMayBeImportedAgain` check it.

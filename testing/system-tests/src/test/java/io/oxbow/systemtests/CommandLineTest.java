@@ -304,6 +304,8 @@ class CommandLineTest {
       assertThat(result.output()).contains(expectedOutput, "1 were rejected");
       assertThat(result.errors()).contains("line 3: dock_unavailable");
     }
+    Files.writeString(file, rows.replace("08:00:00Z", "09:00:00.000+01:00"));
+    assertThat(runForError(load, file, directory)).contains("on the lines 2, 4.");
   }
 
   /** Without the field, the file gives the call that release 0.5.0 made with it. */

@@ -8,9 +8,7 @@ import io.oxbow.api.Reason;
 import io.oxbow.cli.CommandException;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.engine.PutRecords;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.value.Encoding;
-import io.oxbow.engine.value.MapValues;
+import io.oxbow.engine.value.Timestamps;
 import io.oxbow.engine.value.Values;
 import java.io.Closeable;
 import java.io.IOException;
@@ -25,11 +23,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers on this machine which calls an import has sent, so that a corrected file does not
@@ -50,15 +50,26 @@ final class CallLedger implements ChunkUploader.Listener, Closeable {
 
     /** Calls that the node reads alike have one hash, however their cells are spelled. */
     private long computeHash(Chunk chunk) {
-      Write write =
-          plan.validator()
-              .createWrite(
-                  chunk.lineNumber(),
-                  plan.procedure(),
-                  Values.fromJson(plan.formatArguments(chunk)));
-      Map<String, byte[]> arguments = MapValues.splitMap(write.getArgs());
-      arguments.values().removeIf(value -> value[0] == Encoding.NULL);
-      return HexFormat.fromHexDigitsToLong(PutRecords.computeDigest(MapValues.joinMap(arguments)));
+      Object arguments =
+          normalizeValue(Values.toJava(Values.fromJson(plan.formatArguments(chunk))));
+      return HexFormat.fromHexDigitsToLong(PutRecords.computeDigest(Values.fromJava(arguments)));
+    }
+
+    /** Drops null fields, and spells each time in one way. */
+    private static @Nullable Object normalizeValue(@Nullable Object value) {
+      if (value instanceof Map<?, ?> fields) {
+        Map<Object, @Nullable Object> normalized = new HashMap<>();
+        fields.forEach((name, field) -> normalized.compute(name, (_, _) -> normalizeValue(field)));
+        return normalized;
+      }
+      if (value instanceof String text) {
+        byte[] bytes = text.getBytes(UTF_8);
+        long nanos = Timestamps.parseNanos(bytes, 0, bytes.length);
+        return nanos == Timestamps.INVALID ? text : new String(Timestamps.format(nanos), UTF_8);
+      }
+      return value instanceof List<?> list
+          ? list.stream().map(Scope::normalizeValue).toList()
+          : value;
     }
   }
 

@@ -201,7 +201,8 @@ public final class ImportCommand implements Callable<Integer> {
       ImportReport report = readChunks(layout, plan, spool);
       String importId = spool.finishWriting(ImportUpload.createSalt(plan, runName));
       // A resumed import was checked by its first run, and moves nothing again.
-      if (isNewImport(client, layout, plan, importId)) {
+      boolean isNew = isNewImport(client, layout, plan, importId);
+      if (isNew) {
         if (spool.hasDependentChunk()) {
           new BookingMoves(
                   (partitionName, prefix) ->
@@ -220,7 +221,12 @@ public final class ImportCommand implements Callable<Integer> {
         }
       }
       if (dryRun) {
-        return printRows(createSource(file, layout), report.getRowCount(), "valid");
+        return printRows(
+            createSource(file, layout),
+            report.getRowCount(),
+            isNew
+                ? "valid"
+                : "well formed. An earlier run began this import, so they were not checked against the stored records");
       }
       ImportUpload.uploadChunks(this::createUploadOptions, plan, spool, importId, report);
       return printSummary(report);

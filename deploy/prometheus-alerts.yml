@@ -29,6 +29,42 @@ groups:
         annotations:
           summary: Compaction on {{ $labels.instance }} lags, and will throttle backlogs.
 
+  - name: oxbow-witnesses
+    rules:
+      - alert: OxbowUnprotected
+        expr: max(oxbow_commit_unprotected) == 1
+        labels: {severity: page}
+        annotations:
+          summary: Verdicts do not wait for the witnesses. Losing the commit nodes' disks now would lose writes.
+      - alert: OxbowNoWitnesses
+        expr: min(oxbow_node_topology_witnesses{site="hq"}) == 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: A commit node's topology has no witnesses. Losing the commit nodes' disks would lose writes.
+      - alert: OxbowWitnessUnavailable
+        expr: max(oxbow_commit_unavailable_witnesses) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} witnesses do not count. The leader's status has the state of each."
+      - alert: OxbowWitnessFull
+        expr: oxbow_witness_full == 1 or oxbow_witness_log_bytes > 0.9 * oxbow_witness_max_log_bytes
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is full or nearly so. It truncates only behind the oldest scheduled backup."
+      - alert: OxbowWitnessNeedsBackup
+        expr: max(oxbow_commit_witness_needs_backup) == 1
+        for: 1h
+        labels: {severity: page}
+        annotations:
+          summary: A witness lacks entries after the newest backup, or is nearly full, and no backup has ended that.
+      - alert: OxbowGroupFenced
+        expr: oxbow_commit_fenced == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} belongs to a group that a restore has replaced, or that has lost entries."
+
   - name: oxbow-sites
     rules:
       - alert: OxbowSiteOnOneDisk
@@ -38,7 +74,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reaches no peer, so new writes are on one disk only."
       - alert: OxbowSiteDisconnected
-        expr: max by (site) (oxbow_site_connected) == 0 or max by (site) (up{site!~"hq|"}) == 0
+        expr: max by (site) (oxbow_site_connected) == 0 or max by (site) (up{site!~"hq|witness|"}) == 0
         for: 30m
         labels: {severity: ticket}
         annotations:

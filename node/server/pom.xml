@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>io.oxbow</groupId>
+      <artifactId>oxbow-witness</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.oxbow</groupId>
       <artifactId>oxbow-commit</artifactId>
       <version>${project.version}</version>
     </dependency>

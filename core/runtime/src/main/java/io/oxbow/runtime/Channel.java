@@ -21,7 +21,9 @@ public enum Channel {
   /** Between the nodes of one site: reads whose token the sender does not cover. */
   PEER_READS(9),
   /** From a commit node to a witness: the committed log, claims and reads. */
-  WITNESS(10);
+  WITNESS(10),
+  /** From the commit leader to a witness: the catalog's revocations. */
+  REVOCATIONS(14);
 
   private final int wireId;
 

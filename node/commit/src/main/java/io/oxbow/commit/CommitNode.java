@@ -249,6 +249,10 @@ public final class CommitNode implements NodeService {
     }
   }
 
+  public boolean isReadyLeader() {
+    return admission.isLeader() && readiness.isReady();
+  }
+
   /** Calls {@code reader} with the latest applied state. Any thread may; it blocks on the disk. */
   public <T> T readState(Function<StateView, T> reader) {
     return state.readView(reader);

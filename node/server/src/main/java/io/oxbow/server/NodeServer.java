@@ -263,7 +263,11 @@ public final class NodeServer {
       return;
     }
     Topology current = topology.get();
-    List<Topology.Node> nodes = new ArrayList<>(current.listCommitNodes());
+    List<Topology.Node> nodes =
+        new ArrayList<>(self.isWitness() ? List.of() : current.listCommitNodes());
+    if (self.isCommitNode()) {
+      nodes.addAll(current.listWitnesses());
+    }
     current.sites().stream()
         .filter(site -> site.name().equals(self.site()))
         .forEach(site -> nodes.addAll(current.listReplicaSetNodes(site.replicaSet())));
@@ -299,6 +303,10 @@ public final class NodeServer {
         "Writes without a verdict",
         () -> started.getStatus().tentativeCount());
     metrics.registerGauge("node_disk_free_bytes", "Free space for data", disk::getFreeBytes);
+    metrics.registerGauge(
+        "node_topology_witnesses",
+        "The witnesses in the node's topology file",
+        () -> topology.get().listWitnesses().size());
     ReloadingValue<TlsContexts> contexts = tls;
     if (contexts != null) {
       metrics.registerGauge(

@@ -8,25 +8,30 @@ import io.oxbow.server.config.SettingsBinder;
 import io.oxbow.server.config.Topology;
 import io.oxbow.server.process.HeapLimiter;
 import io.oxbow.server.process.ThreadPriority;
+import io.oxbow.server.witness.RevocationSender;
+import io.oxbow.server.witness.WitnessService;
 import io.oxbow.service.CallerVerifier;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.node.SiteNode;
 import io.oxbow.storage.Disk;
+import io.oxbow.witness.WitnessSettings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Creates the role that the topology gives a node. */
-record Roles(SiteSettings siteSettings, CommitSettings commitSettings)
+record Roles(
+    SiteSettings siteSettings, CommitSettings commitSettings, WitnessSettings witnessSettings)
     implements NodeServer.RoleFactory {
 
-  /** Binds both roles' settings, so that one list of settings is valid for every node. */
+  /** Binds all roles' settings, so that one list of settings is valid for every node. */
   static Roles bindSettings(SettingsBinder binder) {
     return new Roles(
         binder.bind(SiteSettings.class, SiteSettings.DEFAULTS),
-        binder.bind(CommitSettings.class, CommitSettings.DEFAULTS));
+        binder.bind(CommitSettings.class, CommitSettings.DEFAULTS),
+        binder.bind(WitnessSettings.class, WitnessSettings.DEFAULTS));
   }
 
   @Override
@@ -51,10 +56,23 @@ record Roles(SiteSettings siteSettings, CommitSettings commitSettings)
       Supplier<SiteIdentity.Credential> credential) {
     Supplier<List<String>> commitNodeNames =
         () -> topology.get().listCommitNodes().stream().map(Topology.Node::name).toList();
+    if (self.isWitness()) {
+      return new NodeServer.RunningRole(
+          new WitnessService(environment, disk, self.name(), witnessSettings), null);
+    }
     if (self.isCommitNode()) {
+      Supplier<List<String>> witnessNames =
+          () -> topology.get().listNodeNames(Topology.WITNESS_SITE);
       CommitNode node =
           new CommitNode(
-              environment, disk, self.name(), commitNodeNames, commitSettings, callerVerifier);
+              environment,
+              disk,
+              self.name(),
+              commitNodeNames,
+              witnessNames,
+              commitSettings,
+              callerVerifier);
+      new RevocationSender(environment, node, witnessNames).scheduleRefresh();
       return new NodeServer.RunningRole(node, node::runAdminCommand);
     }
     HeapLimiter.start();

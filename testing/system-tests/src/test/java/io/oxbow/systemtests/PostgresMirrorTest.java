@@ -136,7 +136,9 @@ class PostgresMirrorTest {
     assumeTrue(PostgresServer.isInstalled(), "PostgreSQL is not installed");
     cluster =
         LocalCluster.start(
-            TestClusters.createOptions(directory.resolve("cluster"), 1).setSitesStarted(false));
+            TestClusters.createOptions(directory.resolve("cluster"), 1)
+                .setWitnesses(false)
+                .setSitesStarted(false));
     try (PostgresServer postgres = new PostgresServer(postgresDirectory)) {
       startConsumer(postgres);
       Process consumer = consumers.getFirst();

@@ -98,6 +98,7 @@ class SiteRecoveryTest {
     cluster =
         LocalCluster.start(
             TestClusters.createOptions(directory.resolve("cluster"), 3)
+                .setWitnesses(false)
                 .putSetting("log.retention_bytes", "262144"));
     cluster.getSiteNames().forEach(site -> scanners.add(new Scanner(site)));
     waitForWrites();

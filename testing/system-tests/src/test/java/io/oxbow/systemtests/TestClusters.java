@@ -20,6 +20,7 @@ final class TestClusters {
     return new ClusterOptions(directory, siteCount)
         .setBasePort(ClusterOptions.ANY_BASE_PORT)
         .addJvmOption("hq", QUICK_START_OPTION)
+        .addJvmOption("witness", QUICK_START_OPTION)
         .addJvmOption(ClusterOptions.ALL_SITES, QUICK_START_OPTION);
   }
 

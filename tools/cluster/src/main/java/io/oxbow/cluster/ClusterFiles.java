@@ -36,6 +36,10 @@ record ClusterFiles(Path directory) {
     return directory.resolve("proxy.log");
   }
 
+  Path getBackupDirectory() {
+    return directory.resolve("backups");
+  }
+
   KeyDirectory getKeys() {
     return new KeyDirectory(directory.resolve("keys"));
   }
@@ -62,7 +66,12 @@ record ClusterFiles(Path directory) {
   }
 
   private void checkNoForeignFiles() {
-    for (Path path : List.of(getTopologyFile(), getKeys().path(), directory.resolve("nodes"))) {
+    for (Path path :
+        List.of(
+            getTopologyFile(),
+            getKeys().path(),
+            getBackupDirectory(),
+            directory.resolve("nodes"))) {
       if (Files.exists(path)) {
         throw new ClusterException(
             path + " exists but is not part of a local cluster; choose another directory");
@@ -72,8 +81,14 @@ record ClusterFiles(Path directory) {
 
   private void createCluster(ClusterOptions options) throws IOException {
     List<Topology.Site> sites = LocalTopology.createSites(options);
-    int basePort = chooseBasePort(options, ClusterOptions.DEFAULT_BASE_PORT);
-    Topology topology = LocalTopology.createTopology("local-" + UUID.randomUUID(), sites, basePort);
+    boolean hasWitnesses = options.hasWitnesses(true);
+    int basePort = chooseBasePort(options, ClusterOptions.DEFAULT_BASE_PORT, hasWitnesses);
+    Topology topology =
+        LocalTopology.createTopology(
+            "local-" + UUID.randomUUID(),
+            sites,
+            basePort,
+            hasWitnesses ? getBackupDirectory() : null);
     ClusterManifest manifest =
         new ClusterManifest(
             ClusterManifest.FORMAT_VERSION,
@@ -117,7 +132,12 @@ record ClusterFiles(Path directory) {
               .formatted(
                   directory, previous.secure() ? "secure" : "plaintext", stored.sites().size()));
     }
-    int basePort = chooseBasePort(options, previous.basePort());
+    boolean hadWitnesses = !stored.listWitnesses().isEmpty();
+    boolean hasWitnesses = options.hasWitnesses(hadWitnesses);
+    if (hadWitnesses && !hasWitnesses) {
+      throw new ClusterException(directory + " holds a cluster with witnesses, which it keeps");
+    }
+    int basePort = chooseBasePort(options, previous.basePort(), hasWitnesses);
     Map<String, String> settings = mergeSettings(previous.settings(), options);
     ClusterManifest manifest =
         new ClusterManifest(
@@ -129,16 +149,33 @@ record ClusterFiles(Path directory) {
             options.getCpuLists(),
             options.getJvmOptions());
     Topology topology =
-        LocalTopology.createTopology(stored.clusterId(), stored.sites(), basePort)
+        LocalTopology.createTopology(
+                stored.clusterId(),
+                stored.sites(),
+                basePort,
+                hasWitnesses ? getBackupDirectory() : null)
             .withRevision(stored.revision());
     checkTargets(manifest, topology);
+    if (previous.secure() && hasWitnesses && !hadWitnesses) {
+      getKeys()
+          .issueCertificates(
+              topology, topology.listWitnesses(), FleetAuthority.DEFAULT_CERTIFICATE_LIFETIME);
+    }
     writeConfiguration(manifest, topology, options.areLinksProxied());
     manifest.writeTo(directory);
   }
 
   private void writeConfiguration(ClusterManifest manifest, Topology topology, boolean linksProxied)
       throws IOException {
+    if (topology.backupDirectory() != null) {
+      Files.createDirectories(topology.backupDirectory());
+    }
     topology.write(getTopologyFile());
+    // By default, each witness would take most of the disk that all nodes share.
+    Map<String, String> witnessDefaults =
+        Map.of(
+            "witness.max_log_bytes",
+            String.valueOf(Files.getFileStore(directory).getTotalSpace() / 10));
     String adminToken = getKeys().issueToken("admin", Role.ADMIN, Credential.ALL_SITES);
     ConfigurationFiles.writeSecretFile(getAdminTokenFile(), adminToken.getBytes(UTF_8));
     for (Topology.Node node : topology.nodes()) {
@@ -154,7 +191,9 @@ record ClusterFiles(Path directory) {
               linksProxied
                   ? LocalTopology.HOST + ":" + LocalTopology.getRoute(node).proxyPort()
                   : null,
-              manifest.settings())
+              node.isWitness()
+                  ? mergeMaps(witnessDefaults, manifest.settings())
+                  : manifest.settings())
           .write(nodeDirectory.getConfigurationFile());
     }
   }
@@ -163,8 +202,8 @@ record ClusterFiles(Path directory) {
     return stored.sites().equals(LocalTopology.createSites(options));
   }
 
-  private static int chooseBasePort(ClusterOptions options, int defaultPort) {
-    int portCount = LocalTopology.getPortCount(options.getSiteCount());
+  private static int chooseBasePort(ClusterOptions options, int defaultPort, boolean hasWitnesses) {
+    int portCount = LocalTopology.getPortCount(options.getSiteCount(), hasWitnesses);
     int basePort = options.getBasePort().orElse(defaultPort);
     if (basePort == ClusterOptions.ANY_BASE_PORT) {
       return PortRanges.findFreeRange(portCount);
@@ -175,7 +214,9 @@ record ClusterFiles(Path directory) {
 
   private static void checkTargets(ClusterManifest manifest, Topology topology) {
     for (String target : mergeMaps(manifest.cpuLists(), manifest.jvmOptions()).keySet()) {
-      LocalCluster.selectNodes(topology, target);
+      if (!target.equals(ClusterNames.WITNESSES)) {
+        LocalCluster.selectNodes(topology, target);
+      }
     }
   }
 

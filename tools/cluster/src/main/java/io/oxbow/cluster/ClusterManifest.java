@@ -84,8 +84,8 @@ record ClusterManifest(
 
   /** Returns the targets that include {@code node}, the most specific last. */
   static List<String> listTargets(Topology.Node node) {
-    return node.isCommitNode()
-        ? List.of(node.site(), node.name())
-        : List.of(ClusterOptions.ALL_SITES, node.site(), node.name());
+    return node.isSiteNode()
+        ? List.of(ClusterOptions.ALL_SITES, node.site(), node.name())
+        : List.of(node.site(), node.name());
   }
 }

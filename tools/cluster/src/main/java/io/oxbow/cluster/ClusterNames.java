@@ -1,11 +1,15 @@
 package io.oxbow.cluster;
 
+import io.oxbow.server.config.Topology;
 import java.util.Locale;
 
 /** The names that a local cluster gives to its sites and partitions. Numbers start at 1. */
 public final class ClusterNames {
   /** The site of the commit nodes. */
   public static final String HEADQUARTERS = "hq";
+
+  /** The site of the witnesses. */
+  public static final String WITNESSES = Topology.WITNESS_SITE;
 
   /** The partition that every site holds. */
   public static final String GLOBAL_PARTITION = "global";

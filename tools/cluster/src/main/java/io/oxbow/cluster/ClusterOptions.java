@@ -8,16 +8,18 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How {@link LocalCluster#start} creates a cluster. Setters return this object. Not thread-safe.
  *
- * <p>A target is a node name, a site name (including {@code hq}) or {@link #ALL_SITES}.
+ * <p>A target is a node name, a site name (including {@code hq} and {@code witness}) or {@link
+ * #ALL_SITES}.
  */
 public final class ClusterOptions {
-  /** The target that stands for every node outside the commit group. */
+  /** The target that stands for every site node. */
   public static final String ALL_SITES = "sites";
 
   /** The first port by default. 300 sites end below Linux's ephemeral range. */
@@ -38,6 +40,7 @@ public final class ClusterOptions {
   private final Map<String, String> cpuLists = new LinkedHashMap<>();
   private final Map<String, List<String>> jvmOptions = new LinkedHashMap<>();
   private OptionalInt basePort = OptionalInt.empty();
+  private Optional<Boolean> hasWitnesses = Optional.empty();
   private boolean secure;
   private boolean hasOwners;
   private @Nullable Path loadedBackup;
@@ -66,6 +69,12 @@ public final class ClusterOptions {
   /** Turns on mutual TLS between nodes and TLS for clients, with a new certificate authority. */
   public ClusterOptions setSecure(boolean secure) {
     this.secure = secure;
+    return this;
+  }
+
+  /** By default a new cluster has witnesses, and a stopped one stays as it is. */
+  public ClusterOptions setWitnesses(boolean hasWitnesses) {
+    this.hasWitnesses = Optional.of(hasWitnesses);
     return this;
   }
 
@@ -174,6 +183,10 @@ public final class ClusterOptions {
 
   OptionalInt getBasePort() {
     return basePort;
+  }
+
+  boolean hasWitnesses(boolean defaultValue) {
+    return hasWitnesses.orElse(defaultValue);
   }
 
   boolean isSecure() {

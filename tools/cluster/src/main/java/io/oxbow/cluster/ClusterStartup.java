@@ -24,10 +24,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
-/** Starts a cluster's processes in order: proxy, commit group, catalog, sites. Single-threaded. */
+/**
+ * Starts a cluster's processes in order: proxy, witnesses and commit group, catalog, sites.
+ * Single-threaded.
+ */
 final class ClusterStartup {
   /** More JVMs than this loading classes at once would starve the running nodes' heartbeats. */
   private static final int MAX_STARTING_NODES = 2 * Runtime.getRuntime().availableProcessors();
+
+  /** Witnesses that have lost their disks may wait for an admin, who needs a running cluster. */
+  private static final Duration RESTARTED_WITNESS_TIMEOUT = Duration.ofSeconds(20);
 
   private final LocalCluster cluster;
   private final ClusterFiles files;
@@ -48,12 +54,16 @@ final class ClusterStartup {
   void startProcesses() throws IOException {
     ClusterManifest manifest = ClusterManifest.readFrom(files.directory());
     Process proxy = startProxy();
+    List<ClusterNode> witnesses =
+        cluster.hasWitnesses() ? cluster.getNodes(ClusterNames.WITNESSES) : List.of();
+    startNodes(witnesses);
     startNodes(cluster.getNodes(ClusterNames.HEADQUARTERS));
     waitUntil("the link proxy", () -> isListening(manifest.basePort()));
     long catalogCsn = 0;
     // Only a new group is awaited here, since a restored one needs the sites to become ready.
     if (manifest.phase() != Phase.COMPLETE) {
       waitUntilReady(cluster.getNodes(ClusterNames.HEADQUARTERS), 0);
+      waitUntilReady(witnesses, 0);
       catalogCsn = registerCatalog();
       manifest.withPhase(Phase.COMPLETE).writeTo(files.directory());
     }
@@ -65,6 +75,11 @@ final class ClusterStartup {
             ? cluster.getNodes()
             : cluster.getNodes(ClusterNames.HEADQUARTERS),
         catalogCsn);
+    Polling.waitUntil(
+        RESTARTED_WITNESS_TIMEOUT,
+        () ->
+            checkProcessesRun()
+                && cluster.fetchStatus(witnesses).stream().allMatch(ProbedStatus::ready));
     if (options.isDetached()) {
       try (OutputStream pipe = proxy.getOutputStream()) {
         pipe.write(ProxyMain.DETACH_COMMAND);

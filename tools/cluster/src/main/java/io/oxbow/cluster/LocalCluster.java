@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * A cluster on this machine: a process per node, and a proxy process that carries all node links.
  * Thread-safe. Methods block, and throw {@link ClusterException}.
  *
- * <p>A target is a node name, a site name (including {@code hq}) or {@link
+ * <p>A target is a node name, a site name (including {@code hq} and {@code witness}) or {@link
  * ClusterOptions#ALL_SITES}. A link fault on a site affects its links to the outside, and one on a
  * node all its links. Clients always reach their nodes.
  */
@@ -130,13 +130,22 @@ public final class LocalCluster implements AutoCloseable {
     return files.getKeys();
   }
 
-  /** Returns the site names in order, without {@code hq}. */
+  /** Returns the site names in order, without {@code hq} and {@code witness}. */
   public List<String> getSiteNames() {
     return topology.sites().stream().map(Topology.Site::name).toList();
   }
 
+  /** Returns the nodes that hold records, which witnesses do not. */
   public List<ClusterNode> getNodes() {
+    return getNodesAndWitnesses().stream().filter(node -> !node.isWitness()).toList();
+  }
+
+  public List<ClusterNode> getNodesAndWitnesses() {
     return topology.nodes().stream().map(this::describeNode).toList();
+  }
+
+  public boolean hasWitnesses() {
+    return !topology.listWitnesses().isEmpty();
   }
 
   public List<ClusterNode> getNodes(String target) {
@@ -387,7 +396,7 @@ public final class LocalCluster implements AutoCloseable {
         directory.getLogFile());
   }
 
-  private List<ProbedStatus> fetchStatus(List<ClusterNode> nodes) {
+  public List<ProbedStatus> fetchStatus(List<ClusterNode> nodes) {
     Map<String, Long> pids = getProcessIds();
     List<CompletableFuture<ProbedStatus>> replies =
         nodes.stream().map(node -> requests.fetchStatus(node, pids.get(node.name()))).toList();

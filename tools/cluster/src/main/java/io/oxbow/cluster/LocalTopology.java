@@ -3,6 +3,7 @@ package io.oxbow.cluster;
 import io.oxbow.cluster.proxy.ProxyRoute;
 import io.oxbow.fleet.ClusterException;
 import io.oxbow.server.config.Topology;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -11,10 +12,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The names, partitions and ports of a local cluster. The base port is the proxy's control port.
- * Each node then has three: HTTP, node links, and its port on the proxy.
+ * Each node then has three: HTTP, node links, and its port on the proxy. The witnesses come last.
  */
 final class LocalTopology {
   static final String HOST = "127.0.0.1";
@@ -25,8 +27,10 @@ final class LocalTopology {
 
   private LocalTopology() {}
 
-  static int getPortCount(int siteCount) {
-    return 1 + PORTS_PER_NODE * (COMMIT_NODE_COUNT + NODE_SUFFIXES.size() * siteCount);
+  static int getPortCount(int siteCount, boolean hasWitnesses) {
+    int witnessCount = hasWitnesses ? Topology.WITNESS_COUNT : 0;
+    return 1
+        + PORTS_PER_NODE * (COMMIT_NODE_COUNT + NODE_SUFFIXES.size() * siteCount + witnessCount);
   }
 
   static ProxyRoute getRoute(Topology.Node node) {
@@ -34,7 +38,9 @@ final class LocalTopology {
         node.name(), node.site(), node.host(), node.nodePort(), node.nodePort() + 1);
   }
 
-  static Topology createTopology(String clusterId, List<Topology.Site> sites, int basePort) {
+  /** The cluster has witnesses unless {@code backupDirectory} is null. */
+  static Topology createTopology(
+      String clusterId, List<Topology.Site> sites, int basePort, @Nullable Path backupDirectory) {
     List<Topology.Node> nodes = new ArrayList<>();
     for (int number = 1; number <= COMMIT_NODE_COUNT; number++) {
       addNode(nodes, Topology.COMMIT_SITE + "-" + number, Topology.COMMIT_SITE, basePort);
@@ -42,7 +48,12 @@ final class LocalTopology {
     for (Topology.Site site : sites) {
       NODE_SUFFIXES.forEach(suffix -> addNode(nodes, site.name() + suffix, site.name(), basePort));
     }
-    return new Topology(clusterId, nodes, sites);
+    if (backupDirectory != null) {
+      for (int number = 1; number <= Topology.WITNESS_COUNT; number++) {
+        addNode(nodes, Topology.WITNESS_SITE + "-" + number, Topology.WITNESS_SITE, basePort);
+      }
+    }
+    return new Topology(clusterId, backupDirectory, nodes, sites);
   }
 
   /** The sites of a peer group hold each other's partitions, but each writes only its own. */

@@ -25,7 +25,7 @@ public record ServerSettings(
               300_000,
               60_000,
               "*"),
-          new Transport(2, 8 << 20, 10_000),
+          new Transport(2, 8 << 20, 10_000, ""),
           false);
 
   /**
@@ -74,11 +74,13 @@ public record ServerSettings(
    *
    * @param commitThreadCount the socket threads of a commit node; a site node uses its main loop
    * @param maxUndeliveredBytes how far a link reads ahead of a listener on another thread
+   * @param proxiedSite if not empty, only links to this site use the node file's {@code link_proxy}
    */
   public record Transport(
       @Setting("transport.commit_thread_count") int commitThreadCount,
       @Setting("transport.max_undelivered_bytes") int maxUndeliveredBytes,
-      @Setting("transport.handshake_timeout_millis") int handshakeTimeoutMillis) {
+      @Setting("transport.handshake_timeout_millis") int handshakeTimeoutMillis,
+      @Setting("transport.proxied_site") String proxiedSite) {
     public Transport {
       checkPositive("transport.commit_thread_count", commitThreadCount);
       checkPositive("transport.max_undelivered_bytes", maxUndeliveredBytes);

@@ -73,6 +73,7 @@ final class OperatorEndpoints {
     details.put("keys", describeKeys());
     details.put("software_version", Release.VERSION);
     details.put("site_urls", api.getSiteUrls());
+    details.put("witness_urls", api.getWitnessUrls());
     fields.put("details", details);
     // Clients merge their session tokens with this request, which a node serves in any state.
     exchange.<Map<String, Object>>callService(

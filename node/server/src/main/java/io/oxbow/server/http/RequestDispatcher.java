@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
 import io.oxbow.engine.Role;
+import io.oxbow.server.witness.WitnessService;
 import io.oxbow.service.CommittedReads;
 import io.oxbow.service.Refusal;
 import java.util.Locale;
@@ -153,6 +154,10 @@ final class RequestDispatcher {
   private void serveRequest(Exchange exchange, Route route) {
     if (onDrained != null) {
       throw new ProblemException(ErrorCode.NOT_READY, null, "this node is stopping");
+    }
+    if (api.self().isWitness() && !route.isServedByWitness()) {
+      exchange.sendProblem(WitnessService.NO_RECORDS);
+      return;
     }
     if (route == Route.LIST_CHANGES
         || route == Route.LIST_EXCEPTIONS

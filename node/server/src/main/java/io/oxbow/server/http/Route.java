@@ -76,6 +76,10 @@ enum Route {
     this.queryParameters = List.of(queryParameters);
   }
 
+  boolean isServedByWitness() {
+    return requiredRole == null || this == GET_STATUS || this == GET_METRICS;
+  }
+
   boolean readsView() {
     return switch (this) {
       case GET_RECORD,

@@ -58,7 +58,11 @@ record PeerPolicy(
     boolean isCommitGroupChannel =
         hello.channel() == Channel.CONSENSUS
             || hello.channel() == Channel.CATCH_UP
-            || hello.channel() == Channel.HINTS;
+            || hello.channel() == Channel.HINTS
+            || self.isWitness();
+    if (site.equals(Topology.WITNESS_SITE)) {
+      throw new LinkRefusedException("witness " + hello.sourceName() + " may not open a link");
+    }
     if (isCommitGroupChannel && !site.equals(Topology.COMMIT_SITE)) {
       throw new LinkRefusedException(
           "site node " + hello.sourceName() + " may not use channel " + hello.channel());
@@ -125,11 +129,14 @@ record PeerPolicy(
     return site;
   }
 
-  /** The file names the commit nodes, since the catalog cannot be changed without them. */
+  /**
+   * The file names the commit nodes and the witnesses, since a restore needs them before it has a
+   * current catalog.
+   */
   private String getSite(String name) {
     Topology.Node listed = topology.get().findNode(name);
     String registeredSite = catalog.get().findSiteOfNode(name);
-    if (listed != null && (listed.isCommitNode() || registeredSite == null)) {
+    if (listed != null && (!listed.isSiteNode() || registeredSite == null)) {
       return listed.site();
     }
     if (registeredSite == null) {

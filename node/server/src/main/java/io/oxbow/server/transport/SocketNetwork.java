@@ -123,8 +123,9 @@ public final class SocketNetwork implements Network {
     }
     LinkHandler handler =
         new LinkHandler(this, decoder, link, policy.createHello(channel, nodeName));
-    InetAddress known = options.proxy() == null ? findAddress(peer.host()) : null;
-    if (known != null || options.proxy() != null) {
+    boolean isProxied = findProxy(peer) != null;
+    InetAddress known = isProxied ? null : findAddress(peer.host());
+    if (known != null || isProxied) {
       loop.execute(() -> connectSocket(peer, known, link, decoder, handler));
     } else {
       // A name server behind a cut uplink blocks for seconds, which no loop can afford.
@@ -196,6 +197,11 @@ public final class SocketNetwork implements Network {
     }
   }
 
+  private @Nullable InetSocketAddress findProxy(Topology.Node peer) {
+    String site = options.settings().proxiedSite();
+    return site.isEmpty() || site.equals(peer.site()) ? options.proxy() : null;
+  }
+
   private @Nullable InetAddress findAddress(String host) {
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
     return literal != null ? literal : options.addresses().findAddress(host, resolver);
@@ -210,7 +216,7 @@ public final class SocketNetwork implements Network {
     if (link.isClosed()) {
       return;
     }
-    InetSocketAddress proxy = options.proxy();
+    InetSocketAddress proxy = findProxy(peer);
     InetSocketAddress target =
         address != null
             ? new InetSocketAddress(address, peer.nodePort())

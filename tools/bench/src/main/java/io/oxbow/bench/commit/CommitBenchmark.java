@@ -46,6 +46,7 @@ import org.HdrHistogram.Recorder;
  */
 public final class CommitBenchmark {
   private static final String COMMIT_ROLE = "commit";
+  private static final String WITNESS_ROLE = "witness";
   private static final String DRIVER_ROLE = "driver";
   private static final int TRUNCATION_TIMEOUT_SECONDS = 600;
 
@@ -54,7 +55,7 @@ public final class CommitBenchmark {
 
   private final CommitPlan plan;
   private final CommitGroup group;
-  private final BenchmarkReport report = new BenchmarkReport("commit");
+  private final BenchmarkReport report;
   private final WriteSources sources;
   private final StandInFleet fleet;
   private final AnswerCheck check;
@@ -62,10 +63,12 @@ public final class CommitBenchmark {
   private final List<RunningSite> backlogSites;
   private final Recorder liveLatencyMicros = new Recorder(3);
 
-  private CommitBenchmark(CommitPlan plan, CommitGroup group, StandInFleet fleet)
+  private CommitBenchmark(
+      CommitPlan plan, CommitGroup group, BenchmarkReport report, StandInFleet fleet)
       throws IOException {
     this.plan = plan;
     this.group = group;
+    this.report = report;
     this.fleet = fleet;
     sources = new WriteSources(plan);
     check = new AnswerCheck(report, fleet.getChunkFiles());
@@ -88,15 +91,18 @@ public final class CommitBenchmark {
         setup
             .createOptions(directory.resolve("cluster"), plan.getTotalSiteCount())
             .setSitesStarted(false)
-            .setLinksProxied(false);
+            .setLinksProxied(setup.witnessRoundTrip().isPositive())
+            .putSetting("transport.proxied_site", ClusterNames.WITNESSES);
     for (String option : jvmOptions) {
       int separatorIndex = option.startsWith("-") ? -1 : option.indexOf('=');
       options.addJvmOption(
           separatorIndex < 0 ? ClusterNames.HEADQUARTERS : option.substring(0, separatorIndex),
           option.substring(separatorIndex + 1));
     }
+    BenchmarkReport report = new BenchmarkReport("commit");
     CommitBenchmark benchmark;
     try (LocalCluster cluster = LocalCluster.start(options)) {
+      setup.prepareWitnesses(cluster, report);
       KeyDirectory keys =
           cluster.getCaCertificateFile().map(Path::getParent).map(KeyDirectory::new).orElse(null);
       CommitGroup group =
@@ -105,8 +111,8 @@ public final class CommitBenchmark {
               keys,
               cluster.getHttpClient(),
               cluster.getAdminToken(),
-              cluster.getProcessIds().values());
-      benchmark = runLoad(plan, group, directory);
+              cluster.getProcessIds());
+      benchmark = runLoad(plan, group, report, directory);
     }
     benchmark.checkAnswers(directory);
     if (benchmark.report.getViolationCount() == 0 && !setup.isEverythingKept()) {
@@ -131,20 +137,26 @@ public final class CommitBenchmark {
     }
     CertificateTrust trust = CertificateTrust.readFile(keys.getCaCertificateFile());
     try (HttpClient httpClient = HttpClient.newBuilder().sslContext(trust.sslContext()).build()) {
+      BenchmarkReport report = new BenchmarkReport("commit");
+      report.putField("witnesses", topology.listWitnesses().size());
       CommitBenchmark benchmark =
           runLoad(
-              plan, new CommitGroup(topology, keys, httpClient, adminToken, List.of()), directory);
+              plan,
+              new CommitGroup(topology, keys, httpClient, adminToken, Map.of()),
+              report,
+              directory);
       benchmark.checkAnswers(directory);
       return benchmark.report;
     }
   }
 
-  private static CommitBenchmark runLoad(CommitPlan plan, CommitGroup group, Path directory)
+  private static CommitBenchmark runLoad(
+      CommitPlan plan, CommitGroup group, BenchmarkReport report, Path directory)
       throws IOException, InterruptedException {
     try (StandInFleet fleet =
             new StandInFleet(group, Files.createDirectory(getChunkDirectory(directory)));
         HeadquartersLoad headquarters = new HeadquartersLoad(group.createFleet())) {
-      CommitBenchmark benchmark = new CommitBenchmark(plan, group, fleet);
+      CommitBenchmark benchmark = new CommitBenchmark(plan, group, report, fleet);
       benchmark.runPhases(headquarters, directory.resolve("timeline.csv"));
       return benchmark;
     }
@@ -284,7 +296,10 @@ public final class CommitBenchmark {
     ProgressLog.printMessage("draining the backlogs");
     Map<Long, String> roles = new HashMap<>();
     roles.put(ProcessHandle.current().pid(), DRIVER_ROLE);
-    group.processIds().forEach(processId -> roles.put(processId, COMMIT_ROLE));
+    group
+        .processIds()
+        .forEach(
+            (name, processId) -> roles.put(processId, group.topology().getNode(name).getRole()));
     MemberCounters countersBefore = MemberCounters.fetchCounters(group);
     UplinkTraffic trafficBefore = sumBacklogTraffic();
     try (ResourceSampler resources = new ResourceSampler(() -> roles)) {
@@ -346,6 +361,11 @@ public final class CommitBenchmark {
     if (members != null) {
       report.putFigure(Figure.CPU_SECONDS, members.cpuSeconds());
       report.putFigure(Figure.MAX_RSS_BYTES, members.maxRssBytes());
+    }
+    ResourceUse witnesses = use.get(WITNESS_ROLE);
+    if (witnesses != null) {
+      report.putField("witness_cpu_seconds", witnesses.cpuSeconds());
+      report.putField("witness_max_rss_bytes", witnesses.maxRssBytes());
     }
   }
 

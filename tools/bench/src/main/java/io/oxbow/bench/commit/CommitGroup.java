@@ -8,22 +8,23 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The running commit group under test.
  *
  * @param keys the identities of the site nodes, or null for plaintext
- * @param processIds those of the members, or none if they run on other machines
+ * @param processIds those of the members and witnesses by name, or none if they run on other
+ *     machines
  */
 record CommitGroup(
     Topology topology,
     @Nullable KeyDirectory keys,
     HttpClient httpClient,
     String adminToken,
-    Collection<Long> processIds) {
+    Map<String, Long> processIds) {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
   List<String> listMemberNames() {

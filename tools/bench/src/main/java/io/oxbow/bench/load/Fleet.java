@@ -39,6 +39,7 @@ public record Fleet(
     boolean isTls = caCertificateFile != null;
     return new Fleet(
         topology.nodes().stream()
+            .filter(node -> !node.isWitness())
             .map(node -> new Node(node.name(), node.site(), URI.create(node.formatUrl(isTls))))
             .toList(),
         adminToken,

@@ -63,7 +63,10 @@ public final class AotTraining {
 
   private static ClusterOptions createOptions(Path directory, Path trainedFile) {
     ClusterOptions options =
-        new ClusterOptions(directory, 1).setBasePort(ClusterOptions.ANY_BASE_PORT).setSecure(true);
+        new ClusterOptions(directory, 1)
+            .setBasePort(ClusterOptions.ANY_BASE_PORT)
+            .setSecure(true)
+            .setWitnesses(false);
     for (String target : List.of(ClusterNames.HEADQUARTERS, SITE + "-b", SITE + "-c")) {
       SUPPORTING_NODE_OPTIONS.forEach(option -> options.addJvmOption(target, option));
     }

@@ -17,6 +17,7 @@ import io.oxbow.cluster.ClusterNode;
 import io.oxbow.cluster.ClusterOptions;
 import io.oxbow.cluster.LocalCluster;
 import io.oxbow.fleet.ClusterException;
+import io.oxbow.server.config.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,7 +41,7 @@ public final class LocalRun {
   private final LoadDriver driver;
   private final ResourceSampler resources;
   private volatile Function<ClusterNode, String> roles =
-      node -> node.isCommitNode() ? "commit" : "site";
+      node -> Topology.getRoleOfSite(node.site());
   private long timelineOriginMicros = WallClock.getMicros();
 
   /** The part of a run that differs between benchmarks. */
@@ -98,6 +99,7 @@ public final class LocalRun {
                 seed,
                 load.getRoundTripMicros(),
                 historyFile)) {
+      setup.prepareWitnesses(cluster, report);
       new LocalRun(load, directory, report, cluster, driver).runAndAudit(script, refetchedCount);
     } catch (LoadException | ClusterException failure) {
       throw new LoadException(
@@ -176,7 +178,7 @@ public final class LocalRun {
     Map<Long, String> rolesByProcessId = new HashMap<>();
     rolesByProcessId.put(ProcessHandle.current().pid(), LoadFigures.DRIVER_ROLE);
     Map<String, Long> processIds = cluster.getProcessIds();
-    for (ClusterNode node : cluster.getNodes()) {
+    for (ClusterNode node : cluster.getNodesAndWitnesses()) {
       Long processId = processIds.get(node.name());
       if (processId != null) {
         rolesByProcessId.put(processId, roles.apply(node));

@@ -1,9 +1,13 @@
 package io.oxbow.bench.scenario;
 
+import io.oxbow.bench.report.BenchmarkReport;
+import io.oxbow.cluster.ClusterNames;
 import io.oxbow.cluster.ClusterOptions;
+import io.oxbow.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -14,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param outputDirectory null for a new temporary one
  * @param isEverythingKept whether to keep the history and the nodes' data of a run that passed
+ * @param witnessRoundTrip the delay that the proxy adds to the witnesses' links
  * @param settings node settings by dotted key
  * @param cpuLists taskset lists by node, site or {@code sites}
  * @param siteJvmOptions added to the default options of site nodes
@@ -23,17 +28,31 @@ public record LocalSetup(
     boolean isEverythingKept,
     int basePort,
     boolean isSecure,
+    boolean hasWitnesses,
+    Duration witnessRoundTrip,
     Map<String, String> settings,
     Map<String, String> cpuLists,
     List<String> siteJvmOptions) {
 
   public ClusterOptions createOptions(Path directory, int siteCount) {
     ClusterOptions options =
-        new ClusterOptions(directory, siteCount).setBasePort(basePort).setSecure(isSecure);
+        new ClusterOptions(directory, siteCount)
+            .setBasePort(basePort)
+            .setSecure(isSecure)
+            .setWitnesses(hasWitnesses);
     settings.forEach(options::putSetting);
     cpuLists.forEach(options::putCpuList);
     siteJvmOptions.forEach(option -> options.addJvmOption(ClusterOptions.ALL_SITES, option));
     return options;
+  }
+
+  /** Delays the witnesses' links, and describes the witnesses in {@code report}. */
+  public void prepareWitnesses(LocalCluster cluster, BenchmarkReport report) {
+    report.putField("witnesses", cluster.getTopology().listWitnesses().size());
+    if (hasWitnesses) {
+      cluster.delay(ClusterNames.WITNESSES, witnessRoundTrip);
+      report.putField("witness_round_trip_ms", witnessRoundTrip.toNanos() / 1e6);
+    }
   }
 
   /** Returns the empty output directory of the benchmark {@code name}. */

@@ -7,6 +7,7 @@ import io.oxbow.bench.measure.WallClock;
 import io.oxbow.bench.scenario.DirectoryTrees;
 import io.oxbow.bench.scenario.LoadPlan;
 import io.oxbow.bench.scenario.LocalRun;
+import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.HistoryEvent.DiskLoss;
 import io.oxbow.checker.history.HistoryEvent.SiteOutage;
 import io.oxbow.cluster.ClusterNames;
@@ -30,9 +31,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one fault after another to one site, or to the commit group, on the calling thread. Each
- * is repaired, and all the site's nodes are ready, before the next. So at most one disk of a site
- * is old or empty at a time, which is the bound of the promises. Injectors run side by side.
+ * Applies one fault after another to one site, the witnesses or the commit group, on the calling
+ * thread. Each is repaired, and all the site's nodes are ready, before the next. So at most one
+ * disk of a site is old or empty at a time, which is the bound of the promises. Injectors run side
+ * by side.
  */
 final class ClusterFaultInjector {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
@@ -110,7 +112,7 @@ final class ClusterFaultInjector {
       case KILL_TWO_NODES -> holdFault(pair, cluster::kill, cluster::restart, 8);
       case KILL_ALL_NODES -> killAllNodes();
       case WIPE_NODE -> {
-        driver.recordEvent(new DiskLoss(site));
+        recordFault(new DiskLoss(site));
         cluster.wipe(node);
       }
       case OLD_DISK -> rollBackDisk(nodes.getFirst());
@@ -129,6 +131,13 @@ final class ClusterFaultInjector {
     }
     if (stopsGroup) {
       probe.setGroupAvailable(true);
+    }
+  }
+
+  /** A witness's fault must be invisible to clients, so the checker learns of none. */
+  private void recordFault(HistoryEvent event) {
+    if (!site.equals(ClusterNames.WITNESSES)) {
+      driver.recordEvent(event);
     }
   }
 
@@ -158,7 +167,7 @@ final class ClusterFaultInjector {
   private void damageFile(ClusterNode node) {
     try {
       cluster.kill(node.name());
-      driver.recordEvent(new DiskLoss(site));
+      recordFault(new DiskLoss(site));
       FileDamage damage = FileDamage.damageRandomFile(node.dataDirectory(), random.split());
       ProgressLog.printMessage("damaged " + damage.file() + " at offset " + damage.offset());
       for (int poll = 0; poll < 12; poll++) {
@@ -218,7 +227,7 @@ final class ClusterFaultInjector {
     long startMicros = WallClock.getMicros();
     holdFault(List.of(site), cluster::kill, cluster::restart, 3);
     cluster.waitUntilReady(site, READY_TIMEOUT);
-    driver.recordEvent(new SiteOutage(site, startMicros, WallClock.getMicros()));
+    recordFault(new SiteOutage(site, startMicros, WallClock.getMicros()));
   }
 
   /** Copies a node's disk, lets the node work for a while, and restarts it from the copy. */
@@ -230,7 +239,7 @@ final class ClusterFaultInjector {
       cluster.restart(node.name());
       cluster.waitUntilReady(site, READY_TIMEOUT);
       sleepRandomly(2, 6);
-      driver.recordEvent(new DiskLoss(site));
+      recordFault(new DiskLoss(site));
       cluster.kill(node.name());
       DirectoryTrees.deleteTree(node.dataDirectory());
       Files.move(copy, node.dataDirectory());

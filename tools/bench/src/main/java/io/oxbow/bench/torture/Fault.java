@@ -3,7 +3,7 @@ package io.oxbow.bench.torture;
 import java.util.Arrays;
 import java.util.List;
 
-/** What a {@link ClusterFaultInjector} can do to a site or to the commit group. */
+/** What a {@link ClusterFaultInjector} can do to a site, the witnesses or the commit group. */
 enum Fault {
   CUT_UPLINK,
   FLAP_UPLINK,
@@ -26,6 +26,12 @@ enum Fault {
       List.of(CUT_UPLINK, CUT_UPLINK, FLAP_UPLINK, SLOW_UPLINK);
   static final List<Fault> NODE_FAULTS =
       Arrays.stream(values()).filter(fault -> !UPLINK_FAULTS.contains(fault)).toList();
+
+  /** The witnesses' uplink is their link to the commit group, and they have no other links. */
+  static final List<Fault> WITNESS_FAULTS =
+      Arrays.stream(values())
+          .filter(fault -> fault != SPLIT_TWO_NODES && fault != SLOW_UPLINK)
+          .toList();
 
   /** Names what this fault hits, given the site and its two chosen nodes. */
   String describeTarget(String site, List<String> chosenNodes) {

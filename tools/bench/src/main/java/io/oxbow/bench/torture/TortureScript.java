@@ -30,8 +30,9 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
- * Runs retrying and roaming scanners while devices, every site's uplink, every site's nodes and the
- * commit group fail independently. The seed fixes each injector's faults, not how they interleave.
+ * Runs retrying and roaming scanners while devices, every site's uplink, every site's nodes, the
+ * witnesses and the commit group fail independently. The seed fixes each injector's faults, not how
+ * they interleave.
  *
  * <p>The last site has no faults, and must keep getting verdicts. The two before it are peer sites.
  */
@@ -47,7 +48,8 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
   @Override
   public ClusterOptions configureCluster(ClusterOptions options) {
     int siteCount = load.shape().siteCount();
-    for (String target : List.of(ClusterNames.HEADQUARTERS, ClusterOptions.ALL_SITES)) {
+    for (String target :
+        List.of(ClusterNames.HEADQUARTERS, ClusterNames.WITNESSES, ClusterOptions.ALL_SITES)) {
       options.addJvmOption(
           target,
           "-D"
@@ -157,6 +159,11 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
           subscriptions.changeSubscriptions(endMicros);
           return List.of();
         });
+    if (run.getCluster().hasWitnesses()) {
+      ClusterFaultInjector witnessInjector =
+          new ClusterFaultInjector(run, load, ClusterNames.WITNESSES, random.split(), probe);
+      tasks.add(() -> witnessInjector.injectFaults(Fault.WITNESS_FAULTS, endMicros));
+    }
     Map<String, Long> counts = new TreeMap<>();
     for (List<Fault> faults : ParallelTasks.mapAll(tasks, Supplier::get)) {
       faults.forEach(fault -> counts.merge(fault.name().toLowerCase(Locale.ROOT), 1L, Long::sum));

@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
       RetireSiteCommand.class,
       GroupCommands.CreateGroup.class,
       GroupCommands.ReplaceMember.class,
+      GroupCommands.FoundWitnesses.class,
       GroupCommands.OverrideRestartRule.class,
       GroupCommands.OverridePeerWait.class,
       BackupCommands.Backup.class,

@@ -96,8 +96,9 @@ final class GroupCommands {
     @Override
     public Integer call() throws IOException {
       long historyId = GroupFounder.generateHistoryId();
+      Topology topology = founder.readTopology();
       GroupFounder.createMember(
-          founder.readTopology(),
+          topology,
           loadedBackup != null && Backups.holdsIncompleteRestore(founder.getDataDirectory())
               ? founder.getDataDirectory()
               : founder.getEmptyDataDirectory(
@@ -109,7 +110,10 @@ final class GroupCommands {
       output.printResult(
           "Created the commit group on %s. It starts once all other commit nodes run with empty"
                   .formatted(founder.nodeName)
-              + " data directories. If they already form a group, this node joins that one.",
+              + " data directories. If they already form a group, this node joins that one."
+              + (topology.listWitnesses().isEmpty()
+                  ? " The topology has no witnesses, so losing the commit nodes' disks loses writes."
+                  : " It founds the witnesses, whose data directories must be empty too."),
           Map.of("history_id", HexFormat.of().toHexDigits(historyId)));
       return ExitCode.OK;
     }
@@ -156,6 +160,20 @@ final class GroupCommands {
         throw new CommandException("the override needs --disk-is-current");
       }
       runCommand(connection.createSingleNodeOptions(), "override-restart-rule", Map.of(), output);
+    }
+  }
+
+  @Command(
+      name = "found-witnesses",
+      description =
+          "Lets empty witnesses count again, after two or all three have lost their disks.")
+  static final class FoundWitnesses implements Runnable {
+    @Mixin private Connection connection;
+    @Mixin private Output output;
+
+    @Override
+    public void run() {
+      runCommand(connection.createLeaderOptions(), "found-witnesses", Map.of(), output);
     }
   }
 

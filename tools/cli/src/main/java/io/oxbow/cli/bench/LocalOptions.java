@@ -3,6 +3,7 @@ package io.oxbow.cli.bench;
 import io.oxbow.bench.scenario.LocalSetup;
 import io.oxbow.cluster.ClusterOptions;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,15 @@ final class LocalOptions {
   @Option(names = "--secure", description = "Uses TLS for clients and between nodes.")
   boolean isSecure;
 
+  @Option(names = "--no-witnesses", description = "Runs the commit group unprotected.")
+  boolean isUnprotected;
+
+  @Option(
+      names = "--witness-round-trip",
+      paramLabel = "DURATION",
+      description = "Between the members and the witnesses. Default: 0.")
+  Duration witnessRoundTrip = Duration.ZERO;
+
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of every node.")
   Map<String, String> settings = new LinkedHashMap<>();
 
@@ -47,6 +57,14 @@ final class LocalOptions {
     Map<String, String> merged = new LinkedHashMap<>(defaultSettings);
     merged.putAll(settings);
     return new LocalSetup(
-        directory, isEverythingKept, basePort, isSecure, merged, cpuLists, siteJvmOptions);
+        directory,
+        isEverythingKept,
+        basePort,
+        isSecure,
+        !isUnprotected,
+        witnessRoundTrip,
+        merged,
+        cpuLists,
+        siteJvmOptions);
   }
 }

@@ -53,11 +53,18 @@ public final class ClusterCommand {
     @Option(
         names = "--base-port",
         paramLabel = "P",
-        description = "The first of 9 ports per site and 16 more. Default 7400; 0 for any.")
+        description = "The first of 9 ports per site and 25 more. Default 7400; 0 for any.")
     private @Nullable Integer basePort;
 
     @Option(names = "--secure", description = "Uses TLS for clients and mutual TLS between nodes.")
     private boolean secure;
+
+    @Option(
+        names = "--witnesses",
+        negatable = true,
+        description =
+            "Runs three witnesses. Default: yes in a new cluster, and otherwise as before.")
+    private @Nullable Boolean hasWitnesses;
 
     @Option(
         names = "--owners",
@@ -104,6 +111,9 @@ public final class ClusterCommand {
               .setSecure(secure);
       if (basePort != null) {
         options.setBasePort(basePort);
+      }
+      if (hasWitnesses != null) {
+        options.setWitnesses(hasWitnesses);
       }
       if (hasOwners) {
         options.enableOwners();
@@ -179,7 +189,7 @@ public final class ClusterCommand {
     TextTable table = new TextTable("NODE", "STATE", "CSN", "TENTATIVE", "PID", "URL");
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     ArrayNode nodes = json.putArray("nodes");
-    List<ProbedStatus> statuses = cluster.getStatus();
+    List<ProbedStatus> statuses = cluster.fetchStatus(cluster.getNodesAndWitnesses());
     for (ProbedStatus status : statuses) {
       table.addRow(
           status.node().name(),

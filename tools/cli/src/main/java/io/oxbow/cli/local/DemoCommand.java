@@ -32,7 +32,7 @@ public final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Path directory = Files.createTempDirectory("oxbow-demo-");
     output.printLine(
-        "Starting 5 commit nodes and 3 sites of 3 nodes%s in %s"
+        "Starting 5 commit nodes, 3 witnesses and 3 sites of 3 nodes%s in %s"
             .formatted(secure ? ", with TLS," : "", directory));
     DemoScenario.Summary summary;
     try (LocalCluster cluster =

@@ -4,6 +4,7 @@ import { createElement, createNotice, createTiles, formatCount, formatDuration, 
 import { ExceptionList } from "./exceptions.js";
 import { assessGroup, createGroupPanel, listGroupProblems, MemberPoller } from "./group.js";
 import { assessSites, listSiteProblems, SiteList } from "./site-list.js";
+import { createProtectionTile, createWitnessPanels, listProtectionProblems } from "./witnesses.js";
 
 function findMaximum(sites, field) {
   const values = sites.map((site) => site[field]).filter((value) => value !== undefined);
@@ -40,6 +41,7 @@ export class FleetView {
   #problems = createElement("div", { id: "problems", role: "status" });
   #tiles = createElement("div", {});
   #group = createElement("div", { id: "members", className: "stacked" });
+  #witnesses = createElement("div", { id: "witnesses", className: "stacked" });
   #siteList = new SiteList();
   #backlogChart = new TimeChart({ title: "Backlog", seriesNames: ["Writes at connected sites"], formatValue: formatCount });
   #waitChart = new TimeChart({
@@ -58,7 +60,7 @@ export class FleetView {
     this.#poller = new MemberPoller(status, callApi);
     this.#exceptions = new ExceptionList((path, ...request) => callApi(this.#sourceUrl + path, ...request), canChange);
     const charts = createElement("div", { className: "charts" }, this.#backlogChart.element, this.#waitChart.element);
-    container.replaceChildren(this.#problems, this.#tiles, charts, this.#group, this.#siteList.element, this.#exceptions.element);
+    container.replaceChildren(this.#problems, this.#tiles, charts, this.#group, this.#witnesses, this.#siteList.element, this.#exceptions.element);
   }
 
   async refreshView() {
@@ -70,6 +72,7 @@ export class FleetView {
     this.#renderTiles(group, sites, connectedSites);
     this.#renderCharts(connectedSites);
     updateChildren(this.#group, createGroupPanel(group));
+    updateChildren(this.#witnesses, ...createWitnessPanels(group.source.details));
     this.#siteList.renderSites(sites, group.source.details.site_urls);
     this.#refreshExceptions();
   }
@@ -85,7 +88,12 @@ export class FleetView {
   }
 
   #renderProblems(group, sites) {
-    const problems = [...listGroupProblems(group), ...listSiteProblems(sites), ...listVersionProblems(group, sites)];
+    const problems = [
+      ...listGroupProblems(group),
+      ...listProtectionProblems(group.source.details),
+      ...listSiteProblems(sites),
+      ...listVersionProblems(group, sites),
+    ];
     if (problems.length === 0) {
       problems.push({ tone: "good", text: "All members and all sites are healthy." });
     }
@@ -96,6 +104,7 @@ export class FleetView {
     const { csn } = group.source;
     const tiles = [
       createMarginTile(group),
+      createProtectionTile(group.source.details),
       ["Sites connected", `${connectedSites.length} of ${sites.length}`],
       createBacklogTile(sites, connectedSites),
       ["Oldest pending write", formatDuration(findMaximum(sites, "backlog_age_ms")), "of those reported"],

@@ -22,6 +22,7 @@ const LABELS_BY_PHASE = {
   fetching_checkpoint: "Downloading a checkpoint",
   catching_up: "Catching up",
   removed: "Removed",
+  fenced: "Fenced",
 };
 
 export class MemberPoller {

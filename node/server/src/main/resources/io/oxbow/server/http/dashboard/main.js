@@ -1,6 +1,9 @@
 // Signs in, and refreshes the view of the node's role at an interval.
 import { FleetView } from "./fleet.js";
 import { SiteView } from "./site.js";
+import { WitnessView } from "./witnesses.js";
+
+const VIEWS_BY_ROLE = { commit: FleetView, site: SiteView, witness: WitnessView };
 
 const POLL_INTERVAL_MILLIS = 2000;
 const REQUEST_TIMEOUT_MILLIS = 8000;
@@ -69,7 +72,7 @@ async function pollStatus() {
       if (sessionStorage.getItem(TOKEN_KEY) !== token) return;
       document.title = `${status.name} · Oxbow`;
       document.getElementById("node-name").textContent = `${status.name} · cluster ${status.cluster_id}`;
-      view = new (status.role === "commit" ? FleetView : SiteView)(viewElement, callApi, status, ["supervisor", "admin"].includes(readRole(token)));
+      view = new VIEWS_BY_ROLE[status.role](viewElement, callApi, status, ["supervisor", "admin"].includes(readRole(token)));
     }
     await view.refreshView();
     showError("");

@@ -1,0 +1,132 @@
+package io.oxbow.systemtests;
+
+import static io.oxbow.systemtests.Commands.runForError;
+import static io.oxbow.systemtests.Commands.runForJson;
+import static io.oxbow.systemtests.Commands.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.oxbow.cluster.ClusterOptions;
+import io.oxbow.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Witnesses as processes with TLS: how an operator adds, watches, replaces and revokes them. */
+final class WitnessDeploymentTest {
+  @TempDir private Path directory;
+  private LocalCluster cluster;
+  private SecureFleet fleet;
+
+  @Test
+  void witnessesGoThroughTheirLifeCycle() throws IOException {
+    try (LocalCluster unprotected = startCluster(/* hasWitnesses= */ false)) {
+      assertThat(unprotected.getTopologyFile()).content().contains("\"unprotected\" : true");
+      commitWrite();
+      waitForProtection("no_witnesses");
+    }
+    try (LocalCluster _ = startCluster(/* hasWitnesses= */ true)) {
+      checkStatus();
+      survivesOneFailureAndReportsTwo();
+      foundsWitnessesThatAllLostTheirDisks();
+      witnessKeepsRevocations();
+      revokedWitnessDoesNotCount();
+    }
+  }
+
+  private LocalCluster startCluster(boolean hasWitnesses) {
+    ClusterOptions options = TestClusters.createOptions(directory, 0).setSecure(true);
+    cluster = LocalCluster.start(options.setWitnesses(hasWitnesses));
+    fleet = new SecureFleet(cluster);
+    return cluster;
+  }
+
+  private void checkStatus() {
+    long csn = commitWrite();
+    waitForProtection("protected");
+    waitUntil(
+        "every node reports CSN " + csn,
+        () ->
+            runForJson("cluster status --dir %s", directory).findValues("csn").stream()
+                .allMatch(value -> value.asLong() >= csn));
+    assertThat(runForJson("cluster status --dir %s", directory).findValuesAsText("name"))
+        .endsWith("hq-5", "witness-1", "witness-2", "witness-3");
+    assertThat(fleet.runAdmin("admin status --node witness-1").path("role").asText())
+        .isEqualTo("witness");
+    assertThat(fleet.runForError("get global stock/A --node witness-1"))
+        .contains("a witness holds no records");
+  }
+
+  private void survivesOneFailureAndReportsTwo() {
+    runForJson("fault wipe witness-1 --dir %s", directory);
+    commitWrite();
+    cluster.waitUntilReady("witness", Commands.TIMEOUT);
+    runForJson("fault cut witness --dir %s", directory);
+    commitWrite();
+    waitForProtection("unprotected");
+    runForJson("fault heal witness --dir %s", directory);
+    waitForProtection("protected");
+  }
+
+  private void foundsWitnessesThatAllLostTheirDisks() {
+    cluster.wipe("witness");
+    commitWrite();
+    waitForWitnessStates("awaiting_peers", "awaiting_peers", "awaiting_peers");
+    fleet.runAdmin("admin found-witnesses");
+    waitForWitnessStates("active", "active", "active");
+    waitForProtection("protected");
+  }
+
+  private void witnessKeepsRevocations() throws IOException {
+    SecureFleet.Token token = fleet.issueToken("prometheus", "reader", "witness");
+    assertThat(fleet.fetchLines(token, "witness-2", "/metrics", "text/plain"))
+        .anyMatch(line -> line.startsWith("oxbow_witness_last_index"));
+    fleet.runAdmin("admin revoke --keep-pending-writes --credential-id " + token.credentialId());
+    fleet.waitForRefusal(token, "witness", "revoked");
+    Path storedFile =
+        cluster.getNodes("witness-2").getFirst().dataDirectory().resolve("revocations");
+    waitUntil("the revocation is on disk", () -> Files.exists(storedFile));
+
+    cluster.cut("witness-2");
+    cluster.restart("witness-2");
+    cluster.waitUntilReady("witness-2", Commands.TIMEOUT);
+    assertThat(
+            runForError(
+                "admin status --node witness-2 --dir %s --token-file %s", directory, token.file()))
+        .contains("revoked");
+    cluster.heal("witness-2");
+  }
+
+  private void revokedWitnessDoesNotCount() {
+    fleet.runAdmin("admin revoke --principal node:witness-3");
+    waitForWitnessStates("active", "active", "unreachable");
+    commitWrite();
+    waitForProtection("protected");
+  }
+
+  private long commitWrite() {
+    return fleet
+        .runAdmin("write receive_stock partition=global sku=A quantity=1")
+        .path("csn")
+        .asLong();
+  }
+
+  private void waitForProtection(String state) {
+    waitUntil(state, () -> fetchProtection().path("state").asText().equals(state));
+  }
+
+  private void waitForWitnessStates(String... states) {
+    waitUntil(
+        "the witnesses are " + List.of(states),
+        () ->
+            fetchProtection().path("witnesses").findValuesAsText("state").equals(List.of(states)));
+  }
+
+  private JsonNode fetchProtection() {
+    String leader = cluster.waitForLeader(Commands.TIMEOUT).name();
+    return fleet.runAdmin("admin status --node " + leader).at("/details/protection");
+  }
+}

@@ -103,3 +103,6 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 | `CutoffRuleTest.supersededVersionIsRefusedUnlessItIsKeptOpen` | Closing the latest version has tests of its own | It is allowed now |
 | `RecoveryEnvironmentTest`'s redefinitions | They drop the index with `force` | A procedure uses it |
 | `FreightStore.assertRejected`, `WriteTest` | The first ignores `details.path`, and the second expects version 5 | New fields and formats |
+| `UnansweredAttemptTest.sizeRefusalIsFinalAfterAHedgedAttempt`, and the same case in TypeScript | Replaced: a 413 is final for the only attempt, and a write above the protocol's size is never sent. The expected failure is now a test | After an unanswered attempt, only a verdict is final |
+| Two cases of `session.test.ts` | They expect one more attempt, with `on_refusal` | A refused write that may be held or has waited is submitted |
+| `ClientConformanceTest` | A changed verdict's event also has the prediction. The browser's driver ignores `PersistenceDeniedError` | Headless Chromium always denies persistence, and `check-browser.ts` checks that warning |

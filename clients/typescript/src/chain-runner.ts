@@ -30,6 +30,7 @@ export class ChainRunner {
   }
 
   stopLoops(): void {
+    this.window.markWritesDelayed();
     this.#controller?.abort();
     this.#controller = undefined;
   }

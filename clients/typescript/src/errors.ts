@@ -33,6 +33,11 @@ export class OutboxInUseError extends OxbowError {
   override readonly name = "OutboxInUseError";
 }
 
+/** The browser may evict the outbox, and with it the writes that no node has. Writing still works. */
+export class PersistenceDeniedError extends OxbowError {
+  override readonly name = "PersistenceDeniedError";
+}
+
 export function hasErrorCode(error: unknown, code: string): error is RefusedError {
   return error instanceof RefusedError && error.problem.code === code;
 }

@@ -7,6 +7,7 @@ import {
   VALIDATION_SCOPE_HEADER,
   VALIDATION_SCOPE_PARAMETER,
   formatTarget,
+  isSameSite,
   type Destination,
   type NodeRequest,
 } from "./request.js";
@@ -52,6 +53,7 @@ export class Exchange {
   #deadlineMillis = 0;
   #answer: (Answer & { destination: Destination; isFirst: boolean }) | undefined;
   #hasEnded = false;
+  #wasRetried = false;
   #ignoredRefusal = "";
   #lastProblem: Problem | undefined;
   #lastFailure = "timeout";
@@ -67,17 +69,17 @@ export class Exchange {
   get answeringDestination(): Destination | undefined {
     const scope = this.#answer?.response.headers.get(VALIDATION_SCOPE_HEADER);
     const destination = this.#answer?.destination;
-    // A size is refused before the caller's role is known, and also by a proxy. Only a scope that
-    // this attempt has fetched then shows which site refused it.
-    const isInScope = scope
-      ? scope === destination?.scope
-      : this.request.refreshesScope && this.#answer?.response.status === 413;
-    return isInScope ? destination : undefined;
+    return scope === destination?.scope ? destination : undefined;
   }
 
   /** Whether the answering attempt was sent as the first, and no other can have been accepted. */
   get isOnlyCopy(): boolean {
     return this.#answer?.isFirst === true && this.#unanswered.length === 0;
+  }
+
+  /** Whether some node was asked a second time. */
+  get wasRetried(): boolean {
+    return this.#wasRetried;
   }
 
   async fetchReply<Reply>(): Promise<Reply> {
@@ -187,6 +189,7 @@ export class Exchange {
     for (let skippedCount = 0; skippedCount < nodeCount; skippedCount++) {
       const nodeIndex = (this.#firstIndex + this.#attemptCount++) % nodeCount;
       if (!this.#openAttempts.has(nodeIndex) && !this.#exhaustedNodes.has(nodeIndex)) {
+        this.#wasRetried = this.#attemptCount > nodeCount;
         const controller = new AbortController();
         const completion = this.#runAttempt(nodeIndex, headers, controller.signal);
         this.#openAttempts.set(nodeIndex, { nodeIndex, controller, completion });
@@ -227,8 +230,7 @@ export class Exchange {
     Authorization: string,
     signal: AbortSignal,
   ): Promise<Answer | undefined> {
-    const { namesValidationScope, refreshesScope } = this.request;
-    if (!namesValidationScope || (this.pool.validationScopes.has(nodeIndex) && !refreshesScope)) {
+    if (!this.request.namesValidationScope || this.pool.validationScopes.has(nodeIndex)) {
       return undefined;
     }
     const request = { target: formatTarget(["status"]) };
@@ -288,7 +290,7 @@ export class Exchange {
       this.pool.validationScopes.set(nodeIndex, newScope);
     }
     // A browser silently repeats a request whose connection breaks, also after a journey.
-    if (scope && newScope && scope.split(":")[0] !== newScope.split(":")[0]) {
+    if (scope && newScope && !isSameSite(scope, newScope)) {
       this.#markUnanswered(nodeIndex);
     }
   }
@@ -310,15 +312,16 @@ export class Exchange {
     return Math.max(this.#deadlineMillis, ...this.#responseDeadlines.values());
   }
 
-  /** A read may wait for the commit group, so only a write shows how slow the site is. */
   #recordLatency(startMillis: number): void {
-    const { body, serviceTimeMillis = 0 } = this.request;
+    const { body, mayAwaitUplink, serviceTimeMillis = 0 } = this.request;
+    const { failoverTimeout } = this.pool;
+    const nowMillis = performance.now();
+    if (serviceTimeMillis < failoverTimeout.minimumMillis && !mayAwaitUplink) {
+      failoverTimeout.recordRoundTrip(nowMillis - startMillis, nowMillis);
+    }
+    // A read may wait for the commit group, so only a write shows how slow the site is.
     if (body !== undefined) {
-      const nowMillis = performance.now();
-      this.pool.failoverTimeout.recordLatency(
-        nowMillis - startMillis - serviceTimeMillis,
-        nowMillis,
-      );
+      failoverTimeout.recordLatency(nowMillis - startMillis - serviceTimeMillis, nowMillis);
     }
   }
 

@@ -9,6 +9,7 @@ export {
   OutboxInUseError,
   OutcomeUnknownError,
   OxbowError,
+  PersistenceDeniedError,
   RefusedError,
   UnavailableError,
 } from "./errors.js";

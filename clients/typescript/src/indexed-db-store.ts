@@ -1,5 +1,5 @@
 import { createDeferred } from "./concurrency.js";
-import { OutboxInUseError, OxbowError } from "./errors.js";
+import { OutboxInUseError, OxbowError, PersistenceDeniedError } from "./errors.js";
 import { OutboxContent } from "./outbox-content.js";
 import type { OutboxChange, OutboxStore, StoredOutbox } from "./outbox-store.js";
 
@@ -37,6 +37,14 @@ export class IndexedDbStore implements OutboxStore {
 class OutboxDatabase implements StoredOutbox {
   initialState: string | undefined;
   initialWrites: string[] = [];
+  /** A browser may ask the user first, so opening does not wait for the answer. */
+  readonly warning = requestPersistence().then((isGranted) =>
+    isGranted
+      ? undefined
+      : new PersistenceDeniedError(
+          `the browser denies persistent storage, and may evict ${this.name} when its disk is low`,
+        ),
+  );
   readonly #content = new OutboxContent();
   #database: IDBDatabase | undefined;
 
@@ -87,6 +95,15 @@ class OutboxDatabase implements StoredOutbox {
       this.#database.close();
       throw error;
     }
+  }
+}
+
+/** Returns whether the browser exempts the origin's data from eviction. A worker cannot ask. */
+async function requestPersistence(): Promise<boolean> {
+  try {
+    return (await navigator.storage.persisted()) || (await navigator.storage.persist());
+  } catch {
+    return false;
   }
 }
 

@@ -13,6 +13,8 @@ export interface StoredOutbox {
   readonly initialState: string | undefined;
   /** The writes that it held then, in sequence order. */
   readonly initialWrites: readonly string[];
+  /** May resolve to a risk to the stored writes, which the session passes to `onError`. */
+  readonly warning?: Promise<Error | undefined>;
   /** Resolves once all of `change` survives a power loss. If it rejects, nothing has changed. */
   commitChange(change: OutboxChange): Promise<void>;
   close(): Promise<void>;

@@ -60,6 +60,10 @@ export class Outbox {
     }
   }
 
+  get warning(): Promise<Error | undefined> | undefined {
+    return this.stored.warning;
+  }
+
   /** The queue of the bearer token's principal, unless that has never written. */
   get currentQueue(): WriteQueue | undefined {
     const { principal } = this.pool.credentials;

@@ -2,8 +2,9 @@ import { createDeferred } from "./concurrency.js";
 import { OutcomeUnknownError, RefusedError } from "./errors.js";
 import { formatJson, parseJson, type Json } from "./json.js";
 import type { Refusal } from "./outbox-state.js";
-import type { Problem, WriteBody, WriteReply } from "./protocol.js";
-import { isSameDestination, type Destination } from "./request.js";
+import { compareVerdict } from "./predictions.js";
+import type { Prediction, Problem, WriteBody, WriteReply } from "./protocol.js";
+import { isSameDestination, isSameSite, type Destination } from "./request.js";
 
 /** The `field` of a 403 that arose while the write ran, and so may depend on records. */
 const RECORDS_FIELD = "records";
@@ -42,12 +43,18 @@ export class PendingWrite {
   /** Whether a node has answered that the id has a verdict, which that node cannot fetch. */
   decided = false;
   /** Where the write was sent without an answer, each with a validation scope. */
-  unanswered: readonly Destination[] = [];
+  unanswered: readonly (Destination & { submitsOnRefusal: boolean })[] = [];
   /** Whether the write was read from the outbox, so that a copy of that may have sent it. */
   isResumed = false;
   /** Those of its first acknowledgement, which every later send carries. They are stored. */
   observations: string | undefined;
+  /** That of its first acknowledgement, if the application was told one. It is stored. */
+  firstPrediction: Prediction | undefined;
   prediction: WriteReply | undefined;
+  /** The refusal because of which it is sent with `"on_refusal": "submit"`. */
+  submittedRefusal: Problem | undefined;
+  /** Whether its last refusal was of such an attempt. */
+  wasSubmissionRefused = false;
   /** The verdict of this id. It becomes the outcome once the id is known to be this write's. */
   verdict: WriteReply | undefined;
   /** Whether the last batch carried a `noop` with this id. Only a migrated outbox sends one. */
@@ -55,8 +62,6 @@ export class PendingWrite {
   outcome: Outcome | undefined;
   /** Whether the listener has handled `outcome`. */
   delivered = false;
-  /** Whether its last refusal was for its size. */
-  #wasTooLarge = false;
 
   /** `key` is its position in the store. `text` is its JSON, which never changes. */
   constructor(
@@ -78,9 +83,12 @@ export class PendingWrite {
   static parseRecord(record: string): PendingWrite {
     const textIndex = record.indexOf("{");
     if (textIndex > 0) {
-      const [key, observations] = record.slice(0, textIndex).split(" ");
+      const [key, observations, prediction] = record.slice(0, textIndex).split(" ");
       const write = new PendingWrite(Number(key), record.slice(textIndex));
       write.observations = observations ? decodeURIComponent(observations) : undefined;
+      write.firstPrediction = prediction
+        ? parseJson<Prediction>(decodeURIComponent(prediction))
+        : undefined;
       return write;
     }
     // Format version 1 used the sequence as key, and stored a field that is now added at each send.
@@ -89,7 +97,10 @@ export class PendingWrite {
   }
 
   formatRecord(): string {
-    return `${this.key} ${encodeURIComponent(this.observations ?? "")}${this.text}`;
+    const prediction = this.firstPrediction
+      ? ` ${encodeURIComponent(formatJson(this.firstPrediction))}`
+      : "";
+    return `${this.key} ${encodeURIComponent(this.observations ?? "")}${prediction}${this.text}`;
   }
 
   /** Returns whether the write may take effect even if this outbox never sends it again. */
@@ -100,22 +111,44 @@ export class PendingWrite {
   addUnanswered(destination: Destination): void {
     if (destination.scope === undefined) {
       this.possiblyAccepted = true;
-    } else if (!this.unanswered.some((other) => isSameDestination(other, destination))) {
-      this.unanswered = [...this.unanswered, destination];
+    } else {
+      const submitsOnRefusal = this.submittedRefusal !== undefined;
+      this.unanswered = [
+        ...this.#listOtherAttempts(destination),
+        { ...destination, submitsOnRefusal },
+      ];
     }
   }
 
-  /** A refusal answers for all attempts with its destination, unless it depends on records. */
+  /**
+   * A refusal answers for all like attempts with its destination, unless it depends on records or on
+   * a size limit.
+   */
   recordRefusal(problem: Problem, destination: Destination | undefined): void {
-    this.#wasTooLarge = problem.code === "too_large";
-    if (problem.field !== RECORDS_FIELD) {
-      this.unanswered = this.unanswered.filter((other) => !isSameDestination(other, destination));
+    if (problem.field !== RECORDS_FIELD && problem.code !== "too_large") {
+      this.unanswered = this.#listOtherAttempts(destination);
     }
+    this.wasSubmissionRefused = this.submittedRefusal !== undefined;
+    this.submittedRefusal = undefined;
   }
 
-  /** Returns whether it awaits a size refusal, which names no scope, for an unanswered attempt. */
-  needsCurrentScope(): boolean {
-    return this.#wasTooLarge && this.unanswered.length > 0;
+  /** Returns the unanswered attempts that differ from the current one, sent to `destination`. */
+  #listOtherAttempts(destination: Destination | undefined) {
+    const submitsOnRefusal = this.submittedRefusal !== undefined;
+    return this.unanswered.filter(
+      (other) =>
+        other.submitsOnRefusal !== submitsOnRefusal || !isSameDestination(other, destination),
+    );
+  }
+
+  /** Returns whether a node has acknowledged it, or another site than `destination` may have. */
+  hasOtherAcceptor(destination: Destination | undefined): boolean {
+    const scope = destination?.scope;
+    return (
+      this.acknowledged ||
+      this.observations !== undefined ||
+      (scope !== undefined && this.unanswered.some((other) => !isSameSite(other.scope!, scope)))
+    );
   }
 
   /** Returns whether it asks for a binding conflict, and no copy of it can exist yet. */
@@ -125,7 +158,10 @@ export class PendingWrite {
 
   /** The first outcome counts. */
   setOutcome(outcome: Outcome): void {
-    this.outcome ??= outcome;
+    this.outcome ??=
+      outcome.kind === "verdict"
+        ? { ...outcome, verdict: compareVerdict(outcome.verdict, this.firstPrediction) }
+        : outcome;
     if (this.outcome.kind === "refusal") {
       this.rejectPromises(new RefusedError(this.outcome.problem));
     } else if (this.outcome.kind === "unknown") {

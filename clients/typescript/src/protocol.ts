@@ -7,6 +7,8 @@ export type View = "tentative" | "committed" | "latest";
 export interface ProcedureCall<Result = Json> {
   procedure: string;
   args: object;
+  /** The procedure's version. Default: the newest open one that accepts `args`. */
+  version?: number;
   /** Earlier sequences. If one is rejected or refused, this one fails with `dependency_rejected`. */
   requires?: number[];
   /** `"reject"` makes a predicted conflict final. */
@@ -28,7 +30,11 @@ export const ORDERING_FIELDS = [
   "attempt",
   "read_token",
   "observations",
+  "on_refusal",
 ];
+
+/** The limit on a write's JSON in UTF-8, which a session checks before it sends the write. */
+export const MAX_WRITE_BYTES = 3584 * 1024;
 
 export interface WriteId {
   /** The server session: the outbox's name, a dot and a random suffix. */
@@ -57,6 +63,15 @@ export interface WriteReply<Result = Json> {
   reason?: Reason;
   /** In a tentative acknowledgement: opaque text, which a session sends with every retry. */
   observations?: string;
+  /** In a verdict: whether its outcome or result differs from the acknowledgement. */
+  changed?: boolean;
+  /** What was acknowledged. Present if and only if `changed` is true. */
+  predicted?: Prediction<Result>;
+}
+
+export interface Prediction<Result = Json> {
+  outcome: "applied" | "merged" | "conflict";
+  result?: Result;
 }
 
 export interface Reason {
@@ -75,7 +90,10 @@ export interface DryRunReply<Result = Json> extends Pick<
 }
 
 /** A committed or rejected write. An inline write has no `procedure`, and its body as `args`. */
-export interface LoggedWrite extends Omit<WriteReply, "durability" | "conflict_scope"> {
+export interface LoggedWrite extends Omit<
+  WriteReply,
+  "durability" | "conflict_scope" | "changed" | "predicted"
+> {
   csn: number;
   principal: string;
   site: string;

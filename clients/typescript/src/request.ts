@@ -11,8 +11,6 @@ export interface NodeRequest {
   hasNoEffect?: boolean;
   /** Whether each attempt names its node's validation scope. The caller then judges refusals. */
   namesValidationScope?: boolean;
-  /** Whether each attempt first asks its node for the scope, even if the pool has it. */
-  refreshesScope?: boolean;
   /** If set, the request is sent only with a bearer token of this principal. */
   principal?: string;
   /** The node to ask first. Default: the current one. */
@@ -41,6 +39,10 @@ export interface Destination {
 
 export function isSameDestination(first: Destination, second: Destination | undefined): boolean {
   return first.nodeIndex === second?.nodeIndex && first.scope === second.scope;
+}
+
+export function isSameSite(firstScope: string, secondScope: string): boolean {
+  return firstScope.split(":")[0] === secondScope.split(":")[0];
 }
 
 /** `fetch` removes such a segment from a path, even if it is percent-encoded. */

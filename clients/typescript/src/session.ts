@@ -44,6 +44,7 @@ export class Session {
     this.#callbacks = new CallbackDispatcher(listener, outbox, this.#lifetime.signal);
     // The listener may use the session, so it is not called before `openSession` has returned it.
     setTimeout(() => void this.#callbacks.runCallbacks(() => this.#handleFinishedWrites()));
+    void outbox.warning?.then((error) => error && this.#callbacks.queueError(error));
     pool.credentials.changeListeners.add(this.#resumeWork);
     this.#resumeWork();
     void this.#watchPrincipal();

@@ -9,7 +9,7 @@ import {
   type Refusal,
 } from "./outbox-state.js";
 import { PendingWrite, joinObjects } from "./pending-write.js";
-import type { Problem } from "./protocol.js";
+import { MAX_WRITE_BYTES, type Problem } from "./protocol.js";
 
 /** For how many sequences a refusal is remembered, so that `requires` can name it. */
 const DEPENDENCY_WINDOW = 1024;
@@ -146,6 +146,7 @@ export class WriteQueue {
     if (isSenderIdle && added.length <= MAX_IMMEDIATE_WRITES) {
       chain.attemptedSequence = chain.lastSequence;
     }
+    refuseOversizedWrites(next, added);
     refuseDependents(next, added);
     await this.#commitState(next, added);
     this.#ownsLastSession = true;
@@ -165,8 +166,8 @@ export class WriteQueue {
     });
   }
 
-  /** Stores `writes` again, after they have received their observations. */
-  storeObservations(writes: readonly PendingWrite[]): Promise<void> {
+  /** Stores `writes` again, after they have received their first acknowledgement. */
+  storeAcknowledgements(writes: readonly PendingWrite[]): Promise<void> {
     return this.outbox.runExclusively(() =>
       this.outbox.commitChange(
         this.state,
@@ -275,6 +276,21 @@ function createSessionSuffix(): string {
 
 function createDependencyProblem(code: string, detail: string): Problem {
   return { status: 409, code, detail, field: "requires", retry_safe: false };
+}
+
+/** No attempt of such a write is ever sent, so its refusal is final. */
+function refuseOversizedWrites({ refusals }: QueueState, writes: readonly PendingWrite[]): void {
+  for (const { sequence, text } of writes) {
+    // A character takes at most three bytes.
+    if (
+      text.length > MAX_WRITE_BYTES / 3 &&
+      new TextEncoder().encode(text).length > MAX_WRITE_BYTES
+    ) {
+      const detail = `the write's JSON exceeds ${MAX_WRITE_BYTES} bytes`;
+      const problem = { status: 413, code: "too_large", detail, field: "args", retry_safe: false };
+      refusals[sequence] = { kind: "refused", problem };
+    }
+  }
 }
 
 /** A dependent write that a node may hold is left to the commit group. */

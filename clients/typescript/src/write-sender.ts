@@ -6,7 +6,7 @@ import { Exchange } from "./exchange.js";
 import type { NodePool } from "./node-pool.js";
 import { joinObjects, type PendingWrite } from "./pending-write.js";
 import type { BatchResult } from "./protocol.js";
-import { VALIDATION_SCOPE_PARAMETER } from "./request.js";
+import { VALIDATION_SCOPE_PARAMETER, type Destination } from "./request.js";
 import { SESSION_TOKEN_HEADER } from "./session-tokens.js";
 import { isAboutContent, type BatchFailure, type WriteWindow } from "./write-window.js";
 
@@ -50,6 +50,7 @@ export class WriteSender {
         backoff = new Backoff();
       } catch (error) {
         this.window.resendFrom(firstWrite.sequence);
+        this.window.markWritesDelayed();
         if (!this.signal.aborted) {
           this.callbacks.reportError(error);
         }
@@ -71,7 +72,6 @@ export class WriteSender {
       body: `{"writes":[${text}]}`,
       formatLaterBody: () => `{"writes":[${texts.join(",")}]}`,
       namesValidationScope: true,
-      refreshesScope: batch[0]!.needsCurrentScope(),
       principal: this.window.queue.principal,
       firstNodeIndex: this.#confirmingNodes.at(-1),
       serviceTimeMillis: this.#budget.getTransferMillis(text.length),
@@ -80,6 +80,9 @@ export class WriteSender {
     const results = await this.pool.sessionPermits.runTask(() =>
       this.#fetchResults(exchange, batch, text.length),
     );
+    if (exchange.wasRetried) {
+      this.window.markWritesDelayed();
+    }
     if (!results) {
       this.#budget.recordBatchRefusal(text.length);
       this.window.resendFrom(batch[0]!.sequence);
@@ -91,11 +94,14 @@ export class WriteSender {
     }
     if (failure) {
       this.#budget.recordWriteError();
-      await this.#handleFailure(failure);
+      await this.#handleFailure(failure, exchange.answeringDestination);
     }
   }
 
-  async #handleFailure({ write, problem, action }: BatchFailure): Promise<void> {
+  async #handleFailure(
+    { write, problem, action }: BatchFailure,
+    destination: Destination | undefined,
+  ): Promise<void> {
     if (problem.code === "scope_changed") {
       await sleep(this.signal, SCOPE_RESEND_MILLIS);
     }
@@ -111,7 +117,7 @@ export class WriteSender {
       const nodeIndex = write.possiblyAccepted ? undefined : write.unanswered[0]?.nodeIndex;
       if (nodeIndex !== undefined && this.#confirmingNodes.length < 2 * this.pool.origins.length) {
         this.#confirmingNodes.push(nodeIndex);
-      } else {
+      } else if (!this.window.submitDespiteRefusal(write, problem, destination)) {
         this.#confirmingNodes = [];
         this.#blockedUntilMillis = performance.now() + BLOCKED_RESEND_MILLIS;
         await this.window.blockChain(write, problem);

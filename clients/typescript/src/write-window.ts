@@ -4,6 +4,7 @@ import { RefusedError } from "./errors.js";
 import { formatJson } from "./json.js";
 import { findChain, isSkipped, type ChainState, type Refusal } from "./outbox-state.js";
 import { joinObjects, type Outcome, type PendingWrite } from "./pending-write.js";
+import { findPrediction, haveSameOutcome } from "./predictions.js";
 import {
   ORDERING_FIELDS,
   type BatchResult,
@@ -44,8 +45,10 @@ export function isAboutContent(problem: Problem): boolean {
  * What one chain of writes sends next, and what the nodes' answers mean for it. It does no network
  * I/O.
  *
- * Later writes skip a refused write only if no node can hold it. Otherwise the chain is blocked
- * until that write is accepted, gets its verdict through another site, or is abandoned.
+ * Later writes skip a refused write only if no node can hold it. If one can, or if the write has
+ * waited in the outbox, it is sent again with `"on_refusal": "submit"`: the commit group then decides
+ * its id once, and lists a rejection for the supervisor. A write that another site has or may have
+ * accepted blocks the chain until it is accepted, gets its verdict, or is abandoned.
  */
 export class WriteWindow {
   /** Notified when there may be writes to send. */
@@ -57,6 +60,8 @@ export class WriteWindow {
   #oldestOpenSequence: number;
   #lastGapSequence = 0;
   #reportedBlockSequence = 0;
+  /** The writes through this sequence have waited in the outbox, so no user awaits their refusal. */
+  #delayedSequence = 0;
 
   constructor(
     readonly queue: WriteQueue,
@@ -137,6 +142,25 @@ export class WriteWindow {
     }
   }
 
+  markWritesDelayed(): void {
+    this.#delayedSequence = this.chain?.lastSequence ?? 0;
+  }
+
+  /** Returns whether `write` is sent again, for the commit group to decide it. */
+  submitDespiteRefusal(
+    write: PendingWrite,
+    problem: Problem,
+    destination: Destination | undefined,
+  ): boolean {
+    const isSubmitted =
+      !write.wasSubmissionRefused &&
+      isAboutContent(problem) &&
+      problem.code !== "too_large" &&
+      !write.hasOtherAcceptor(destination);
+    write.submittedRefusal = isSubmitted ? problem : undefined;
+    return isSubmitted;
+  }
+
   resendFrom(sequence: number): void {
     this.#nextSequenceToSend = Math.min(this.#nextSequenceToSend, sequence);
     this.sendable.notify();
@@ -156,7 +180,7 @@ export class WriteWindow {
       batch[index]!.possiblyAccepted ||=
         !("error" in result) || result.error.code === "outcome_unknown";
     }
-    await this.#keepObservations(batch, results);
+    await this.#keepAcknowledgements(batch, results);
     if (conflicts.length > 0) {
       // After a failure, the application is told that the writes are deferred.
       await this.queue
@@ -185,7 +209,9 @@ export class WriteWindow {
     if (!failure) {
       return undefined;
     }
-    const [write, problem] = failure;
+    const [write, answer] = failure;
+    // A node of release 0.6.0 refuses the field itself.
+    const problem = (answer.field === "on_refusal" && write.submittedRefusal) || answer;
     this.resendFrom(write.sequence);
     const action = write.outcome
       ? "resend"
@@ -271,19 +297,20 @@ export class WriteWindow {
   }
 
   /** Precedes the acknowledgements, since the application may act on them and stop. */
-  async #keepObservations(batch: PendingWrite[], results: BatchResult[]): Promise<void> {
+  async #keepAcknowledgements(batch: PendingWrite[], results: BatchResult[]): Promise<void> {
     const changed: PendingWrite[] = [];
     for (const [index, result] of results.entries()) {
       const write = batch[index]!;
       if (!("error" in result) && result.observations && !write.observations) {
         write.observations = result.observations;
+        write.firstPrediction = findPrediction(write.body, result);
         changed.push(write);
       }
     }
     if (changed.length > 0) {
       // After a failure, this opening still sends them.
       await this.queue
-        .storeObservations(changed)
+        .storeAcknowledgements(changed)
         .catch((error) => this.callbacks.reportError(error));
     }
   }
@@ -313,6 +340,7 @@ export class WriteWindow {
       skip: skip.length > 0 ? skip : undefined,
       acknowledged_sequence: finishedSequence || undefined,
       attempt: this.queue.hasBindingConflict(write) ? "after_conflict" : undefined,
+      on_refusal: write.submittedRefusal && "submit",
       observations: write.observations,
     };
     write.sentAsNoop = write.verdict !== undefined && this.#findNoopRefusal(write) !== undefined;
@@ -378,10 +406,13 @@ export class WriteWindow {
       return "retry";
     } else {
       write.recordRefusal(problem, destination);
-      if (write.mayBeHeld() && !followsFromBytes(write, problem)) {
+      if (write.mayBeHeld() && !followsFromBytes(problem)) {
         return "unconfirmed_refusal";
       }
-      await this.#refuseWrite(write, "refused", problem);
+      const wasDelayed = write.isResumed || write.sequence <= this.#delayedSequence;
+      if (!wasDelayed || !this.submitDespiteRefusal(write, problem, destination)) {
+        await this.#refuseWrite(write, "refused", problem);
+      }
     }
     return "resend";
   }
@@ -405,9 +436,7 @@ export class WriteWindow {
     }
     const previous = write.prediction;
     write.prediction = prediction;
-    // A node writes equal values as equal text.
-    const formatOutcome = (reply: WriteReply) => formatJson([reply.outcome, reply.result]);
-    if (previous && formatOutcome(previous) !== formatOutcome(prediction)) {
+    if (previous && !haveSameOutcome(previous, prediction)) {
       this.callbacks.queueEvent((listener) =>
         listener.onPredictionChanged?.(write.body, prediction),
       );
@@ -423,10 +452,9 @@ function isVerdictUnreachable({ code, expected_sequence }: Problem): boolean {
   return code === "outcome_unknown" && expected_sequence !== undefined;
 }
 
-/** Returns whether every node refuses `write` at all times, whatever its catalog and settings. */
-function followsFromBytes(write: PendingWrite, { code, field = "" }: Problem): boolean {
+/** Returns whether every node refuses the write at all times, whatever its catalog and settings. */
+function followsFromBytes({ code, field = "" }: Problem): boolean {
   return code === "invalid"
-    ? field !== "" &&
-        ((!field.startsWith("args") && field !== "procedure") || "version" in write.body)
+    ? field !== "" && !field.startsWith("args") && field !== "procedure"
     : code === "too_large" && field === "args";
 }

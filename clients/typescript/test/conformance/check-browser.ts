@@ -30,6 +30,13 @@ for (let tabIndex = 0; tabIndex < TAB_COUNT; tabIndex++) {
   tabs.push(await page.evaluateHandle(openPendingSessions, { names, options }));
 }
 assert.equal(maxStreamCount, 2);
+const persistencePage = await browser.newPage();
+await persistencePage.goto(pageUrl);
+for (const isGranted of [true, false]) {
+  const options = { nodeUrls: nodeUrls.split(","), bearerToken: token };
+  const observed = await persistencePage.evaluate(observePersistence, { isGranted, options });
+  assert.deepEqual(observed, isGranted ? ["persist"] : ["persist", "PersistenceDeniedError"]);
+}
 console.log("heal");
 for (const tab of tabs) {
   const verdicts = await tab.evaluate((waitForVerdicts) => waitForVerdicts());
@@ -37,6 +44,32 @@ for (const tab of tabs) {
 }
 await browser.close();
 process.exit();
+
+/** Runs in the page. Returns the store's requests for persistence and the session's errors. */
+async function observePersistence({
+  isGranted,
+  options,
+}: {
+  isGranted: boolean;
+  options: Oxbow.ClientOptions;
+}) {
+  const moduleUrl = "/dist/src/index.js";
+  const { IndexedDbStore, OxbowClient }: typeof Oxbow = await import(moduleUrl);
+  const observed: string[] = [];
+  navigator.storage.persisted = async () => false;
+  navigator.storage.persist = async () => {
+    observed.push("persist");
+    return isGranted;
+  };
+  const session = await new OxbowClient(options).openSession("persistence", new IndexedDbStore(), {
+    onVerdict: () => {},
+    onError: (error) => observed.push(error.name),
+  });
+  // The session starts its callbacks in a timer.
+  await new Promise((resolve) => setTimeout(resolve, 100));
+  await session.close();
+  return observed;
+}
 
 /** Runs in the page. Each outbox loses its connection, and then its database, between three writes. */
 async function openPendingSessions({

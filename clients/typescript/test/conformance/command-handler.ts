@@ -80,10 +80,15 @@ export class CommandHandler {
             if (this.#failingCallbackCount-- > 0) {
               throw new Error("callback failure");
             }
-            events.push(`${write.sequence} ${verdict.status}`);
+            const change = verdict.changed
+              ? ` after ${JSON.stringify(verdict.predicted?.result)}`
+              : "";
+            events.push(`${write.sequence} ${verdict.status}${change}`);
           },
           onOutcomeUnknown: (write) => events.push(`${write.sequence} unknown`),
-          onError: (error) => errors.add(formatError(error)),
+          // Headless Chromium denies persistence; check-browser.ts covers that warning.
+          onError: (error) =>
+            error.name === "PersistenceDeniedError" || errors.add(formatError(error)),
           onRefusal: (write, problem) => events.push(`${write.sequence} ${problem.code}`),
           onPredictionChanged: (write, prediction) =>
             events.push(`${write.sequence} predicted ${prediction.outcome}`),

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { FailoverTimeout } from "../../src/failover-timeout.js";
 import { OxbowClient } from "../../src/index.js";
 
@@ -62,4 +63,33 @@ test("only repeated slow acknowledgements raise the failover timeout, until it d
   timeout.recordLatency(5, 60_000);
   timeout.recordLatency(5, 60_000);
   assert.equal(timeout.getTimeoutMillis(60_000), 200);
+});
+
+test("a link's round trip raises the failover timeout until one answer is fast", () => {
+  const timeout = new FailoverTimeout(200);
+  timeout.recordRoundTrip(600, 0);
+  assert.equal(timeout.getTimeoutMillis(0), 200);
+  timeout.recordRoundTrip(650, 1000);
+  assert.equal(timeout.getTimeoutMillis(600_000), 1200);
+  timeout.recordRoundTrip(5, 600_000);
+  timeout.recordRoundTrip(900, 601_000);
+  timeout.recordRoundTrip(900, 602_000);
+  assert.equal(timeout.getTimeoutMillis(602_000), 200);
+  timeout.recordRoundTrip(900, 640_000);
+  assert.equal(timeout.getTimeoutMillis(640_000), 1800);
+});
+
+test("reads over a slow link go to one node once its round trip is known", async (context) => {
+  const urls: string[] = [];
+  context.mock.method(globalThis, "fetch", async (url: string) => {
+    urls.push(url);
+    await setTimeout(300);
+    return Response.json({ next_sequence: 7 });
+  });
+  const nodeUrls = [1, 2, 3].map((port) => `http://localhost:${port}`);
+  const client = new OxbowClient({ nodeUrls, bearerToken: "token", failoverTimeoutMillis: 100 });
+  for (const session of ["a", "b", "c"]) {
+    await client.getSessionState(session);
+  }
+  assert.equal(urls.filter((url) => url.endsWith("/c")).length, 1);
 });

@@ -17,6 +17,7 @@ export const CALL = new Freight("p").receiveStock({ sku: "a", quantity: 1 });
 export type SentWrite = WriteBody & {
   attempt?: string;
   observations?: string;
+  on_refusal?: string;
   read_token?: string;
   first?: true;
   previous?: WriteId;

@@ -25,8 +25,8 @@ test("a write that was accepted before it was refused ends with its verdict", as
   const { session, events } = await site.openSession();
   assert.equal((await (await session.submitWrite(CALL)).verdict).status, "committed");
   assert.deepEqual(
-    site.sentWrites.map((write) => write.procedure),
-    ["receive_stock", "receive_stock"],
+    site.sentWrites.map((write) => `${write.procedure} ${write.on_refusal}`),
+    ["receive_stock undefined", "receive_stock undefined", "receive_stock submit"],
   );
   assert.deepEqual(events, ["1 committed"]);
 });
@@ -83,7 +83,11 @@ test("an invalid write is refused once each node that may hold it has refused it
   await session.submitWrite(CALL);
   await session.waitForVerdicts();
   assert.deepEqual(events, ["1 invalid"]);
-  assert.equal(site.batches.map((batch) => batch.url.port).join(""), "123123");
+  assert.equal(site.batches.map((batch) => batch.url.port).join(""), "1231231");
+  assert.equal(
+    site.sentWrites.findIndex((write) => write.on_refusal),
+    6,
+  );
 });
 
 test("an expired verdict is an unknown outcome, not a refusal", async (context) => {

@@ -1,6 +1,7 @@
 // What the application is told while an earlier attempt may have been accepted.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { MAX_WRITE_BYTES } from "../../src/protocol.js";
 import {
   CALL,
   MemoryStore,
@@ -72,25 +73,31 @@ function refuseSizeAfterLostReply(site: MockSite, scope: string): void {
   };
 }
 
-test("a size refusal by another site does not answer for an earlier attempt", async (context) => {
-  const site = new MockSite(context);
-  refuseSizeAfterLostReply(site, "site-002:1");
-  const { session, events, errors } = await site.openSession();
-  const write = await session.submitWrite(CALL);
-  await waitUntil(() => errors.length + events.length > 0);
-  assert.deepEqual(events, []);
-  site.streamedVerdicts = [createReply(write)];
-  await session.waitForVerdicts();
-  assert.deepEqual(events, ["1 committed"]);
-});
+for (const scope of ["site-001:1", "site-002:1"]) {
+  test(`a size refusal in scope ${scope} does not answer for an earlier attempt`, async (context) => {
+    const site = new MockSite(context);
+    refuseSizeAfterLostReply(site, scope);
+    const { session, events, errors } = await site.openSession();
+    const write = await session.submitWrite(CALL);
+    await waitUntil(() => errors.length + events.length > 0);
+    assert.deepEqual(events, []);
+    site.streamedVerdicts = [createReply(write)];
+    await session.waitForVerdicts();
+    assert.deepEqual(events, ["1 committed"]);
+  });
+}
 
-test("a size refusal in the same scope answers for an earlier attempt", async (context) => {
+test("a write above the protocol's size is refused without an attempt", async (context) => {
   const site = new MockSite(context);
-  refuseSizeAfterLostReply(site, site.validationScope);
   const { session, events } = await site.openSession();
-  await session.submitWrite(CALL);
+  const args = { text: "€".repeat(Math.ceil(MAX_WRITE_BYTES / 3)) };
+  await session.submitWrites([{ procedure: "p", args }, CALL]);
   await session.waitForVerdicts();
-  assert.deepEqual(events, ["1 too_large"]);
+  assert.deepEqual(events, ["1 too_large", "2 committed"]);
+  assert.deepEqual(
+    site.sentWrites.map((sent) => sent.sequence),
+    [2],
+  );
 });
 
 test("a call with an effect is not refused after an unanswered attempt", async (context) => {

@@ -10,6 +10,9 @@ public final class Protocol {
   /** The query parameter that lets a node accept a batch's writes in one validation scope only. */
   public static final String VALIDATION_SCOPE_PARAMETER = "validation_scope";
 
+  /** The field of a write whose value {@code "submit"} turns a refusal into a listed rejection. */
+  public static final String ON_REFUSAL_FIELD = "on_refusal";
+
   /** The {@code field} of a 413 that concerns the request line or the headers, not the body. */
   public static final String HEADERS_FIELD = "headers";
 

@@ -126,9 +126,11 @@ public final class ClientOptions {
   }
 
   private static OkHttpClient.Builder createBuilder() {
-    return new OkHttpClient.Builder()
-        .connectionPool(
-            new ConnectionPool(MAX_IDLE_CONNECTIONS, IDLE_CONNECTION_SECONDS, TimeUnit.SECONDS));
+    return new OkHttpClient.Builder().connectionPool(createConnectionPool());
+  }
+
+  static ConnectionPool createConnectionPool() {
+    return new ConnectionPool(MAX_IDLE_CONNECTIONS, IDLE_CONNECTION_SECONDS, TimeUnit.SECONDS);
   }
 
   private static void checkUrl(URI url) {

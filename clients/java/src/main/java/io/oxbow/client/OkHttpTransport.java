@@ -43,12 +43,13 @@ final class OkHttpTransport implements Transport {
       Executors.newCachedThreadPool(CoreLock.createThreadFactory("oxbow-request"));
 
   private final List<String> baseUrls = new ArrayList<>();
-  private final OkHttpClient httpClient;
+  private final List<NodeConnections> connections = new ArrayList<>();
   private final CoreLock lock;
 
   /** What one request has transferred so far. */
   private static final class Transfer {
     volatile boolean wasSent;
+    volatile boolean hasResponse;
 
     /** Whether OkHttp has repeated the request, because its first connection broke. */
     volatile boolean wasRepeated;
@@ -65,10 +66,19 @@ final class OkHttpTransport implements Transport {
     }
   }
 
-  private record OpenCall(Call call, CoreLock.Gate gate, Transfer transfer) implements Attempt {
+  private record OpenCall(
+      Call call, CoreLock.Gate gate, Transfer transfer, Runnable discardConnections)
+      implements Attempt {
+    void recordFailure() {
+      if (transfer.wasSent && !transfer.hasResponse) {
+        discardConnections.run();
+      }
+    }
+
     @Override
     public void cancel() {
       gate.cancel();
+      recordFailure();
       // Android forbids socket operations on the application's main thread.
       REQUEST_THREADS.execute(call::cancel);
     }
@@ -83,7 +93,7 @@ final class OkHttpTransport implements Transport {
     nodeUrls.forEach(url -> baseUrls.add(url.getScheme() + "://" + url.getRawAuthority()));
     this.lock = lock;
     // The core has the timeouts.
-    this.httpClient =
+    OkHttpClient httpClient =
         sharedClient
             .newBuilder()
             .connectTimeout(Duration.ZERO)
@@ -94,6 +104,7 @@ final class OkHttpTransport implements Transport {
             .protocols(List.of(okhttp3.Protocol.HTTP_1_1))
             .addNetworkInterceptor(OkHttpTransport::interceptRequest)
             .build();
+    nodeUrls.forEach(url -> connections.add(new NodeConnections(httpClient, REQUEST_THREADS)));
   }
 
   @Override
@@ -149,6 +160,8 @@ final class OkHttpTransport implements Transport {
     if (!sessionTokens.isEmpty()) {
       builder.header(Protocol.SESSION_TOKEN_HEADER, String.join(",", sessionTokens));
     }
+    NodeConnections nodeConnections = connections.get(nodeIndex);
+    OkHttpClient httpClient = nodeConnections.getClient();
     // A pooled connection may have been closed by the node, and such a request has no second try.
     OkHttpClient client =
         call.effect() == Request.Effect.NOT_IDEMPOTENT
@@ -157,7 +170,11 @@ final class OkHttpTransport implements Transport {
                 .connectionPool(new ConnectionPool(0, 1, TimeUnit.SECONDS))
                 .build()
             : httpClient;
-    return new OpenCall(client.newCall(builder.build()), lock.new Gate(), transfer);
+    return new OpenCall(
+        client.newCall(builder.build()),
+        lock.new Gate(),
+        transfer,
+        () -> nodeConnections.discardPool(httpClient));
   }
 
   /** Runs once the request has a connection. */
@@ -166,7 +183,9 @@ final class OkHttpTransport implements Transport {
     Transfer transfer = Objects.requireNonNull(chain.request().tag(Transfer.class));
     transfer.wasRepeated = transfer.wasSent;
     transfer.wasSent = true;
-    return chain.proceed(chain.request());
+    okhttp3.Response response = chain.proceed(chain.request());
+    transfer.hasResponse = true;
+    return response;
   }
 
   private static <T> Response<T> fetchResponse(OpenCall open, Class<T> replyType) {
@@ -174,6 +193,7 @@ final class OkHttpTransport implements Transport {
       Response<T> answer = readResponse(response, replyType, open.transfer());
       return open.transfer().wasRepeated ? answer.withRepetition() : answer;
     } catch (IOException | RuntimeException e) {
+      open.recordFailure();
       String description = e instanceof ConnectException ? "cannot connect" : e.toString();
       if (open.transfer().wasSent) {
         return Response.ofFailure(Response.Kind.UNANSWERED, description);
@@ -210,6 +230,7 @@ final class OkHttpTransport implements Transport {
       }
       return null;
     } catch (IOException | RuntimeException e) {
+      open.recordFailure();
       // The core reopens the stream, and its look-ups report a lasting failure.
       return null;
     }

@@ -6,6 +6,7 @@ import io.oxbow.api.ApiJson;
 import io.oxbow.api.WriteBody;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A call of a stored procedure, with its options. Immutable. */
 public final class ProcedureCall {
@@ -15,6 +16,7 @@ public final class ProcedureCall {
   private final boolean predictedConflictBinding;
   private final boolean twoCopiesRequired;
   private final boolean orderedAfterReads;
+  private final @Nullable Integer version;
 
   private ProcedureCall(
       String procedure,
@@ -22,13 +24,15 @@ public final class ProcedureCall {
       List<Long> requiredSequences,
       boolean predictedConflictBinding,
       boolean twoCopiesRequired,
-      boolean orderedAfterReads) {
+      boolean orderedAfterReads,
+      @Nullable Integer version) {
     this.procedure = procedure;
     this.arguments = arguments;
     this.requiredSequences = requiredSequences;
     this.predictedConflictBinding = predictedConflictBinding;
     this.twoCopiesRequired = twoCopiesRequired;
     this.orderedAfterReads = orderedAfterReads;
+    this.version = version;
   }
 
   /** {@code arguments} is a map, a JSON object, or a record whose names become snake case. */
@@ -37,7 +41,7 @@ public final class ProcedureCall {
     if (!(tree instanceof ObjectNode object)) {
       throw new IllegalArgumentException("arguments must be an object, but is " + tree);
     }
-    return new ProcedureCall(procedure, object, List.of(), false, false, false);
+    return new ProcedureCall(procedure, object, List.of(), false, false, false, null);
   }
 
   /** Adds or replaces an argument, such as an optional one. */
@@ -49,7 +53,23 @@ public final class ProcedureCall {
         requiredSequences,
         predictedConflictBinding,
         twoCopiesRequired,
-        orderedAfterReads);
+        orderedAfterReads,
+        version);
+  }
+
+  /** Runs this version of the procedure, not the newest open one that accepts the arguments. */
+  public ProcedureCall withVersion(int version) {
+    if (version < 1) {
+      throw new IllegalArgumentException("version must be at least 1, but is " + version);
+    }
+    return new ProcedureCall(
+        procedure,
+        arguments,
+        requiredSequences,
+        predictedConflictBinding,
+        twoCopiesRequired,
+        orderedAfterReads,
+        version);
   }
 
   /** Fails with {@code dependency_rejected} if the session's write {@code sequence} fails. */
@@ -62,7 +82,8 @@ public final class ProcedureCall {
         List.copyOf(changed),
         predictedConflictBinding,
         twoCopiesRequired,
-        orderedAfterReads);
+        orderedAfterReads,
+        version);
   }
 
   /**
@@ -70,32 +91,51 @@ public final class ProcedureCall {
    */
   public ProcedureCall withBindingConflict() {
     return new ProcedureCall(
-        procedure, arguments, requiredSequences, true, twoCopiesRequired, orderedAfterReads);
+        procedure,
+        arguments,
+        requiredSequences,
+        true,
+        twoCopiesRequired,
+        orderedAfterReads,
+        version);
   }
 
   /** Keeps the write unacknowledged until two of the site's disks can hold it. */
   public ProcedureCall withTwoCopies() {
     return new ProcedureCall(
-        procedure, arguments, requiredSequences, predictedConflictBinding, true, orderedAfterReads);
+        procedure,
+        arguments,
+        requiredSequences,
+        predictedConflictBinding,
+        true,
+        orderedAfterReads,
+        version);
   }
 
   /** Orders the write after every write that the client has read. */
   public ProcedureCall withWritesFollowReads() {
     return new ProcedureCall(
-        procedure, arguments, requiredSequences, predictedConflictBinding, twoCopiesRequired, true);
+        procedure,
+        arguments,
+        requiredSequences,
+        predictedConflictBinding,
+        twoCopiesRequired,
+        true,
+        version);
   }
 
   /** Returns the request body. {@code acknowledgedSequence} is 0 if no verdict has arrived. */
   public WriteBody toBody(String session, long sequence, long acknowledgedSequence) {
     return new WriteBody(
-        session,
-        sequence,
-        procedure,
-        arguments,
-        requiredSequences.isEmpty() ? null : requiredSequences,
-        predictedConflictBinding ? "reject" : null,
-        twoCopiesRequired ? 2 : null,
-        acknowledgedSequence == 0 ? null : acknowledgedSequence,
-        orderedAfterReads ? true : null);
+            session,
+            sequence,
+            procedure,
+            arguments,
+            requiredSequences.isEmpty() ? null : requiredSequences,
+            predictedConflictBinding ? "reject" : null,
+            twoCopiesRequired ? 2 : null,
+            acknowledgedSequence == 0 ? null : acknowledgedSequence,
+            orderedAfterReads ? true : null)
+        .withVersion(version);
   }
 }

@@ -2,6 +2,7 @@ package io.oxbow.client;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -63,20 +64,50 @@ class SlowNodeTest {
     }
   }
 
+  @Test
+  void oneDeadConnectionDiscardsTheOtherPooledOnes() throws Exception {
+    OxbowClient client =
+        new OxbowClient(
+            new ClientOptions(List.of(getUrl(slowNode)), "token")
+                .setRequestTimeout(Duration.ofSeconds(2)));
+    List<CompletableFuture<Long>> firstReads = List.of(startRead(client), startRead(client));
+    try (Socket first = acceptRequest(slowNode);
+        Socket second = acceptRequest(slowNode)) {
+      sendStatus(first);
+      sendStatus(second);
+      firstReads.forEach(CompletableFuture::join);
+      assertThatThrownBy(client::getStatus).isInstanceOf(UnavailableException.class);
+
+      CompletableFuture<Long> csn = startRead(client);
+      slowNode.setSoTimeout(20_000);
+      try (Socket connection = acceptRequest(slowNode)) {
+        sendStatus(connection);
+        assertThat(csn.get()).isEqualTo(7);
+      }
+    }
+  }
+
+  private static CompletableFuture<Long> startRead(OxbowClient client) {
+    return CompletableFuture.supplyAsync(
+        () -> client.getStatus().csn(), task -> new Thread(task).start());
+  }
+
+  private static void sendStatus(Socket connection) throws IOException {
+    connection
+        .getOutputStream()
+        .write("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n{\"csn\":7}".getBytes(US_ASCII));
+  }
+
   /** Returns the slow node's connection, after the other node has answered the same request. */
   private Socket loseToOtherNode(Duration requestTimeout) throws Exception {
     OxbowClient client =
         new OxbowClient(
             new ClientOptions(List.of(getUrl(slowNode), getUrl(otherNode)), "token")
                 .setRequestTimeout(requestTimeout));
-    CompletableFuture<Long> csn =
-        CompletableFuture.supplyAsync(
-            () -> client.getStatus().csn(), task -> new Thread(task).start());
+    CompletableFuture<Long> csn = startRead(client);
     Socket slowConnection = acceptRequest(slowNode);
     try (Socket connection = acceptRequest(otherNode)) {
-      connection
-          .getOutputStream()
-          .write("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n{\"csn\":7}".getBytes(US_ASCII));
+      sendStatus(connection);
       assertThat(csn.get()).isEqualTo(7);
     }
     return slowConnection;

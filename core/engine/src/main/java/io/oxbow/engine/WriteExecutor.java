@@ -67,6 +67,11 @@ public final class WriteExecutor {
     if (bindingReason != null) {
       return repeatConflict(bindingReason);
     }
+    // Some checks, such as that for canonical names, run only at the accepting node.
+    byte[] refusal = write.findExtension(WriteExtension.REFUSAL);
+    if (refusal != null) {
+      return repeatConflict(refusal);
+    }
     SiteRecord site = catalog.getAcceptingSite(write);
     if (site == null && !isFromHeadquarters(write)) {
       return isCommitGroup

@@ -6,7 +6,9 @@ package io.oxbow.engine;
  */
 public enum WriteExtension {
   /** What the first execution chose, which later executions keep. */
-  CHOICE(1);
+  CHOICE(1),
+  /** The reason for which the accepting node refused the call. Every execution rejects it so. */
+  REFUSAL(2);
 
   static final int MAX_TAG = values()[values().length - 1].tag;
 

@@ -1,5 +1,7 @@
 package io.oxbow.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.oxbow.engine.WriteRefusedException.Kind;
 import io.oxbow.engine.compiler.ProcedureCompiler;
 import io.oxbow.engine.expression.AbortException;
@@ -8,6 +10,7 @@ import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.MalformedDataException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -84,25 +87,16 @@ public final class WriteValidator {
       throws WriteRefusedException {
     Function<WriteRequest, Write> createWrite =
         resolved -> {
-          Write write =
-              Write.create(
-                  resolved, caller, site, acceptTimeMillis, Write.selectFormatVersion(catalog));
+          Write write = createWrite(catalog, resolved, caller, site, acceptTimeMillis);
           return firstAcceptance == null ? write : firstAcceptance.applyTo(write, catalog, caller);
         };
-    checkCaller(catalog, caller, site);
-    checkSession(request);
-    checkEncoding(request);
-    long acknowledged = Math.clamp(request.acknowledgedSequence(), 0, request.sequence() - 1);
-    WriteRequest clamped =
-        acknowledged == request.acknowledgedSequence()
-            ? request
-            : request.withAcknowledgedSequence(acknowledged);
+    WriteRequest clamped = checkRequest(catalog, request, caller, site);
     String name = request.procedure();
     if (name == null) {
       checkRole(caller, Role.ADMIN);
       return createWrite.apply(compile(clamped).withVersion(0));
     }
-    if (name.equals(Seal.MARKER_PROCEDURE) || name.equals(ScheduledCalls.RUN_PROCEDURE)) {
+    if (isReserved(name)) {
       throw createForbidden("procedure '" + name + "' is reserved for nodes");
     }
     BuiltInProcedure builtIn = BuiltInProcedure.find(name);
@@ -117,20 +111,78 @@ public final class WriteValidator {
       return write;
     }
     ProcedureRecord record = findProcedure(catalog, name, request.version());
-    if (request.version() != WriteRequest.LATEST_VERSION
-        && !site.equals(Catalog.HEADQUARTERS)
-        && !catalog.isVersionOpen(name, record.version())) {
-      throw createVersionClosed(name, record.version());
-    }
     try {
-      record.checkCallable(/* isScheduled= */ false);
-    } catch (InvalidFieldException e) {
-      throw createRefusal(e);
+      return validateCall(catalog, record, clamped, caller, site, createWrite);
+    } catch (WriteRefusedException refusal) {
+      if (request.version() == WriteRequest.LATEST_VERSION) {
+        for (ProcedureRecord older : listOpenVersions(catalog, name, record.version())) {
+          try {
+            return validateCall(catalog, older, clamped, caller, site, createWrite);
+          } catch (WriteRefusedException _) {
+            // The caller is told what the latest version expects.
+          }
+        }
+      }
+      throw refusal;
     }
-    checkRole(caller, record.getRequiredRole());
-    Write write = createWrite.apply(clamped.withVersion(record.version()));
-    checkArguments(catalog, write, record.procedure(), null, false);
-    return write;
+  }
+
+  /**
+   * Returns a deferred write for a call that {@link #validate} refuses, so that the commit group
+   * rejects it with {@code refusal} and lists it. Returns null unless the caller may write here and
+   * the request is a well-formed call of a stored procedure, which need not be registered. It also
+   * returns null for a partition that {@code site} never had a right to, since another site can
+   * accept that call.
+   */
+  public static @Nullable Write createRefusedCall(
+      Catalog catalog,
+      WriteRequest request,
+      Caller caller,
+      String site,
+      long acceptTimeMillis,
+      Execution refusal) {
+    String name = request.procedure();
+    if (!catalog.isUpgradeFinalized()
+        || name == null
+        || isReserved(name)
+        || BuiltInProcedure.find(name) != null) {
+      return null;
+    }
+    ProcedureRecord record = catalog.getProcedure(name, request.version());
+    int version = record == null ? Math.max(1, request.version()) : record.version();
+    try {
+      WriteRequest resolved = checkRequest(catalog, request, caller, site).withVersion(version);
+      if (name.getBytes(UTF_8).length > SessionKey.MAX_NAME_BYTES) {
+        return null;
+      }
+      Write write = createWrite(catalog, resolved, caller, site, acceptTimeMillis);
+      return record != null && new WriteValidator().namesForeignPartition(catalog, write, record)
+          ? null
+          : write
+              .withPrediction(Execution.DEFERRED)
+              .withExtension(WriteExtension.REFUSAL, Objects.requireNonNull(refusal.getReason()));
+    } catch (WriteRefusedException _) {
+      return null;
+    }
+  }
+
+  /**
+   * Returns the newest open version that accepts the arguments of {@code call}, else the latest.
+   */
+  public static @Nullable ProcedureRecord selectVersion(Catalog catalog, Write call) {
+    List<ProcedureRecord> open = listOpenVersions(catalog, call.getProcedure(), Integer.MAX_VALUE);
+    if (open.size() == 1) {
+      return open.getFirst();
+    }
+    for (ProcedureRecord record : open) {
+      try {
+        new WriteValidator().checkArguments(catalog, call, record.procedure(), null, false);
+        return record;
+      } catch (WriteRefusedException _) {
+        // An older version may accept them.
+      }
+    }
+    return catalog.getProcedure(call.getProcedure(), WriteRequest.LATEST_VERSION);
   }
 
   /**
@@ -138,9 +190,92 @@ public final class WriteValidator {
    * null. This check follows that for a retry, which must get its first verdict.
    */
   public static @Nullable WriteRefusedException findClosedVersion(Catalog catalog, Write write) {
+    // A refused call that was submitted gets a verdict instead.
     return catalog.getVersionState(write).cutoffCsn() <= write.getAcceptedCsn()
+            && write.getPredictedOutcome() != Outcome.DEFERRED
         ? createVersionClosed(write.getProcedure(), write.getProcedureVersion())
         : null;
+  }
+
+  private Write validateCall(
+      Catalog catalog,
+      ProcedureRecord record,
+      WriteRequest request,
+      Caller caller,
+      String site,
+      Function<WriteRequest, Write> createWrite)
+      throws WriteRefusedException {
+    // A commit node checks a pinned version later; see findClosedVersion.
+    boolean isCheckedLater =
+        request.version() != WriteRequest.LATEST_VERSION && site.equals(Catalog.HEADQUARTERS);
+    if (!isCheckedLater && !catalog.isVersionOpen(record.name(), record.version())) {
+      throw createVersionClosed(record.name(), record.version());
+    }
+    try {
+      record.checkCallable(/* isScheduled= */ false);
+    } catch (InvalidFieldException e) {
+      throw createRefusal(e);
+    }
+    checkRole(caller, record.getRequiredRole());
+    Write write = createWrite.apply(request.withVersion(record.version()));
+    checkArguments(catalog, write, record.procedure(), null, false);
+    return write;
+  }
+
+  private boolean namesForeignPartition(Catalog catalog, Write write, ProcedureRecord record) {
+    SiteRecord site = catalog.getAcceptingSite(write);
+    context.reset(catalog, write);
+    transaction.reset(catalog, site == null ? null : site.withRightsRemovedAfter(0), _ -> null);
+    try {
+      record
+          .procedure()
+          .bindArguments(transaction.getFrame(), write.getBuffer(), write.argsStart, write.argsEnd);
+      return false;
+    } catch (InvalidFieldException e) {
+      return e.isForbidden();
+    } catch (AbortException _) {
+      return false;
+    }
+  }
+
+  /** Returns the open versions of {@code name} below {@code endVersion}, newest first. */
+  private static List<ProcedureRecord> listOpenVersions(
+      Catalog catalog, String name, int endVersion) {
+    ProcedureRecord latest = catalog.getProcedure(name, WriteRequest.LATEST_VERSION);
+    List<ProcedureRecord> open = new ArrayList<>();
+    for (int version = latest == null ? 0 : Math.min(latest.version(), endVersion - 1);
+        version > 0;
+        version--) {
+      ProcedureRecord record =
+          catalog.isVersionOpen(name, version) ? catalog.getProcedure(name, version) : null;
+      if (record != null) {
+        open.add(record);
+      }
+    }
+    return open;
+  }
+
+  /** Checks what no procedure decides, and clamps the acknowledged sequence. */
+  private static WriteRequest checkRequest(
+      Catalog catalog, WriteRequest request, Caller caller, String site)
+      throws WriteRefusedException {
+    checkCaller(catalog, caller, site);
+    checkSession(request);
+    checkEncoding(request);
+    long acknowledged = Math.clamp(request.acknowledgedSequence(), 0, request.sequence() - 1);
+    return acknowledged == request.acknowledgedSequence()
+        ? request
+        : request.withAcknowledgedSequence(acknowledged);
+  }
+
+  private static Write createWrite(
+      Catalog catalog, WriteRequest request, Caller caller, String site, long acceptTimeMillis) {
+    return Write.create(
+        request, caller, site, acceptTimeMillis, Write.selectFormatVersion(catalog));
+  }
+
+  private static boolean isReserved(String name) {
+    return name.equals(Seal.MARKER_PROCEDURE) || name.equals(ScheduledCalls.RUN_PROCEDURE);
   }
 
   private static WriteRefusedException createVersionClosed(String name, int version) {

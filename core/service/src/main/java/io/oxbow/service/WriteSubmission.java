@@ -1,10 +1,13 @@
 package io.oxbow.service;
 
 import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Protocol;
+import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.FirstAcceptance;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.WriteValidator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param writesFollowReads whether the write must follow everything that the token has read
  * @param readTokens the tokens at the write's first submission; covering them suffices for that
  * @param firstAcceptance what the acknowledgement of an earlier submission returned
+ * @param submitsOnRefusal whether a call that the node refuses is logged, to be rejected and listed
  */
 public record WriteSubmission(
     WriteRequest request,
@@ -24,7 +28,8 @@ public record WriteSubmission(
     boolean writesFollowReads,
     Attempt attempt,
     @Nullable List<SessionToken> readTokens,
-    @Nullable FirstAcceptance firstAcceptance) {
+    @Nullable FirstAcceptance firstAcceptance,
+    boolean submitsOnRefusal) {
   /** The reason code of a copy that was sent as {@link Attempt#AFTER_CONFLICT}. */
   public static final String CONFLICT_REPORTED = "conflict_reported";
 
@@ -66,24 +71,74 @@ public record WriteSubmission(
     this(request, minCopies, writesFollowReads, attempt, readTokens, null);
   }
 
+  public WriteSubmission(
+      WriteRequest request,
+      int minCopies,
+      boolean writesFollowReads,
+      Attempt attempt,
+      @Nullable List<SessionToken> readTokens,
+      @Nullable FirstAcceptance firstAcceptance) {
+    this(request, minCopies, writesFollowReads, attempt, readTokens, firstAcceptance, false);
+  }
+
   public WriteSubmission withRequest(WriteRequest newRequest) {
     return new WriteSubmission(
-        newRequest, minCopies, writesFollowReads, attempt, readTokens, firstAcceptance);
+        newRequest,
+        minCopies,
+        writesFollowReads,
+        attempt,
+        readTokens,
+        firstAcceptance,
+        submitsOnRefusal);
   }
 
   public WriteSubmission withoutReadTokens() {
     return new WriteSubmission(
-        request, minCopies, writesFollowReads, attempt, null, firstAcceptance);
+        request, minCopies, writesFollowReads, attempt, null, firstAcceptance, submitsOnRefusal);
   }
 
   public WriteSubmission withAttempt(Attempt newAttempt) {
     return new WriteSubmission(
-        request, minCopies, writesFollowReads, newAttempt, readTokens, firstAcceptance);
+        request,
+        minCopies,
+        writesFollowReads,
+        newAttempt,
+        readTokens,
+        firstAcceptance,
+        submitsOnRefusal);
   }
 
   public WriteSubmission withFirstAcceptance(FirstAcceptance acceptance) {
     return new WriteSubmission(
-        request, minCopies, writesFollowReads, attempt, readTokens, acceptance);
+        request, minCopies, writesFollowReads, attempt, readTokens, acceptance, submitsOnRefusal);
+  }
+
+  public WriteSubmission withSubmissionOnRefusal() {
+    return new WriteSubmission(
+        request, minCopies, writesFollowReads, attempt, readTokens, firstAcceptance, true);
+  }
+
+  /** Returns the write that replaces {@code refusal}, or null if that stands. */
+  public @Nullable Write createRefusedCall(
+      Refusal refusal,
+      Catalog catalog,
+      RequestContext context,
+      String site,
+      long acceptTimeMillis) {
+    // Another copy that may succeed must not lose its id to one that is certain to be rejected.
+    if (!submitsOnRefusal
+        || firstAcceptance != null
+        || attempt == Attempt.AFTER_CONFLICT
+        || Protocol.RECORDS_FIELD.equals(refusal.field())) {
+      return null;
+    }
+    Execution rejection =
+        Execution.createConflict(
+            refusal.code().getCode(),
+            refusal.message(),
+            refusal.field() == null ? Map.of() : Map.of("field", refusal.field()));
+    return WriteValidator.createRefusedCall(
+        catalog, request, context.caller(), site, acceptTimeMillis, rejection);
   }
 
   /** Returns whether a node has acknowledged a copy. An exception's retry is a new write. */

@@ -40,6 +40,7 @@ final class ApiConversions {
             Objects.requireNonNull(body.sequence()),
             body.procedure(),
             Values.fromJson(String.valueOf(body.args())))
+        .withVersion(Objects.requireNonNullElse(body.version(), WriteRequest.LATEST_VERSION))
         .withRequires(
             requiredIds.stream()
                 .filter(id -> id.session().equals(session))

@@ -199,7 +199,8 @@ final class SimulatedTransport implements Transport, Scheduler {
           case null, default -> WriteSubmission.Attempt.UNKNOWN;
         },
         followsReads ? ApiConversions.parseReadTokens(write.write().body()) : null,
-        observations == null ? null : FirstAcceptance.decode(observations));
+        observations == null ? null : FirstAcceptance.decode(observations),
+        write.submitsOnRefusal());
   }
 
   private <T> void sendRead(

@@ -78,9 +78,13 @@ abstract class FreightFleetTestBase {
 
   /** Returns the first cause of each of the site's exceptions, or else the rejection's code. */
   List<Object> listExceptionCodes() {
+    return listExceptionCodes(NODE_A);
+  }
+
+  List<Object> listExceptionCodes(String node) {
     List<ExceptionRecord> exceptions =
         fleet.sendRequest(
-            NODE_A,
+            node,
             (service, responder) -> service.listExceptions(NodePair.CONTEXT, 0, 10, responder));
     return exceptions.stream()
         .map(each -> each.causes().isEmpty() ? each.verdict().detail() : each.causes().getFirst())

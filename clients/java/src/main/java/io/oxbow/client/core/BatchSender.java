@@ -15,9 +15,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends a chain's writes in order, one batch at a time, and decides what each refusal means.
  *
- * <p>A refused write is reported and skipped only if no node can hold it. Otherwise it may still
- * commit, for example at the cut-off site that acknowledged it, so it blocks its chain until a node
- * takes it or its verdict arrives.
+ * <p>A refused write is reported and skipped only if no node can hold it. If one can, or if the
+ * write has waited in the outbox, it is sent again with {@code "on_refusal": "submit"}: the commit
+ * group then decides its id once, and lists a rejection for the supervisor. A write that another
+ * site has or may have accepted should commit there, so it blocks its chain until a node takes it
+ * or its verdict arrives.
  */
 final class BatchSender {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
@@ -99,6 +101,7 @@ final class BatchSender {
     }
     BearerCredential credential = queue.findCredential();
     if (credential == null) {
+      chain.markWritesDelayed();
       startBackoff(WriteQueue.POLL_INTERVAL_NANOS);
       return;
     }
@@ -119,7 +122,7 @@ final class BatchSender {
     for (ChainedWrite write = chain.findWriteAfter(nextSequence - 1);
         write != null && writes.size() < Protocol.MAX_BATCH_WRITES;
         write = chain.findWriteAfter(write.sequence)) {
-      if (write.isResolved || dropIfDependencyRefused(write)) {
+      if (write.isResolved || dropIfTooLarge(write) || dropIfDependencyRefused(write)) {
         continue;
       }
       int writeBytes = write.stored.body().length();
@@ -130,6 +133,20 @@ final class BatchSender {
       bytes += writeBytes;
     }
     return new Batch(writes, bytes);
+  }
+
+  /** No attempt of such a write is ever sent, so its refusal is final. */
+  private boolean dropIfTooLarge(ChainedWrite write) throws IOException {
+    if (!write.stored.isTooLarge() || write.wasEverAcknowledged()) {
+      return false;
+    }
+    ErrorCode code = ErrorCode.TOO_LARGE;
+    String detail = "the write's JSON exceeds " + Protocol.MAX_WRITE_BYTES + " bytes";
+    queue.dropWrite(
+        write.stored,
+        new Problem(code.getHttpStatus(), code.getCode(), detail, "args", false, null),
+        /* isSkipped= */ true);
+    return true;
   }
 
   private boolean dropIfDependencyRefused(ChainedWrite write) throws IOException {
@@ -150,7 +167,12 @@ final class BatchSender {
     List<OutgoingWrite> writes = new ArrayList<>(batch.writes().size());
     long acknowledgedSequence = chain.getOldestSequence() - 1;
     for (ChainedWrite write : batch.writes()) {
-      writes.add(new OutgoingWrite(write.stored, acknowledgedSequence, write.findAttemptKind()));
+      writes.add(
+          new OutgoingWrite(
+              write.stored,
+              acknowledgedSequence,
+              write.findAttemptKind(),
+              write.submittedRefusal != null));
     }
     int unansweredNode =
         batch.getFirst().refusalCount == 0 ? -1 : batch.getFirst().findUnansweredNode();
@@ -159,11 +181,7 @@ final class BatchSender {
     nextSequence = inFlightSequence + 1;
     nextStep =
         pool.sendRequest(
-            new Request.SubmitWrites(
-                writes,
-                budget.getTransferNanos(batch.bytes()),
-                null,
-                batch.getFirst().needsCurrentScope()),
+            new Request.SubmitWrites(writes, budget.getTransferNanos(batch.bytes())),
             credential,
             unansweredNode < 0 ? pool.getCurrentIndex() : unansweredNode,
             result -> handleResult(batch, result));
@@ -173,6 +191,9 @@ final class BatchSender {
     if (!result.unanswered().isEmpty()) {
       batch.writes().forEach(write -> write.addUnanswered(result.unanswered()));
       queue.markHeld(batch.getLastSequence());
+    }
+    if (result.wasRetried()) {
+      chain.markWritesDelayed();
     }
     try {
       if (result.value() == null) {
@@ -224,7 +245,7 @@ final class BatchSender {
 
   private void handleReply(Batch batch, List<BatchReply.Result> results, Result<BatchReply> result)
       throws IOException {
-    keepObservations(batch, results);
+    keepAcknowledgements(batch, results);
     int firstErrorIndex = -1;
     for (int index = 0; index < batch.writes().size(); index++) {
       ChainedWrite write = chain.findUnresolvedWrite(batch.writes().get(index).sequence);
@@ -267,19 +288,23 @@ final class BatchSender {
   }
 
   /** Precedes the acknowledgements, since the application may act on them and stop. */
-  private void keepObservations(Batch batch, List<BatchReply.Result> results) {
+  private void keepAcknowledgements(Batch batch, List<BatchReply.Result> results) {
     List<StoredWrite> changed = new ArrayList<>();
     for (int index = 0; index < batch.writes().size(); index++) {
       ChainedWrite write = chain.findUnresolvedWrite(batch.writes().get(index).sequence);
       WriteReply reply = results.get(index).write();
-      String observations = reply == null ? null : reply.observations();
-      if (write != null && observations != null && write.stored.observations() == null) {
-        write.stored = write.stored.withObservations(observations);
+      if (write != null
+          && reply != null
+          && reply.observations() != null
+          && write.stored.observations() == null) {
+        write.stored =
+            write.stored.withAcknowledgement(
+                reply.observations(), Predictions.findPrediction(write, reply));
         changed.add(write.stored);
       }
     }
     if (!changed.isEmpty()) {
-      queue.storeObservations(changed);
+      queue.storeAcknowledgements(changed);
     }
   }
 
@@ -322,17 +347,34 @@ final class BatchSender {
     }
   }
 
-  private void handleRefusal(ChainedWrite write, Problem problem, @Nullable Destination answering)
+  private void handleRefusal(ChainedWrite write, Problem answer, @Nullable Destination answering)
       throws IOException {
     budget.recordRefusedWrite();
+    boolean wasSubmitted = write.submittedRefusal != null;
+    // A node of release 0.6.0 refuses the field itself.
+    Problem problem =
+        Protocol.ON_REFUSAL_FIELD.equals(answer.field())
+            ? Objects.requireNonNullElse(write.submittedRefusal, answer)
+            : answer;
     write.recordRefusal(problem, answering);
-    if (Refusals.followsFromBytes(problem) || !write.mayBeHeld()) {
-      queue.dropWrite(write.stored, problem, /* isSkipped= */ true);
-      return;
-    }
-    if (write.findUnansweredNode() >= 0 && write.refusalCount <= 2 * pool.nodeNames.size()) {
+    boolean isFinal = Refusals.followsFromBytes(problem) || !write.mayBeHeld();
+    if (!isFinal
+        && write.findUnansweredNode() >= 0
+        && write.refusalCount <= 2 * pool.nodeNames.size()) {
       // Ask the nodes that may hold it, before later writes lose their order behind it.
       startBackoff(MAX_BACKOFF_NANOS);
+      return;
+    }
+    if (!wasSubmitted
+        && (!isFinal || chain.wasDelayed(write))
+        && !problem.hasCode(ErrorCode.TOO_LARGE)
+        && !write.wasEverAcknowledged()
+        && !write.wasSentToAnotherSite(answering)) {
+      write.submittedRefusal = problem;
+      return;
+    }
+    if (isFinal) {
+      queue.dropWrite(write.stored, problem, /* isSkipped= */ true);
       return;
     }
     queue.closeChain(write.stored);
@@ -375,6 +417,7 @@ final class BatchSender {
   }
 
   private void retryLater(Failure failure) {
+    chain.markWritesDelayed();
     startBackoff(MAX_BACKOFF_NANOS);
     queue.core.observer.onError(failure);
   }

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The volatile state of a write in a {@link WriteChain}. */
 final class ChainedWrite {
+  private record Attempt(Destination destination, boolean submitsOnRefusal) {}
+
   final long sequence;
   final boolean rejectsOnConflict;
   StoredWrite stored;
@@ -28,6 +30,9 @@ final class ChainedWrite {
   /** The refusal that cannot be reported as final, because another node may hold the write. */
   @Nullable Problem blockingProblem;
 
+  /** The refusal because of which the write is sent with {@code "on_refusal": "submit"}. */
+  @Nullable Problem submittedRefusal;
+
   int refusalCount;
   @Nullable WriteReply prediction;
   @Nullable WriteReply verdict;
@@ -40,12 +45,9 @@ final class ChainedWrite {
   private boolean mayBeAnywhere;
 
   /** Whether the write was read from the outbox, so that a copy of that may have sent it. */
-  private final boolean isResumed;
+  final boolean isResumed;
 
-  private Set<Destination> unanswered = Set.of();
-
-  /** Whether its last refusal was for its size. */
-  private boolean wasTooLarge;
+  private Set<Attempt> unanswered = Set.of();
 
   ChainedWrite(StoredWrite stored, boolean isResumed, boolean wasAttempted) {
     this.rejectsOnConflict = stored.rejectsOnConflict();
@@ -88,29 +90,40 @@ final class ChainedWrite {
       if (destination.validationScope() == null) {
         mayBeAnywhere = true;
       } else {
-        unanswered.add(destination);
+        unanswered.add(new Attempt(destination, submittedRefusal != null));
       }
     }
   }
 
-  /** A refusal answers for all attempts with its destination, unless it depends on records. */
+  /**
+   * A refusal answers for all like attempts with its destination, unless it depends on records or
+   * on a size limit.
+   */
   void recordRefusal(Problem problem, @Nullable Destination destination) {
     refusalCount++;
-    wasTooLarge = problem.hasCode(ErrorCode.TOO_LARGE);
     if (destination != null
-        && unanswered.contains(destination)
+        && !unanswered.isEmpty()
+        && !problem.hasCode(ErrorCode.TOO_LARGE)
         && !Protocol.RECORDS_FIELD.equals(problem.field())) {
-      unanswered.remove(destination);
+      unanswered.remove(new Attempt(destination, submittedRefusal != null));
     }
+    submittedRefusal = null;
   }
 
-  /** Returns whether it awaits a size refusal, which names no scope, for an unanswered attempt. */
-  boolean needsCurrentScope() {
-    return wasTooLarge && !unanswered.isEmpty();
+  /** Returns whether a node has acknowledged it, in this opening or an earlier one. */
+  boolean wasEverAcknowledged() {
+    return isAcknowledged || stored.observations() != null;
+  }
+
+  /** Returns whether an unanswered attempt went to another site than {@code destination}. */
+  boolean wasSentToAnotherSite(@Nullable Destination destination) {
+    return destination != null
+        && unanswered.stream()
+            .anyMatch(other -> !other.destination().hasSiteOf(destination.validationScope()));
   }
 
   /** Returns a node that may have received the write without answering, or -1. */
   int findUnansweredNode() {
-    return unanswered.isEmpty() ? -1 : unanswered.iterator().next().nodeIndex();
+    return unanswered.isEmpty() ? -1 : unanswered.iterator().next().destination().nodeIndex();
   }
 }

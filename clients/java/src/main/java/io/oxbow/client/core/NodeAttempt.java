@@ -8,8 +8,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request at one node. If the request names the node's validation scope and the pool lacks that
- * or the request refreshes it, it first asks the node for its status, which has no effect.
+ * One request at one node. If the request names the node's validation scope and the pool lacks
+ * that, it first asks the node for its status, which has no effect.
  */
 final class NodeAttempt<T> {
   final int nodeIndex;
@@ -44,8 +44,7 @@ final class NodeAttempt<T> {
   }
 
   void start() {
-    if (request.refreshesScope()
-        || (request.namesValidationScope() && !pool.hasAskedForScope(nodeIndex))) {
+    if (request.namesValidationScope() && !pool.hasAskedForScope(nodeIndex)) {
       handle =
           pool.transport.sendRequest(
               nodeIndex, new Request.GetStatus(false), credential, List.of(), this::acceptStatus);

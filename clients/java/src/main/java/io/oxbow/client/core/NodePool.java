@@ -35,7 +35,6 @@ public final class NodePool {
   final long requestTimeoutNanos;
 
   private final Supplier<BearerCredential> credentials;
-  private final long probeTimeoutNanos;
   private final Map<@Nullable String, SessionTokens> tokensByPrincipal = new HashMap<>();
   private final Queue<RequestAttempts<?>> waitingExchanges = new ArrayDeque<>();
   private final int[] lateAttemptCounts;
@@ -60,7 +59,6 @@ public final class NodePool {
     this.scheduler = scheduler;
     this.credentials = credentials;
     this.failoverTimeout = new FailoverTimeout(failoverTimeout);
-    this.probeTimeoutNanos = failoverTimeout.toNanos();
     this.requestTimeoutNanos = requestTimeout.toNanos();
     this.lateAttemptCounts = new int[nodeNames.size()];
     this.nextProbeNanos = scheduler.getNanos();
@@ -190,7 +188,7 @@ public final class NodePool {
                   currentIndex = Math.min(currentIndex, probedIndex);
                 }
               });
-      scheduler.scheduleTask(probeTimeoutNanos, probe::cancel);
+      scheduler.scheduleTask(failoverTimeout.getMinimumNanos(), probe::cancel);
     }
   }
 }

@@ -11,16 +11,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param acknowledgedSequence every write of the chain through this one has left the outbox
  * @param attempt see {@link BindingConflicts}
+ * @param submitsOnRefusal whether a node that refuses the call passes it to the commit group
  */
 public record OutgoingWrite(
-    StoredWrite write, long acknowledgedSequence, @Nullable String attempt) {
-  public OutgoingWrite(StoredWrite write, long acknowledgedSequence) {
-    this(write, acknowledgedSequence, null);
-  }
-
+    StoredWrite write,
+    long acknowledgedSequence,
+    @Nullable String attempt,
+    boolean submitsOnRefusal) {
   OutgoingWrite toLaterAttempt() {
     return BindingConflicts.FIRST_ATTEMPT.equals(attempt)
-        ? new OutgoingWrite(write, acknowledgedSequence)
+        ? new OutgoingWrite(write, acknowledgedSequence, null, submitsOnRefusal)
         : this;
   }
 
@@ -31,6 +31,9 @@ public record OutgoingWrite(
     }
     if (attempt != null) {
       json.append(",\"attempt\":\"").append(attempt).append('"');
+    }
+    if (submitsOnRefusal) {
+      json.append(",\"on_refusal\":\"submit\"");
     }
     if (write.observations() != null) {
       json.append(",\"observations\":")

@@ -32,11 +32,6 @@ public interface Request<T> {
     return false;
   }
 
-  /** Returns whether each attempt first asks its node for the scope, even if the pool has it. */
-  default boolean refreshesScope() {
-    return false;
-  }
-
   /**
    * Returns the request as one attempt sends it.
    *
@@ -56,15 +51,12 @@ public interface Request<T> {
 
   /** Submits writes in order. {@code transferNanos} is the time allowed for their size. */
   record SubmitWrites(
-      List<OutgoingWrite> writes,
-      long transferNanos,
-      @Nullable String validationScope,
-      boolean refreshesScope)
+      List<OutgoingWrite> writes, long transferNanos, @Nullable String validationScope)
       implements Request<BatchReply> {
     public static final long SERVICE_NANOS_PER_WRITE = 100_000;
 
     public SubmitWrites(List<OutgoingWrite> writes, long transferNanos) {
-      this(writes, transferNanos, null, false);
+      this(writes, transferNanos, null);
     }
 
     @Override
@@ -79,8 +71,7 @@ public interface Request<T> {
               ? writes
               : writes.stream().map(OutgoingWrite::toLaterAttempt).collect(Collectors.toList()),
           transferNanos,
-          scope,
-          refreshesScope);
+          scope);
     }
 
     @Override

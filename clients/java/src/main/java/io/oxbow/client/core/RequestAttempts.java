@@ -303,6 +303,10 @@ final class RequestAttempts<T> implements Cancellable {
   private void acceptAnswer(NodeAttempt<T> attempt, Response<T> response) {
     long nowNanos = scheduler.getNanos();
     long latencyNanos = nowNanos - attempt.getStartNanos();
+    if (request.getServiceNanos() < pool.failoverTimeout.getMinimumNanos()
+        && !request.mayAwaitUplink()) {
+      pool.failoverTimeout.recordRoundTrip(latencyNanos, nowNanos);
+    }
     // A read may wait for the commit group, so only a write shows how slow the site is.
     if (request.getEffect() == Request.Effect.IDEMPOTENT) {
       pool.failoverTimeout.recordLatency(latencyNanos - request.getServiceNanos(), nowNanos);
@@ -326,12 +330,7 @@ final class RequestAttempts<T> implements Cancellable {
     if (destination.validationScope() != null && scope != null && !destination.hasSiteOf(scope)) {
       markUnanswered(attempt);
     }
-    // A size is refused before the caller's role is known, and also by a proxy. Only a scope that
-    // this attempt has fetched then shows which site refused it.
-    boolean isInScope =
-        scope == null
-            ? request.refreshesScope() && problem != null && problem.hasCode(ErrorCode.TOO_LARGE)
-            : scope.equals(destination.validationScope());
+    boolean isInScope = scope != null && scope.equals(destination.validationScope());
     endExchange();
     Result<T> result =
         new Result<>(
@@ -342,7 +341,8 @@ final class RequestAttempts<T> implements Cancellable {
             latencyNanos,
             unanswered,
             isInScope ? destination : null,
-            attempt.isFirst() && unanswered.isEmpty());
+            attempt.isFirst() && unanswered.isEmpty(),
+            backoffNanos > MIN_BACKOFF_NANOS);
     if (problem != null && Refusals.isTokenForked(problem) && tokens.isCurrent(sentTokens)) {
       // The caller learns of the restore from this result, and its next request succeeds.
       nextStep =
@@ -363,7 +363,8 @@ final class RequestAttempts<T> implements Cancellable {
         lastProblem != null && hadNoEffect
             ? Failure.ofProblem(lastProblem)
             : new Failure(describeFailure(), null, null);
-    onResult.accept(new Result<>(null, failure, null, firstIndex, 0, unanswered, null, false));
+    onResult.accept(
+        new Result<>(null, failure, null, firstIndex, 0, unanswered, null, false, false));
   }
 
   private String describeFailure() {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param unanswered where the request may have been accepted without an answer that says so
  * @param answering the destination of the answer, unless the node's scope was another
  * @param isOnlyCopy whether the answering attempt was sent as the first, and no other can be held
+ * @param wasRetried whether the answer came only after an attempt at every node had failed
  */
 public record Result<T>(
     @Nullable T value,
@@ -22,7 +23,8 @@ public record Result<T>(
     long latencyNanos,
     Set<Destination> unanswered,
     @Nullable Destination answering,
-    boolean isOnlyCopy) {
+    boolean isOnlyCopy,
+    boolean wasRetried) {
   public @Nullable Problem findProblem() {
     return failure == null ? null : failure.problem();
   }

@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.oxbow.api.Problem;
+import io.oxbow.api.Protocol;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReference;
+import io.oxbow.api.WriteReply;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param noopCause why a client of release 0.1.0 may have sent a {@code noop} with the same id
  * @param hasBindingConflict whether the application may have been told that a conflict is final
  * @param observations those of its first acknowledgement, which every later send carries
+ * @param prediction that of its first acknowledgement, if the application was told one
  */
 public record StoredWrite(
     String principal,
@@ -32,7 +35,8 @@ public record StoredWrite(
     @Nullable Problem refusal,
     @Nullable Problem noopCause,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasBindingConflict,
-    @Nullable String observations) {
+    @Nullable String observations,
+    WriteReply.@Nullable Prediction prediction) {
   /** Encodes {@code body}, which must have a session and a sequence. */
   public static StoredWrite create(
       String principal, ChainPosition link, WriteBody body, @Nullable Problem noopCause) {
@@ -52,6 +56,7 @@ public record StoredWrite(
         null,
         noopCause,
         false,
+        null,
         null);
   }
 
@@ -80,7 +85,15 @@ public record StoredWrite(
         problem,
         noopCause,
         hasBindingConflict,
-        observations);
+        observations,
+        prediction);
+  }
+
+  /** Returns whether the body exceeds the size that the protocol allows. */
+  boolean isTooLarge() {
+    // A character takes at most three bytes.
+    return body.length() > Protocol.MAX_WRITE_BYTES / 3
+        && body.getBytes(UTF_8).length > Protocol.MAX_WRITE_BYTES;
   }
 
   /** Returns whether the write asks for a predicted conflict to be binding. */
@@ -103,15 +116,26 @@ public record StoredWrite(
         refusal,
         noopCause,
         hasBindingConflict,
-        observations);
+        observations,
+        prediction);
   }
 
   StoredWrite withBindingConflict() {
     return new StoredWrite(
-        principal, session, sequence, link, requires, body, refusal, noopCause, true, observations);
+        principal,
+        session,
+        sequence,
+        link,
+        requires,
+        body,
+        refusal,
+        noopCause,
+        true,
+        observations,
+        prediction);
   }
 
-  StoredWrite withObservations(String text) {
+  StoredWrite withAcknowledgement(String text, WriteReply.@Nullable Prediction firstPrediction) {
     return new StoredWrite(
         principal,
         session,
@@ -122,7 +146,8 @@ public record StoredWrite(
         refusal,
         noopCause,
         hasBindingConflict,
-        text);
+        text,
+        firstPrediction);
   }
 
   StoredWrite withLink(ChainPosition changed) {
@@ -136,6 +161,7 @@ public record StoredWrite(
         refusal,
         noopCause,
         hasBindingConflict,
-        observations);
+        observations,
+        prediction);
   }
 }

@@ -24,6 +24,7 @@ final class WriteChain {
   private long reportedSequence;
 
   private long lastAcknowledgedSequence;
+  private long delayedSequence;
 
   WriteChain(WriteQueue queue) {
     this.queue = queue;
@@ -46,6 +47,15 @@ final class WriteChain {
 
   long getOldestSequence() {
     return writes.firstKey();
+  }
+
+  /** Records that the writes so far wait in the outbox, so that no user awaits their refusal. */
+  void markWritesDelayed() {
+    delayedSequence = writes.isEmpty() ? delayedSequence : writes.lastKey();
+  }
+
+  boolean wasDelayed(ChainedWrite write) {
+    return write.isResumed || write.sequence <= delayedSequence;
   }
 
   @Nullable ChainedWrite findUnresolvedWrite(long sequence) {
@@ -123,7 +133,9 @@ final class WriteChain {
       if (write.expiry != null) {
         observer.onOutcomeUnknown(write.stored, write.expiry);
       } else {
-        observer.onVerdict(write.stored, Objects.requireNonNull(write.verdict));
+        WriteReply verdict = Objects.requireNonNull(write.verdict);
+        observer.onVerdict(
+            write.stored, Predictions.compareVerdict(verdict, write.stored.prediction()));
       }
     }
   }

@@ -130,8 +130,11 @@ final class WriteQueue {
     }
   }
 
-  /** Makes the observations that {@code writes} have just received durable, with one record. */
-  void storeObservations(List<StoredWrite> writes) {
+  /**
+   * Makes the first acknowledgements that {@code writes} have just received durable, with one
+   * record.
+   */
+  void storeAcknowledgements(List<StoredWrite> writes) {
     try {
       storeChange(state.getNextSequence(), state.getNextLink(), 0, writes, List.of());
     } catch (IOException e) {
@@ -267,18 +270,19 @@ final class WriteQueue {
     }
     WriteBody body =
         new WriteBody(
-            getOrCreateSession(),
-            sequence,
-            call.procedure(),
-            call.args(),
-            dependencies,
-            call.onPredictedConflict(),
-            call.minCopies(),
-            null,
-            call.writesFollowReads(),
-            null,
-            null,
-            null);
+                getOrCreateSession(),
+                sequence,
+                call.procedure(),
+                call.args(),
+                dependencies,
+                call.onPredictedConflict(),
+                call.minCopies(),
+                null,
+                call.writesFollowReads(),
+                null,
+                null,
+                null)
+            .withVersion(call.version());
     StoredWrite write = StoredWrite.create(principal, link, body, null);
     // Later tokens name the write itself, so no node covers them once its only copy is lost.
     List<String> readTokens = tokens.getSnapshot().tokens();

@@ -52,6 +52,25 @@ class FailoverTimeoutTest {
     assertThat(getTimeoutMillis(0)).isEqualTo(2000);
   }
 
+  @Test
+  void roundTripRaisesTimeoutWithoutDecayUntilOneAnswerIsFast() {
+    recordRoundTrip(600, 0);
+    assertThat(getTimeoutMillis(0)).isEqualTo(200);
+    recordRoundTrip(650, 1000);
+    assertThat(getTimeoutMillis(600_000)).isEqualTo(1200);
+    recordRoundTrip(5, 600_000);
+    recordRoundTrip(900, 601_000);
+    recordRoundTrip(900, 602_000);
+    assertThat(getTimeoutMillis(602_000)).isEqualTo(200);
+    recordRoundTrip(900, 640_000);
+    assertThat(getTimeoutMillis(640_000)).isEqualTo(1800);
+  }
+
+  private void recordRoundTrip(long latencyMillis, long timeMillis) {
+    timeout.recordRoundTrip(
+        latencyMillis * MILLISECOND_NANOS, START_NANOS + timeMillis * MILLISECOND_NANOS);
+  }
+
   private void recordLatency(long latencyMillis, long timeMillis) {
     timeout.recordLatency(
         latencyMillis * MILLISECOND_NANOS, START_NANOS + timeMillis * MILLISECOND_NANOS);

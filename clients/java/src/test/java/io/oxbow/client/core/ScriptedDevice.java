@@ -15,6 +15,7 @@ final class ScriptedDevice implements SessionObserver {
   final List<String> events = new ArrayList<>();
   final List<String> errors = new ArrayList<>();
   final List<WriteReply.Outcome> acknowledgedOutcomes = new ArrayList<>();
+  final List<WriteReply> verdicts = new ArrayList<>();
   MemoryOutbox outbox = new MemoryOutbox();
   String principal = "ana";
   NodePool pool;
@@ -77,6 +78,7 @@ final class ScriptedDevice implements SessionObserver {
 
   @Override
   public void onVerdict(StoredWrite write, WriteReply verdict) {
+    verdicts.add(verdict);
     finishWrite(write, verdict.status().name());
   }
 

@@ -1,5 +1,6 @@
 package io.oxbow.client.core;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.BatchReply;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Three nodes that share one log, behind one link, in virtual time. Tests script their answers. */
 final class ScriptedSite implements Transport, Scheduler {
@@ -37,6 +39,10 @@ final class ScriptedSite implements Transport, Scheduler {
   final Set<Integer> pausedNodes = new HashSet<>();
   BiFunction<Integer, Request<?>, Problem> requestRefusals = (node, request) -> null;
   Function<WriteBody, Problem> writeRefusals = write -> null;
+
+  /** Gives the answer to a refused write that is sent with {@code on_refusal}; null accepts it. */
+  UnaryOperator<Problem> submissionRefusals = UnaryOperator.identity();
+
   String validationScope = "site-001:1";
 
   /** The writes of every attempt that has reached a node. */
@@ -49,6 +55,7 @@ final class ScriptedSite implements Transport, Scheduler {
   final List<List<String>> receivedTokens = new ArrayList<>();
 
   WriteReply.Outcome predictedOutcome = WriteReply.Outcome.APPLIED;
+  JsonNode result;
   String observations;
   boolean isReachable = true;
   boolean hasExpiredVerdicts;
@@ -189,7 +196,7 @@ final class ScriptedSite implements Transport, Scheduler {
             results.isEmpty()
                     || results.get(results.size() - 1).error() == null
                     || results.get(results.size() - 1).error().expectedSequence() != null
-                ? acceptWrite(principal, write.toBody(), submit.validationScope())
+                ? acceptWrite(principal, write, submit.validationScope())
                 : refuseWrite(ErrorCode.PREDECESSOR_REFUSED));
       }
       return Response.ofValue(new BatchReply(results), "token");
@@ -219,7 +226,8 @@ final class ScriptedSite implements Transport, Scheduler {
         : Response.ofValue("ready", "token");
   }
 
-  private BatchReply.Result acceptWrite(String principal, WriteBody write, String scope) {
+  private BatchReply.Result acceptWrite(String principal, OutgoingWrite sent, String scope) {
+    WriteBody write = sent.toBody();
     if (write.sequence() <= unreachableSequence) {
       String code = ErrorCode.OUTCOME_UNKNOWN.getCode();
       return new BatchReply.Result(
@@ -234,6 +242,9 @@ final class ScriptedSite implements Transport, Scheduler {
         return refuseWrite(ErrorCode.SEQUENCE_GAP);
       }
       Problem problem = writeRefusals.apply(write);
+      if (problem != null && sent.submitsOnRefusal()) {
+        problem = submissionRefusals.apply(problem);
+      }
       if (problem != null) {
         return new BatchReply.Result(null, problem);
       }
@@ -273,7 +284,7 @@ final class ScriptedSite implements Transport, Scheduler {
             null,
             null,
             predictedOutcome,
-            null,
+            result,
             null,
             null,
             observations),

@@ -2,10 +2,12 @@ package io.oxbow.client.core;
 
 import static io.oxbow.client.core.ScriptedSite.createProblem;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.oxbow.api.ApiJson;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
+import io.oxbow.api.Protocol;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReply;
 import io.oxbow.client.http.HttpCall;
@@ -89,21 +91,27 @@ class UnansweredAttemptTest {
 
     site.commitWrites(firstSiteLog);
 
-    assertThat(device.events).hasSize(1);
-    expectFailure(
-        "refusal-depends-on-more-than-scope",
-        () -> assertThat(device.events).containsExactly("1 COMMITTED"));
+    assertThat(device.events).containsExactly("1 COMMITTED");
   }
 
   @Test
-  void sizeRefusalIsFinalAfterAHedgedAttempt() throws IOException {
-    device.learnValidationScopes();
+  void sizeRefusalIsFinalForTheOnlyAttempt() throws IOException {
     refuseWritesAtProxy();
-    site.nanosPerByte = 4_000_000;
     device.submitWrite("receive");
-    site.runMillis(60_000);
 
     assertThat(device.events).containsExactly("1 refused too_large");
+  }
+
+  @Test
+  void writeAboveTheProtocolSizeIsRefusedWithoutAnAttempt() throws IOException {
+    JsonNode arguments =
+        ApiJson.MAPPER.createObjectNode().put("text", "€".repeat(Protocol.MAX_WRITE_BYTES / 3));
+    device.core.submitWrites(List.of(WriteBody.of("", 0, "large", arguments)));
+    device.submitWrite("receive");
+    site.commitLog();
+
+    assertThat(device.events).containsExactly("1 refused too_large", "2 COMMITTED");
+    assertThat(site.sentWriteCount).isEqualTo(1);
   }
 
   @Test
@@ -210,11 +218,6 @@ class UnansweredAttemptTest {
     site.runMillis(100);
 
     assertThat(site.receivedWrites).extracting(OutgoingWrite::attempt).containsExactly(null, null);
-  }
-
-  /** Stands in for the testkit's method, since the client builds without the node's modules. */
-  private static void expectFailure(String bugName, Runnable assertion) {
-    assertThatThrownBy(assertion::run, "the bug %s", bugName).isInstanceOf(AssertionError.class);
   }
 
   /** Returns the log of the site that holds the write. */

@@ -232,15 +232,9 @@ public final class CommitWrites {
     }
     // A later CSN than the catalog's would close the version that this catalog resolves.
     AppliedState applied = state.getApplied();
-    Write write =
-        validator.validate(
-            applied.catalog(),
-            removeDecidedPredecessor(context, submission.request()).withCsns(applied.csn(), 0),
-            context.caller(),
-            Catalog.HEADQUARTERS,
-            clock.getWallClockMillis(),
-            submission.firstAcceptance());
-    CredentialSelector.checkCall(write, context.isKnownName());
+    WriteRequest request =
+        removeDecidedPredecessor(context, submission.request()).withCsns(applied.csn(), 0);
+    Write write = validateWrite(applied.catalog(), context, submission.withRequest(request));
     if (payload.getLength() + Integer.BYTES + write.getLength() > Admission.MAX_SECTION_BYTES) {
       return new Refusal(
           payload.getLength() == 0 ? ErrorCode.TOO_LARGE : ErrorCode.OVERLOADED,
@@ -248,6 +242,36 @@ public final class CommitWrites {
     }
     payload.writeBytes(submission.bindReportedConflict(write).getEncoded());
     return null;
+  }
+
+  private Write validateWrite(Catalog catalog, RequestContext context, WriteSubmission submission)
+      throws WriteRefusedException {
+    long nowMillis = clock.getWallClockMillis();
+    try {
+      Write write =
+          validator.validate(
+              catalog,
+              submission.request(),
+              context.caller(),
+              Catalog.HEADQUARTERS,
+              nowMillis,
+              submission.firstAcceptance());
+      CredentialSelector.checkCall(write, context.isKnownName());
+      WriteRefusedException closedVersion =
+          submission.submitsOnRefusal() ? WriteValidator.findClosedVersion(catalog, write) : null;
+      if (closedVersion != null) {
+        throw closedVersion;
+      }
+      return write;
+    } catch (WriteRefusedException e) {
+      Write refusedCall =
+          submission.createRefusedCall(
+              Refusal.fromException(e), catalog, context, Catalog.HEADQUARTERS, nowMillis);
+      if (refusedCall == null) {
+        throw e;
+      }
+      return refusedCall;
+    }
   }
 
   /** A predecessor whose verdict the client has must not block the write if a restore lost it. */

@@ -14,6 +14,7 @@ import io.oxbow.engine.Role;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.WriteValidator;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.ListedException;
@@ -88,15 +89,15 @@ public record ExceptionEntry(
   public WriteSubmission createRetry(UUID retryId, String note) {
     long csn = listed.getCsn();
     String session = formatRetrySession(retryId);
-    ProcedureRecord latest = findLatestProcedure();
-    int version = latest == null ? WriteRequest.LATEST_VERSION : latest.version();
+    ProcedureRecord retried = findRetriedVersion();
+    int version = retried == null ? WriteRequest.LATEST_VERSION : retried.version();
     WriteRequest request =
         WriteRequest.createCall(session, 1, write.getProcedure(), write.getArgs())
             .withVersion(version)
             .withRejectOnPredictedConflict(true)
             .withRetry(new ExceptionRetry(csn, computeId(), note, write.computeIdHash()));
     FirstAcceptance acceptance =
-        latest == null ? null : RetryObservations.createAcceptance(catalog, write, latest);
+        retried == null ? null : RetryObservations.createAcceptance(catalog, write, retried);
     WriteSubmission submission = new WriteSubmission(request);
     return acceptance == null ? submission : submission.withFirstAcceptance(acceptance);
   }
@@ -122,10 +123,10 @@ public record ExceptionEntry(
     if (retriedCsn != 0) {
       return "its write is itself a retry, of exception " + retriedCsn;
     }
-    ProcedureRecord latest = findLatestProcedure();
-    if (latest != null
-        && (latest.procedure().refusesRetry(getCode())
-            || RetryObservations.createAcceptance(catalog, write, latest) == null)) {
+    ProcedureRecord retried = findRetriedVersion();
+    if (retried != null
+        && (retried.procedure().refusesRetry(getCode())
+            || RetryObservations.createAcceptance(catalog, write, retried) == null)) {
       return "its arguments refer to an earlier state; check the present one, and send a new write";
     }
     // Elsewhere the write would have other rights, and its holdings would go to another site.
@@ -138,8 +139,8 @@ public record ExceptionEntry(
     return ExceptionRetry.SESSION_PREFIX + listed.getCsn() + "-" + retryId;
   }
 
-  private @Nullable ProcedureRecord findLatestProcedure() {
-    return catalog.getProcedure(write.getProcedure(), WriteRequest.LATEST_VERSION);
+  private @Nullable ProcedureRecord findRetriedVersion() {
+    return WriteValidator.selectVersion(catalog, write);
   }
 
   /** Returns the reason of the rejection, else the first cause, else an empty map. */

@@ -64,6 +64,7 @@ final class WriteParser {
   private List<WriteReference> skipped = List.of();
   private boolean rejectOnPredictedConflict;
   private Attempt attempt = Attempt.UNKNOWN;
+  private boolean submitsOnRefusal;
   private int minCopies = 1;
   private long acknowledgedSequence;
   private boolean writesFollowReads;
@@ -83,6 +84,7 @@ final class WriteParser {
     MERGE,
     REQUIRES,
     ON_PREDICTED_CONFLICT,
+    ON_REFUSAL,
     ATTEMPT,
     MIN_COPIES,
     ACKNOWLEDGED_SEQUENCE,
@@ -240,6 +242,13 @@ final class WriteParser {
                 case "submit" -> false;
                 default -> throw createInvalid(name, name + " must be \"submit\" or \"reject\"");
               };
+      case ON_REFUSAL ->
+          submitsOnRefusal =
+              switch (readString(name)) {
+                case "submit" -> true;
+                case "refuse" -> false;
+                default -> throw createInvalid(name, name + " must be \"refuse\" or \"submit\"");
+              };
       case ATTEMPT ->
           attempt =
               switch (readString(name)) {
@@ -303,7 +312,8 @@ final class WriteParser {
         writesFollowReads,
         session == null && attempt == Attempt.UNKNOWN ? Attempt.FIRST : attempt,
         readTokens,
-        firstAcceptance);
+        firstAcceptance,
+        submitsOnRefusal);
   }
 
   private @Nullable WriteLink createLink() {

@@ -254,9 +254,48 @@ public final class WriteAcceptance {
     } else if (earlier instanceof WriteStatus
         || (earlier instanceof Refusal absence && absence.code() == ErrorCode.EXPIRED)) {
       reply.addRetry(session.getKey(), submission, earlier);
-    } else {
+    } else if (!submitRefusedCall(session, submission, refusal)) {
       reply.addResult(session.getKey(), submission, submission.qualifyRefusal(context, refusal));
     }
+  }
+
+  /** Logs a refused call as deferred if its client asks for that, and returns whether it has. */
+  private boolean submitRefusedCall(
+      SessionState session, WriteSubmission submission, Refusal refusal) {
+    WriteRequest request = submission.request();
+    Write write =
+        submission
+            .withRequest(
+                request.withCsns(published.getCsn(), order.getAwaitedCsn(session, request)))
+            .createRefusedCall(
+                refusal,
+                published.getPrefix().getCatalog(),
+                context,
+                support.identity().siteName(),
+                support.environment().getClock().getWallClockMillis());
+    if (write == null) {
+      return false;
+    }
+    // The logged prediction stays deferred, since that lists a rejection.
+    var _ = acceptor.predictWrite(write);
+    entryFull =
+        queue.appendWrite(
+            session, write, Execution.DEFERRED, order.followsInsertion(session, request));
+    reply.addAcceptedWrite(
+        session.getKey(),
+        submission,
+        write,
+        new WriteStatus(
+            request.session(),
+            request.sequence(),
+            0,
+            Outcome.DEFERRED,
+            null,
+            0,
+            /* singleDisk= */ false,
+            /* hasSiteScope= */ false,
+            null));
+    return true;
   }
 
   private SessionState getSession(WriteSubmission submission) {

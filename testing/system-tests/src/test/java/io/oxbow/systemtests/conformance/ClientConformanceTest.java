@@ -221,7 +221,7 @@ class ClientConformanceTest extends ClientScenarios {
         (driver, _) -> {
           List<String> events = drainEvents(driver);
           assertThat(events.subList(1, events.size() - 1)).isEqualTo(formatCommitEvents(10));
-          assertThat(events.getLast()).isEqualTo("11 rejected");
+          assertThat(events.getLast()).startsWith("11 rejected after {\"pallet_id\":");
         });
   }
 

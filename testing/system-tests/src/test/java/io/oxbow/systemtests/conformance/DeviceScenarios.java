@@ -6,14 +6,22 @@ import static io.oxbow.systemtests.conformance.ClientDriver.createReadCommand;
 import static io.oxbow.systemtests.conformance.ClientDriver.createWriteCommand;
 import static io.oxbow.systemtests.conformance.ClientFixture.OTHER_SITE;
 import static io.oxbow.systemtests.conformance.ClientFixture.SITE;
+import static io.oxbow.systemtests.conformance.ClientFixture.createCall;
 import static io.oxbow.systemtests.conformance.ClientFixture.createPut;
 import static io.oxbow.systemtests.conformance.ClientFixture.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ApiJson;
+import io.oxbow.client.ExceptionFilter;
+import io.oxbow.client.Freight;
+import io.oxbow.client.OxbowClient;
+import io.oxbow.client.ProcedureCall;
+import io.oxbow.cluster.ClusterNode;
 import io.oxbow.fleet.Polling;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -128,6 +136,85 @@ abstract class DeviceScenarios extends ClientScenarios {
   }
 
   @Test
+  void queuedCallsRunAnOpenVersionOrAreListed() throws IOException {
+    registerVersion("kept", "{}", false);
+    registerVersion("closed", "{}", false);
+    runForEachClient(
+        (driver, name) -> {
+          List<ClusterNode> nodes = cluster.getNodes(SITE);
+          // No node accepts this token, so the calls stay in the outbox.
+          String token = cluster.issueToken("scanner", SITE) + "x";
+          driver.runCommand(
+              ClientDriver.createOpenCommand(nodes, token, name, DEFAULT_FAILOVER_TIMEOUT));
+          List<?> calls =
+              List.of(
+                  createCall("closed", Map.of()),
+                  createCall("kept", Map.of()),
+                  Map.of("procedure", "closed", "args", Map.of(), "version", 1),
+                  createCall("missing", Map.of()),
+                  createReceipt(name, 1));
+          driver.runCommand(createWriteCommand("submit", calls));
+          driver.runCommand("close");
+        });
+    registerVersion("kept", "{\"origin\": \"name\"}", true);
+    registerVersion("closed", "{\"origin\": \"name\"}", false);
+
+    runForEachClient(
+        (driver, name) -> {
+          openSession(driver, SITE, name);
+          assertThat(drainEvents(driver))
+              .containsExactly(
+                  "1 rejected", "2 committed", "3 rejected", "4 rejected", "5 committed");
+          assertThat(
+                  cluster
+                      .createAdminClient()
+                      .getExceptions(
+                          ExceptionFilter.NONE.withSite(SITE), ExceptionFilter.State.OPEN, 0, 1000)
+                      .exceptions())
+              .filteredOn(entry -> entry.session().startsWith(name + "."))
+              .extracting(entry -> entry.procedure() + " " + entry.code())
+              .containsExactly(
+                  "closed invalid", "closed version_closed", "missing unknown_procedure");
+        });
+  }
+
+  @Test
+  void changedVerdictHasItsPredictionAfterARestart() {
+    OxbowClient headquarters = cluster.createAdminClient();
+    runForEachClient(
+        (driver, name) -> {
+          openSession(driver, SITE, name);
+          commitWrite(driver, createReceipt(REGION, name, 5));
+        });
+    cluster.cut(SITE);
+    runForEachClient(
+        (driver, name) -> {
+          Map<String, ?> arguments =
+              Map.of(
+                  "partition",
+                  REGION,
+                  "sku",
+                  name,
+                  "reservation_id",
+                  name,
+                  "quantity",
+                  5,
+                  "min_quantity",
+                  1);
+          acknowledgeWrite(driver, createCall("reserve_stock", arguments));
+          driver.restartProcess();
+          headquarters.sendWrite(
+              new Freight(REGION).reserveStock(name, name + "-hq", 3, 3), Duration.ofMinutes(1));
+        });
+    cluster.heal(SITE);
+    runForEachClient(
+        (driver, name) -> {
+          openSession(driver, SITE, name);
+          assertThat(drainEvents(driver)).last().isEqualTo("2 committed after {\"quantity\":5}");
+        });
+  }
+
+  @Test
   void expiredVerdictIsUnknownAndHidesNoWriteOfAResetDevice() {
     Map<String, String> copies = new HashMap<>();
     cluster.cut(SITE);
@@ -216,6 +303,29 @@ abstract class DeviceScenarios extends ClientScenarios {
             assertThat(readAvailable(driver, name, "latest")).isEqualTo(5 + 7 + 11 + 100);
           }
         });
+  }
+
+  /** Returns once every node of the first site has the version. */
+  private static void registerVersion(String name, String parameters, boolean keepsPreviousOpen)
+      throws IOException {
+    Map<String, ?> definition =
+        Map.of(
+            "name",
+            name,
+            "parameters",
+            ApiJson.MAPPER.readTree(parameters),
+            "update",
+            List.of(Map.of("result", "1")));
+    ProcedureCall call =
+        ProcedureCall.of(
+            "register_procedure",
+            Map.of("definition", definition, "keep_previous_open", keepsPreviousOpen));
+    long csn = cluster.createAdminClient().sendWrite(call, Duration.ofMinutes(1)).csn();
+    for (ClusterNode node : cluster.getNodes(SITE)) {
+      OxbowClient client =
+          new OxbowClient(cluster.createClientOptions(node.name(), cluster.getAdminToken()));
+      assertThat(Polling.waitUntil(TIMEOUT, () -> client.getStatus().csn() >= csn)).isTrue();
+    }
   }
 
   private static void carryWritesToOtherSite(ClientDriver driver, String name, List<?> calls) {

@@ -149,7 +149,7 @@ final class JavaDriver {
       for (JsonNode sequence : body.path("requires")) {
         call = call.withDependency(sequence.asLong());
       }
-      calls.add(call);
+      calls.add(body.has("version") ? call.withVersion(body.path("version").asInt()) : call);
     }
     lastWrite = session.submitWrites(calls).getLast();
     return lastWrite;
@@ -187,7 +187,10 @@ final class JavaDriver {
       if (failingCallbackCount.getAndDecrement() > 0) {
         throw new IllegalStateException("callback failure");
       }
-      addEvent(write, verdict.status().name());
+      addEvent(
+          write,
+          verdict.status().name()
+              + (verdict.changed() ? " after " + verdict.predicted().result() : ""));
     }
 
     @Override

@@ -163,20 +163,18 @@ final class ScannerTransport implements Transport {
     long limit = recorder.getAcknowledgeableSequence();
     if (request
             instanceof
-            Request.SubmitWrites(
-                List<OutgoingWrite> writes,
-                long transferNanos,
-                String scope,
-                boolean refreshesScope)
+            Request.SubmitWrites(List<OutgoingWrite> writes, long transferNanos, String scope)
         && writes.getFirst().acknowledgedSequence() > limit) {
       return (Request<T>)
           new Request.SubmitWrites(
               writes.stream()
-                  .map(write -> new OutgoingWrite(write.write(), limit, write.attempt()))
+                  .map(
+                      write ->
+                          new OutgoingWrite(
+                              write.write(), limit, write.attempt(), write.submitsOnRefusal()))
                   .toList(),
               transferNanos,
-              scope,
-              refreshesScope);
+              scope);
     }
     return request;
   }

@@ -3,6 +3,7 @@ import {
   Freight,
   IndexedDbStore,
   OxbowClient,
+  PersistenceDeniedError,
   RefusedError,
   type Session,
   type Stock,
@@ -14,6 +15,11 @@ import { WriteList } from "./write-list.js";
 const DEVICE_SETTINGS = ["nodes", "partition", "session"];
 /** The token lasts as long as the tab, so the next user of a shared device does not inherit it. */
 const TAB_SETTINGS = [...DEVICE_SETTINGS, "token"];
+
+/** A barcode has more digits, also one with leading zeros. */
+const MAX_PLAUSIBLE_QUANTITY_DIGITS = 4;
+/** Another scanner's write can make a line tentative, and this page gets no verdict for that. */
+const TENTATIVE_REFRESH_MILLIS = 2000;
 
 const connectForm = getElement("connect") as HTMLFormElement;
 const scanForm = getElement("scan") as HTMLFormElement;
@@ -66,10 +72,11 @@ async function connectScanner(): Promise<void> {
   });
   const notices = new NoticeStore(`${principal}/${getValue("session")}`);
   const list = new WriteList(getElement("writes"), getElement("notices"), notices, showError);
-  // Asks the browser not to evict the outbox when the disk is nearly full.
-  void navigator.storage?.persist();
   const session: Session = await client.openSession(getValue("session"), new IndexedDbStore(), {
-    onVerdict: (write, verdict) => list.showReply(write, verdict),
+    onVerdict: (write, verdict) => {
+      refreshStock?.().catch(showError);
+      return list.showReply(write, verdict);
+    },
     onPredictionChanged: (write, prediction) => list.showReply(write, prediction),
     onRefusal: (write, problem) => list.addNotice(write, "rejected", `refused: ${problem.detail}`),
     onOutcomeUnknown: (write, problem) =>
@@ -113,6 +120,27 @@ async function readStock(client: OxbowClient, freight: Freight, sku: string): Pr
       ? " (tentative)"
       : "";
   getElement("stock").textContent = `${sku}: ${stock?.value.available ?? 0} available${note}`;
+  if (stock?.tentative) {
+    scheduleRefresh(actionNumber);
+  }
+}
+
+/** Repeats the read `actionNumber`, until it succeeds or a later action outdates it. */
+function scheduleRefresh(actionNumber: number): void {
+  setTimeout(() => {
+    if (actionNumber === actionCount) {
+      refreshStock?.().catch(() => scheduleRefresh(actionNumber + 1));
+    }
+  }, TENTATIVE_REFRESH_MILLIS);
+}
+
+/** Asks in a dialog whose default button cancels, since a barcode reader ends with Enter. */
+function confirmQuantity(question: string): Promise<boolean> {
+  const dialog = getElement("confirm") as HTMLDialogElement;
+  getElement("question").textContent = question;
+  dialog.returnValue = "";
+  dialog.showModal();
+  return new Promise((resolve) => (dialog.onclose = () => resolve(dialog.returnValue === "yes")));
 }
 
 async function submitScan(
@@ -122,6 +150,16 @@ async function submitScan(
   action: string | undefined,
 ): Promise<void> {
   const args = { sku: getValue("sku"), quantity: BigInt(getValue("quantity")) };
+  if (
+    getValue("quantity").length > MAX_PLAUSIBLE_QUANTITY_DIGITS &&
+    !(await confirmQuantity(
+      `${action === "receive" ? "Receive" : "Reserve"} ${args.quantity.toLocaleString("en")} units of ${args.sku}? The quantity may be a scanned barcode.`,
+    ))
+  ) {
+    getInput("quantity").value = "";
+    getInput("quantity").focus();
+    return;
+  }
   const call =
     action === "receive"
       ? freight.receiveStock(args)
@@ -183,7 +221,12 @@ function showWaitingWrites(session: Session, list: WriteList): void {
 }
 
 function showError(error: Error): void {
-  getElement("error").textContent = error.message;
+  if (error instanceof PersistenceDeniedError) {
+    getElement("warning").textContent =
+      "This browser may delete unsent scans when its storage is low. Install this page as an app to prevent that.";
+  } else {
+    getElement("error").textContent = error.message;
+  }
 }
 
 function handleSubmit(form: HTMLFormElement, handler: (action?: string) => Promise<void>): void {

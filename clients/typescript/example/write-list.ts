@@ -33,9 +33,14 @@ export class WriteList {
     const detail = isPartial
       ? `only ${granted} of ${requested}`
       : (reply.reason?.message ?? formatJson(reply.result ?? {}));
-    const description = `${reply.status}: ${reply.outcome} ${detail}`;
-    if (reply.status === "rejected" || (reply.status === "committed" && isPartial)) {
-      await this.addNotice(write, isPartial ? "partial" : "rejected", description);
+    const change = reply.predicted
+      ? `\nfirst answer: ${reply.predicted.outcome} ${formatJson(reply.predicted.result ?? {})}`
+      : "";
+    const description = `${reply.status}: ${reply.outcome} ${detail}${change}`;
+    if (reply.status === "rejected") {
+      await this.addNotice(write, "rejected", description);
+    } else if (reply.status === "committed" && (isPartial || reply.changed)) {
+      await this.addNotice(write, isPartial ? "partial" : "changed", description);
     } else {
       this.showProgress(write, reply.status, description);
     }

@@ -13,6 +13,8 @@ const page = await browser.newPage();
 await connectScanner(page, "no-token");
 await waitForText(page, "#error", "The token is malformed");
 await connectScanner(page);
+// Headless Chromium denies persistence to a page that is not installed.
+await waitForText(page, "#warning", "may delete unsent scans");
 await pressButton(page, "Receive", "3");
 await waitForText(page, "#write-1", 'tentative: applied {"quantity":3}');
 await pressButton(page, "Reserve", "5");
@@ -36,10 +38,21 @@ await pressButton(secondTab, "Receive", "7");
 await waitForText(secondTab, "#write-5", "saved on this device");
 await secondTab.screenshot({ path: join(directory, "outage.png"), fullPage: true });
 await browser.setOffline(false);
+await pressButton(secondTab, "Show stock", "7");
+await waitForText(secondTab, "#stock", `${SKU}: 7 available (tentative)`);
+const otherScanner = await browser.newPage();
+await connectScanner(otherScanner, token, "scanner-2");
+await pressButton(otherScanner, "Show stock", "1");
+await waitForText(otherScanner, "#stock", `${SKU}: 7 available (tentative)`);
 console.log("heal");
 await waitForText(secondTab, "#write-5", "committed: applied");
 await waitForText(secondTab, "#write-2", "committed: merged only 3 of 5");
 await waitForText(secondTab, "#write-3", "rejected: conflict");
+for (const target of [secondTab, otherScanner]) {
+  await target.locator("#stock", { hasText: /: 7 available$/ }).waitFor();
+}
+await checkImplausibleQuantity(otherScanner);
+await otherScanner.close();
 assert.equal(await secondTab.locator("b").count(), 0);
 await checkOneWritePerScan(secondTab);
 await checkNoticesStay(secondTab);
@@ -50,6 +63,28 @@ await secondTab.getByLabel("Token").waitFor();
 assert.equal(await secondTab.getByLabel("Token").inputValue(), "");
 await browser.close();
 process.exit();
+
+async function checkImplausibleQuantity(target: Page): Promise<void> {
+  await target.getByLabel("SKU").fill("bulk");
+  for (const barcode of ["340000000", "00000012"]) {
+    await target.getByRole("textbox", { name: "Quantity" }).fill(barcode);
+    await target.getByRole("button", { name: "Receive" }).click();
+    await waitForText(
+      target,
+      "dialog",
+      `Receive ${Number(barcode).toLocaleString("en")} units of bulk?`,
+    );
+    await target.screenshot({ path: join(directory, "quantity.png") });
+    // The next scan must not confirm it.
+    await target.keyboard.type(`${BARCODE}\n`);
+    await target.locator("[name=quantity]:invalid:focus").waitFor();
+  }
+  await target.getByRole("textbox", { name: "Quantity" }).fill("25000");
+  await target.getByRole("button", { name: "Receive" }).click();
+  await target.getByRole("button", { name: "Confirm" }).click();
+  await waitForText(target, "#write-1.committed", "25000 × bulk");
+  assert.equal(await target.locator("li").count(), 1);
+}
 
 async function checkOneWritePerScan(target: Page): Promise<void> {
   await target.getByLabel("SKU").fill("");
@@ -117,10 +152,15 @@ async function listNotices(target: Page): Promise<string[]> {
     .evaluateAll((items) => items.map((item) => `${item.id} ${item.className}`).sort());
 }
 
-async function connectScanner(target: Page, bearerToken = token): Promise<void> {
+async function connectScanner(
+  target: Page,
+  bearerToken = token,
+  session = "scanner-1",
+): Promise<void> {
   await target.goto(pageUrl);
   await target.getByLabel("Node URLs").fill(nodeUrls);
   await target.getByLabel("Token").fill(bearerToken);
+  await target.getByLabel("Session").fill(session);
   await target.getByRole("button", { name: "Connect", exact: true }).click();
 }
 

@@ -34,6 +34,8 @@ public enum WriteFeature {
   EXTENSIONS(5),
   /** The first execution stores its {@link WriteExtension#CHOICE}, and later ones keep it. */
   CHOICES(5),
+  /** The verdict keeps the prediction if it differs. */
+  RESULT_CHANGES(5),
   /** An evaluation error names its statement and its record. */
   ERROR_LOCATIONS(5),
   /** A change of the catalog must leave every procedure the indexes and calls that it names. */

@@ -45,7 +45,8 @@ public record ExceptionRecord(Write write, Verdict verdict, List<byte[]> causes)
         causes.isEmpty() && verdict.partitions() == null ? VERSION_WITHOUT_CAUSES : FORMAT_VERSION);
     output.writeVarint(write.getLength());
     output.writeRaw(write.getBuffer(), write.getOffset(), write.getLength());
-    verdict.writeTo(output, 0, new PartitionLists());
+    // The write has the prediction.
+    verdict.withChange(null).writeTo(output, 0, new PartitionLists());
     causes.forEach(output::writeBytes);
     return output.toByteArray();
   }
@@ -56,7 +57,9 @@ public record ExceptionRecord(Write write, Verdict verdict, List<byte[]> causes)
     input.expectVersion(hasCauses ? FORMAT_VERSION : VERSION_WITHOUT_CAUSES, "exception record");
     int length = input.readLength();
     Write write = Write.wrap(value, input.skip(length), length);
-    Verdict verdict = Verdict.readFrom(input, write.getSequence(), 0, new PartitionLists());
+    Verdict verdict =
+        Verdict.readFrom(
+            input, write.getSequence(), 0, new PartitionLists(), /* hasKnownChange= */ false);
     List<byte[]> causes = new ArrayList<>();
     while (hasCauses && input.hasRemaining()) {
       causes.add(input.readBytes());

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param contentHash the hash of the client's fields, which tells a retry from a reused sequence
  * @param partitions those whose records {@code detail} may show; null if unknown, as in release
  *     0.1.0
+ * @param change null if unknown, as for a write that was accepted before the upgrade to 0.7.0
  */
 public record Verdict(
     long sequence,
@@ -27,8 +28,13 @@ public record Verdict(
     Outcome outcome,
     byte @Nullable [] detail,
     long contentHash,
-    @Nullable List<String> partitions) {
+    @Nullable List<String> partitions,
+    @Nullable ResultChange change) {
   private static final int OUTCOME_BITS = 2;
+
+  /** No verdict has this outcome, so its code says that the outcome and a change follow. */
+  private static final Outcome CHANGE_MARKER = Outcome.DEFERRED;
+
   private static final byte[] NO_DETAIL = new byte[0];
   private static final Map<String, Boolean> WITHHELD = Map.of("withheld", true);
   private static final byte[] ENCODED_WITHHELD = encodeWithheld();
@@ -38,10 +44,23 @@ public record Verdict(
     this(sequence, csn, outcome, detail, contentHash, null);
   }
 
+  public Verdict(
+      long sequence,
+      long csn,
+      Outcome outcome,
+      byte @Nullable [] detail,
+      long contentHash,
+      @Nullable List<String> partitions) {
+    this(sequence, csn, outcome, detail, contentHash, partitions, null);
+  }
+
   /** Of two verdicts for one write id, returns that of the write which used the id first. */
   public static Verdict selectEarlier(@Nullable Verdict known, Verdict other) {
     if (known != null && other.csn == known.csn) {
-      return Arrays.equals(known.detail, known.withholdDetail().detail) ? other : known;
+      boolean isWithheld = Arrays.equals(known.detail, known.withholdDetail().detail);
+      Verdict complete = isWithheld ? other : known;
+      return complete.withChange(
+          ResultChange.selectChanged(complete.change, (isWithheld ? known : other).change));
     }
     return known == null || other.csn < known.csn ? other : known;
   }
@@ -61,7 +80,10 @@ public record Verdict(
 
   /** Returns whether the detail is known to show only partitions that pass {@code isReadable}. */
   public boolean showsOnly(Predicate<String> isReadable) {
-    return partitions != null && partitions.stream().allMatch(isReadable);
+    // A write that did not run has no partitions, but its prediction had.
+    return partitions != null
+        && partitions.stream().allMatch(isReadable)
+        && !(partitions.isEmpty() && change != null && change.predictedResult() != null);
   }
 
   /** Returns whether {@code caller} may see the detail of this verdict of {@code replicaSet}. */
@@ -70,10 +92,18 @@ public record Verdict(
         || showsOnly(partition -> caller.canReadPartition(catalog, partition));
   }
 
-  /** Returns this verdict without anything that it has read: of a reason, only the code stays. */
+  public Verdict withChange(@Nullable ResultChange newChange) {
+    return new Verdict(sequence, csn, outcome, detail, contentHash, partitions, newChange);
+  }
+
+  /**
+   * Returns this verdict without anything that it or its prediction has read. Of a reason, only the
+   * code stays.
+   */
   public Verdict withholdDetail() {
+    ResultChange withheldChange = change == null ? null : change.withholdResult();
     if (detail == null) {
-      return this;
+      return withChange(withheldChange);
     }
     byte[] replacement =
         outcome == Outcome.CONFLICT
@@ -83,7 +113,8 @@ public record Verdict(
                     WITHHELD)
                 .getDetail()
             : encodeWithheld();
-    return new Verdict(sequence, csn, outcome, replacement, contentHash, partitions);
+    return new Verdict(
+        sequence, csn, outcome, replacement, contentHash, partitions, withheldChange);
   }
 
   /** Returns about how many bytes {@link #writeTo} takes for a verdict with {@code detail}. */
@@ -96,20 +127,39 @@ public record Verdict(
     output.writeLong(contentHash);
     output.writeSignedVarint(csn - baseCsn);
     int tag = lists.findTag(partitions);
-    output.writeByte(outcome.getCode() | (tag << OUTCOME_BITS));
+    if (change != null && change.isChanged()) {
+      output.writeByte(CHANGE_MARKER.getCode() | (tag << OUTCOME_BITS));
+      output.writeByte(outcome.getCode());
+      change.writeTo(output);
+    } else {
+      output.writeByte(outcome.getCode() | (tag << OUTCOME_BITS));
+    }
     lists.writeList(output, tag, partitions);
     output.writeBytes(detail == null ? NO_DETAIL : detail);
   }
 
-  static Verdict readFrom(ByteReader input, long sequence, long baseCsn, PartitionLists lists) {
+  /** {@code hasKnownChange} says whether a verdict without a stored change is as predicted. */
+  static Verdict readFrom(
+      ByteReader input, long sequence, long baseCsn, PartitionLists lists, boolean hasKnownChange) {
     long contentHash = input.readLong();
     long csn = baseCsn + input.readSignedVarint();
     int outcomeAndTag = input.readByte() & 0xff;
     Outcome outcome = Outcome.fromCode(outcomeAndTag & ((1 << OUTCOME_BITS) - 1));
+    ResultChange change = hasKnownChange ? ResultChange.NONE : null;
+    if (hasKnownChange && outcome == CHANGE_MARKER) {
+      outcome = Outcome.fromCode(input.readByte());
+      change = ResultChange.readFrom(input);
+    }
     List<String> partitions = lists.readList(input, outcomeAndTag >> OUTCOME_BITS);
     byte[] detail = input.readBytes();
     return new Verdict(
-        sequence, csn, outcome, detail.length == 0 ? null : detail, contentHash, partitions);
+        sequence,
+        csn,
+        outcome,
+        detail.length == 0 ? null : detail,
+        contentHash,
+        partitions,
+        change);
   }
 
   /** Returns whether this is a rejection whose reason has {@code code}. */

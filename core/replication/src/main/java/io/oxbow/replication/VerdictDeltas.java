@@ -61,7 +61,13 @@ public final class VerdictDeltas {
       byte[] detail = isExplicit ? readDetail(input) : getPredictedDetail(write);
       Verdict verdict =
           new Verdict(
-              write.getSequence(), ++csn, outcome, detail, write.getContentHash(), partitions);
+              write.getSequence(),
+              ++csn,
+              outcome,
+              detail,
+              write.getContentHash(),
+              partitions,
+              ResultChange.compare(write, outcome, detail));
       executed.add(new LoggedWrite(write, verdict, getReplicaSet.apply(writeIndex)));
     }
     return executed;

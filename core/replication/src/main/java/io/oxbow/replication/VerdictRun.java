@@ -17,8 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record VerdictRun(
     long firstSequence, long lastSequence, long commitTimeMillis, List<Verdict> verdicts) {
-  /** Version 2 adds the verdicts' partitions. A run without any is still written as version 1. */
-  private static final int FORMAT_VERSION = 2;
+  /** Adds the verdicts' partitions. A run without any is still written as version 1. */
+  private static final int VERSION_WITH_PARTITIONS = 2;
+
+  /** Every verdict of such a run has a known change, and none of an earlier version has. */
+  private static final int FORMAT_VERSION = 3;
 
   public boolean isExpired() {
     return verdicts.isEmpty();
@@ -32,7 +35,7 @@ public record VerdictRun(
 
   public static VerdictRun decode(long lastSequence, byte[] value) {
     ByteReader input = new ByteReader(value);
-    input.readVersion(FORMAT_VERSION, "verdict run");
+    boolean hasKnownChanges = input.readVersion(FORMAT_VERSION, "verdict run") == FORMAT_VERSION;
     PartitionLists partitionLists = new PartitionLists();
     long firstSequence = input.readVarint();
     long commitTimeMillis = input.readVarint();
@@ -40,7 +43,8 @@ public record VerdictRun(
     long csn = 0;
     while (input.hasRemaining()) {
       Verdict verdict =
-          Verdict.readFrom(input, firstSequence + verdicts.size(), csn, partitionLists);
+          Verdict.readFrom(
+              input, firstSequence + verdicts.size(), csn, partitionLists, hasKnownChanges);
       verdicts.add(verdict);
       csn = verdict.csn();
     }
@@ -60,6 +64,7 @@ public record VerdictRun(
     private final PartitionLists partitionLists = new PartitionLists();
     private long nextSequence;
     private long lastCsn;
+    private boolean isEmpty = true;
 
     public Builder(long firstSequence, long commitTimeMillis) {
       this(firstSequence, commitTimeMillis, 0);
@@ -78,13 +83,24 @@ public record VerdictRun(
       return nextSequence;
     }
 
+    /** Returns whether {@code verdict} has a known change exactly if the earlier ones have. */
+    public boolean canAddVerdict(Verdict verdict) {
+      return isEmpty || (verdict.change() != null) == (output.getBuffer()[0] == FORMAT_VERSION);
+    }
+
     public void addVerdict(Verdict verdict) {
       if (verdict.sequence() != nextSequence) {
         Invariants.check(false, "sequence %s follows %s", verdict.sequence(), nextSequence - 1);
       }
-      if (verdict.partitions() != null) {
-        output.getBuffer()[0] = FORMAT_VERSION;
+      if (!canAddVerdict(verdict)) {
+        Invariants.check(false, "%s and the run differ in whether they have a change", verdict);
       }
+      if (verdict.change() != null) {
+        output.getBuffer()[0] = FORMAT_VERSION;
+      } else if (verdict.partitions() != null) {
+        output.getBuffer()[0] = VERSION_WITH_PARTITIONS;
+      }
+      isEmpty = false;
       verdict.writeTo(output, lastCsn, partitionLists);
       lastCsn = verdict.csn();
       nextSequence++;

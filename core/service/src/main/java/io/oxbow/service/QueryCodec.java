@@ -3,6 +3,7 @@ package io.oxbow.service;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.ResultChange;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
@@ -106,6 +107,26 @@ final class QueryCodec {
   }
 
   static void writeStatus(ByteWriter output, WriteStatus status) {
+    writeStatusFields(output, status);
+    writeChange(output, status);
+  }
+
+  static WriteStatus readStatus(ByteReader input) {
+    return readChange(input, readStatusFields(input));
+  }
+
+  /** The changes end a reply, where a site of release 0.6.0 ignores them. It sends none. */
+  private static void writeChange(ByteWriter output, WriteStatus status) {
+    writeOptional(output, status.change(), (writer, change) -> change.writeTo(writer));
+  }
+
+  private static WriteStatus readChange(ByteReader input, WriteStatus status) {
+    return input.hasRemaining()
+        ? status.withChange(readOptional(input, ResultChange::readFrom))
+        : status;
+  }
+
+  private static void writeStatusFields(ByteWriter output, WriteStatus status) {
     output.writeString(status.session());
     output.writeVarint(status.sequence());
     output.writeVarint(status.csn());
@@ -114,7 +135,7 @@ final class QueryCodec {
     output.writeLong(status.contentHash());
   }
 
-  static WriteStatus readStatus(ByteReader input) {
+  private static WriteStatus readStatusFields(ByteReader input) {
     return new WriteStatus(
         input.readString(),
         input.readVarint(),
@@ -127,11 +148,14 @@ final class QueryCodec {
 
   static void writeStatuses(ByteWriter output, List<WriteStatus> statuses) {
     output.writeVarint(statuses.size());
-    statuses.forEach(status -> writeStatus(output, status));
+    statuses.forEach(status -> writeStatusFields(output, status));
+    statuses.forEach(status -> writeChange(output, status));
   }
 
   static List<WriteStatus> readStatuses(ByteReader input) {
-    return readList(input, QueryCodec::readStatus);
+    List<WriteStatus> statuses = readList(input, QueryCodec::readStatusFields);
+    statuses.replaceAll(status -> readChange(input, status));
+    return statuses;
   }
 
   static void writeSession(ByteWriter output, SessionStatus session) {

@@ -4,6 +4,7 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.FirstAcceptance;
 import io.oxbow.engine.Outcome;
+import io.oxbow.replication.ResultChange;
 import io.oxbow.replication.Verdict;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param singleDisk whether only one disk is known to hold the tentative write
  * @param hasSiteScope whether the prediction depends only on partitions that its site owns
  * @param firstAcceptance what a retry of the tentative write should carry, if anything
+ * @param change how a verdict differs from its prediction; null while tentative, or if unknown
  */
 public record WriteStatus(
     String session,
@@ -26,8 +28,33 @@ public record WriteStatus(
     long contentHash,
     boolean singleDisk,
     boolean hasSiteScope,
-    @Nullable FirstAcceptance firstAcceptance)
+    @Nullable FirstAcceptance firstAcceptance,
+    @Nullable ResultChange change)
     implements WriteResult {
+  /** Creates a prediction. */
+  public WriteStatus(
+      String session,
+      long sequence,
+      long csn,
+      Outcome outcome,
+      byte @Nullable [] detail,
+      long contentHash,
+      boolean singleDisk,
+      boolean hasSiteScope,
+      @Nullable FirstAcceptance firstAcceptance) {
+    this(
+        session,
+        sequence,
+        csn,
+        outcome,
+        detail,
+        contentHash,
+        singleDisk,
+        hasSiteScope,
+        firstAcceptance,
+        null);
+  }
+
   /** Creates a verdict, or a prediction of fleet scope. */
   public WriteStatus(
       String session,
@@ -48,7 +75,24 @@ public record WriteStatus(
         verdict.outcome(),
         verdict.detail(),
         verdict.contentHash(),
-        false);
+        false,
+        false,
+        null,
+        verdict.change());
+  }
+
+  WriteStatus withChange(@Nullable ResultChange newChange) {
+    return new WriteStatus(
+        session,
+        sequence,
+        csn,
+        outcome,
+        detail,
+        contentHash,
+        singleDisk,
+        hasSiteScope,
+        firstAcceptance,
+        newChange);
   }
 
   public WriteStatus withConflict(byte[] reason) {
@@ -76,7 +120,8 @@ public record WriteStatus(
             contentHash,
             value,
             hasSiteScope,
-            firstAcceptance);
+            firstAcceptance,
+            change);
   }
 
   /**

@@ -14,6 +14,8 @@ public enum Check {
   SESSION_GUARANTEES("SessionGuarantees"),
   CONSISTENT_VIEW("ConsistentView"),
   OWNED_OUTCOME_STANDS("OwnedOutcomeStands"),
+  CHOICE_IS_KEPT("ChoiceIsKept"),
+  CHANGE_IS_REPORTED("ChangeIsReported"),
   CONVERGENCE("Convergence");
 
   private final String displayName;

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks a client history against the ten promises. Feed it events in any order, then call {@link
+ * Checks a client history against the promises. Feed it events in any order, then call {@link
  * #finishCheck}. The history must contain every freight write that the store executed, from an
  * empty store onward, and end after every write has its verdict.
  *
@@ -126,7 +126,12 @@ public final class HistoryChecker implements Consumer<HistoryEvent>, AutoCloseab
       }
       case HistoryEvent.Skip skip -> linkCheck.addSkip(skip);
       case HistoryEvent.SessionSite site -> commitOrderCheck.addSessionSite(site);
-      case HistoryEvent.Submission submission -> goodsCheck.addSubmission(submission);
+      case HistoryEvent.Submission submission -> {
+        goodsCheck.addSubmission(submission);
+        sessionOrderCheck.addAttempt(submission.session(), submission.sequence(), encoded);
+      }
+      case HistoryEvent.Prediction prediction ->
+          sessionOrderCheck.addAttempt(prediction.session(), prediction.sequence(), encoded);
       case HistoryEvent.PredictedSuccess prediction -> goodsCheck.addPrediction(prediction);
       case HistoryEvent.FinalGoods goods -> goodsCheck.addFinalGoods(goods);
       case Read read -> {

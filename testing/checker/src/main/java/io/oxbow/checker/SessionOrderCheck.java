@@ -2,8 +2,10 @@ package io.oxbow.checker;
 
 import io.oxbow.checker.CheckResult.Counter;
 import io.oxbow.checker.history.HistoryEvent.Acknowledgement;
+import io.oxbow.checker.history.HistoryEvent.Prediction;
 import io.oxbow.checker.history.HistoryEvent.Read;
 import io.oxbow.checker.history.HistoryEvent.SessionContext;
+import io.oxbow.checker.history.HistoryEvent.Submission;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.HistoryEvent.Write;
 import io.oxbow.checker.history.RecordedOutcome;
@@ -73,6 +75,11 @@ final class SessionOrderCheck implements AutoCloseable {
     addEvent(getSession(verdict.session()), verdict.sequence(), VERDICT_RANK, encoded);
   }
 
+  /** Adds a submission of a write, or the prediction that answered one. */
+  void addAttempt(String session, long sequence, EncodedEvent encoded) {
+    addEvent(getSession(session), sequence, VERDICT_RANK, encoded);
+  }
+
   void addAcknowledgement(Acknowledgement acknowledgement) {
     Session session = getSession(acknowledgement.session());
     session.acknowledgedSequence =
@@ -137,6 +144,16 @@ final class SessionOrderCheck implements AutoCloseable {
       case Write _ -> cursor.visitWrite(encoded);
       case Verdict verdict -> cursor.visitVerdict(verdict, encoded);
       case Read read -> cursor.visitRead(read);
+      case Submission submission -> {
+        if (cursor.isOpen(submission.sequence())) {
+          cursor.predictionCheck.addSubmission();
+        }
+      }
+      case Prediction prediction -> {
+        if (cursor.isOpen(prediction.sequence())) {
+          cursor.predictionCheck.addPrediction(prediction);
+        }
+      }
       default -> throw new IllegalStateException("unexpected event " + encoded.event());
     }
   }
@@ -145,6 +162,7 @@ final class SessionOrderCheck implements AutoCloseable {
   private final class SessionCursor {
     private final Session session;
     private final ExclusiveReadCheck exclusiveReadCheck = new ExclusiveReadCheck(result);
+    private final PredictionCheck predictionCheck = new PredictionCheck(result);
     private final BitSet rejectedSequences = new BitSet();
     private @Nullable EncodedEvent openWrite;
     private @Nullable Verdict openVerdict;
@@ -171,8 +189,12 @@ final class SessionOrderCheck implements AutoCloseable {
       openWrite = encoded;
     }
 
+    boolean isOpen(long sequence) {
+      return openWrite != null && sequence == lastSequence;
+    }
+
     void visitVerdict(Verdict verdict, EncodedEvent encoded) {
-      if (openWrite == null || verdict.sequence() != lastSequence) {
+      if (!isOpen(verdict.sequence())) {
         result.addViolation(Check.EXACTLY_ONE_VERDICT, "no client issued the write of " + verdict);
         return;
       }
@@ -180,9 +202,13 @@ final class SessionOrderCheck implements AutoCloseable {
         lostVerdicts.add(verdict);
         return;
       }
+      predictionCheck.addVerdict(verdict);
       if (openVerdict != null) {
         compareVerdicts(openVerdict, verdict);
-        return;
+        // The model takes a call's choice from its verdict, so it needs one with its detail.
+        if (!openVerdict.mayHideDetail(verdict.detail()) || openVerdict.csn() != verdict.csn()) {
+          return;
+        }
       }
       openVerdict = verdict;
       encodedVerdict = encoded;
@@ -248,6 +274,7 @@ final class SessionOrderCheck implements AutoCloseable {
       lostVerdicts.forEach(lost -> restoreCheck.checkRecovery(lost, openVerdict));
       lostVerdicts.clear();
       Write write = (Write) openWrite.event();
+      predictionCheck.finishWrite(write);
       boolean isSkipped = linkCheck.isSkipped(session.name, write.sequence());
       if (openVerdict == null
           && !isSkipped

@@ -16,6 +16,7 @@ import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteLink;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
+import io.oxbow.replication.ResultChange;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.SessionStatus;
 import io.oxbow.service.SessionToken;
@@ -68,16 +69,27 @@ final class ApiConversions {
         status.hasSiteScope() ? WriteReply.ConflictScope.SITE : WriteReply.ConflictScope.FLEET;
     FirstAcceptance acceptance = status.firstAcceptance();
     return new WriteReply(
-        status.session(),
-        status.sequence(),
-        status.isTentative() ? WriteReply.Status.TENTATIVE : verdict,
-        status.isTentative() ? null : status.csn(),
-        status.isTentative() ? durability : null,
-        WriteReply.Outcome.valueOf(status.outcome().name()),
-        isConflict ? null : detail,
-        isConflict ? ApiJson.MAPPER.convertValue(detail, Reason.class) : null,
-        status.isTentative() ? scope : null,
-        acceptance == null ? null : acceptance.encode());
+            status.session(),
+            status.sequence(),
+            status.isTentative() ? WriteReply.Status.TENTATIVE : verdict,
+            status.isTentative() ? null : status.csn(),
+            status.isTentative() ? durability : null,
+            WriteReply.Outcome.valueOf(status.outcome().name()),
+            isConflict ? null : detail,
+            isConflict ? ApiJson.MAPPER.convertValue(detail, Reason.class) : null,
+            status.isTentative() ? scope : null,
+            acceptance == null ? null : acceptance.encode())
+        .withPredicted(toPrediction(status.change()));
+  }
+
+  private static WriteReply.@Nullable Prediction toPrediction(@Nullable ResultChange change) {
+    if (change == null || change.predictedOutcome() == null) {
+      return null;
+    }
+    byte[] result = change.predictedResult();
+    return new WriteReply.Prediction(
+        WriteReply.Outcome.valueOf(change.predictedOutcome().name()),
+        result == null ? null : ApiJson.MAPPER.valueToTree(Recorder.toJava(result)));
   }
 
   static BatchReply toBatchReply(List<WriteResult> results) {

@@ -6,7 +6,9 @@ import io.oxbow.checker.HistoryChecker;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.RecordDigest;
 import io.oxbow.checker.history.RecordedOutcome;
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.value.Values;
+import io.oxbow.replication.ResultChange;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.WriteStatus;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Collects one run's history for the checker, and the violations that need no model. */
 final class Recorder implements AutoCloseable {
@@ -53,7 +56,26 @@ final class Recorder implements AutoCloseable {
             !status.isRejected(),
             RecordedOutcome.valueOf(status.outcome().name()),
             getDetail(status),
-            isRetryResponse));
+            isRetryResponse,
+            toChange(status.change())));
+  }
+
+  void recordPrediction(WriteStatus status) {
+    checker.accept(
+        new HistoryEvent.Prediction(
+            status.session(),
+            status.sequence(),
+            RecordedOutcome.valueOf(status.outcome().name()),
+            status.outcome() == Outcome.CONFLICT ? Map.of() : getDetail(status)));
+  }
+
+  private static HistoryEvent.@Nullable Change toChange(@Nullable ResultChange change) {
+    if (change == null || change.predictedOutcome() == null) {
+      return change == null ? null : HistoryEvent.Change.NONE;
+    }
+    return new HistoryEvent.Change(
+        RecordedOutcome.valueOf(change.predictedOutcome().name()),
+        change.predictedResult() == null ? Map.of() : toJava(change.predictedResult()));
   }
 
   /** Returns the highest CSN that any client has been told. */
@@ -114,6 +136,9 @@ final class Recorder implements AutoCloseable {
     counts.put("goods_totals", result.getCount(CheckResult.Counter.GOODS_TOTALS));
     counts.put("observed_holdings", result.getCount(CheckResult.Counter.OBSERVED_HOLDINGS));
     counts.put("changed_holdings", result.getCount(CheckResult.Counter.CHANGED_HOLDINGS));
+    counts.put("kept_choices", result.getCount(CheckResult.Counter.KEPT_CHOICES));
+    counts.put("lost_choices", result.getCount(CheckResult.Counter.LOST_CHOICES));
+    counts.put("changed_results", result.getCount(CheckResult.Counter.CHANGED_RESULTS));
     counts.put("exclusive_reads", result.getCount(CheckResult.Counter.EXCLUSIVE_READS));
   }
 

@@ -159,6 +159,9 @@ final class WriteLedger {
               new HistoryEvent.PredictedSuccess(
                   status.session(), status.sequence(), getNowMicros()));
         }
+        if (getContents(write.getId()).size() == 1) {
+          recorder.recordPrediction(status);
+        }
         write.repliesBySite.computeIfAbsent(getSite(node), _ -> new ArrayList<>()).add(status);
         addPrediction(write, status);
       }

@@ -2,6 +2,8 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteFeature;
+import io.oxbow.replication.ResultChange;
 import io.oxbow.replication.Verdict;
 import io.oxbow.runtime.ByteReader;
 import java.util.List;
@@ -68,6 +70,16 @@ final class HintedWrite extends CommandWrite {
       pending = new PendingWrite(getWrite(), session);
     }
     return pending;
+  }
+
+  /** Like {@link ResultChange#compare}, but it parses only a mispredicted write. */
+  @Nullable ResultChange findChange() {
+    if (shape.hasFlag(HintFormat.WRITE_IS_MISPREDICTED)) {
+      return ResultChange.compare(getWrite(), shape.outcome(), detail);
+    }
+    return WriteFeature.RESULT_CHANGES.isEnabledIn(block.payload[offset])
+        ? ResultChange.NONE
+        : null;
   }
 
   /** Returns the form in which the final pass decided the write, if it did. */

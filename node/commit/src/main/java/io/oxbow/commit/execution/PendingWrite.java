@@ -4,8 +4,10 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteFeature;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteLink;
+import io.oxbow.replication.ResultChange;
 import io.oxbow.replication.Verdict;
 import java.util.Arrays;
 import java.util.List;
@@ -92,6 +94,14 @@ final class PendingWrite extends CommandWrite {
   @Override
   PendingWrite toPending() {
     return this;
+  }
+
+  /** Like {@link ResultChange#compare}, but it reads the write's bytes only if it may have to. */
+  @Nullable ResultChange findChange(Execution verdict) {
+    return WriteFeature.RESULT_CHANGES.isEnabledIn(formatVersion)
+            && isPredictedSuccess(verdict.getOutcome(), verdict.getDetail())
+        ? ResultChange.NONE
+        : ResultChange.compare(write, verdict.getOutcome(), verdict.getDetail());
   }
 
   /** Returns whether the write was predicted to succeed with this outcome and result. */

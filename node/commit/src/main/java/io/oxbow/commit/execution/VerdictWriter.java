@@ -12,6 +12,7 @@ import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.Write;
 import io.oxbow.replication.LaterCopies;
+import io.oxbow.replication.ResultChange;
 import io.oxbow.replication.ScheduledRuns;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
@@ -130,7 +131,8 @@ final class VerdictWriter {
             write.contentHash,
             CommandFeature.VERDICT_PARTITIONS.isEnabledIn(commandVersion)
                 ? shape.partitions()
-                : null);
+                : null,
+            write.findChange());
     var _ = appendVerdict(source, write, record, verdict);
     addExceptions(
         source, write, verdict, shape.hasFlag(HintFormat.WRITE_IS_MISPREDICTED), List.of());
@@ -138,7 +140,7 @@ final class VerdictWriter {
 
   private OpenRun appendVerdict(
       Source source, CommandWrite write, SessionRecord record, Verdict verdict) {
-    OpenRun run = extendRun(source, write, false, verdict.csn());
+    OpenRun run = extendRun(source, write, verdict, verdict.csn());
     run.builder.addVerdict(verdict);
     if (!run.hasFirstVerdict) {
       run.hasFirstVerdict = true;
@@ -169,6 +171,11 @@ final class VerdictWriter {
         ownRun == null || ownRun.isExpired()
             ? findFirstVerdict(pending, record)
             : ownRun.findVerdict(pending.sequence);
+    if (first != null) {
+      // The client may have had the prediction of either copy.
+      ResultChange ownChange = ResultChange.compare(pending.write, first.outcome(), first.detail());
+      first = first.withChange(ResultChange.selectChanged(ownChange, first.change()));
+    }
     Verdict verdict = first;
     if (first != null && first.contentHash() != pending.contentHash) {
       // This write had no effect, so its site must not report the other write's verdict as its own.
@@ -229,7 +236,7 @@ final class VerdictWriter {
       }
     }
     if (ownRun == null) {
-      OpenRun run = extendRun(source, pending, verdict == null, csn);
+      OpenRun run = extendRun(source, pending, verdict, csn);
       run.isExplicit = true;
       if (verdict != null) {
         run.builder.addVerdict(verdict);
@@ -290,15 +297,20 @@ final class VerdictWriter {
         execution.getOutcome(),
         execution.getDetail(),
         pending.contentHash,
-        CommandFeature.VERDICT_PARTITIONS.isEnabledIn(commandVersion) ? partitions : null);
+        CommandFeature.VERDICT_PARTITIONS.isEnabledIn(commandVersion) ? partitions : null,
+        pending.findChange(execution));
   }
 
-  private OpenRun extendRun(Source source, CommandWrite pending, boolean expired, long csn) {
+  /** Returns the run for {@code verdict}, which is null if it has expired. */
+  private OpenRun extendRun(
+      Source source, CommandWrite pending, @Nullable Verdict verdict, long csn) {
+    boolean expired = verdict == null;
     List<OpenRun> sessionRuns = pending.session.runs;
     OpenRun run = sessionRuns.isEmpty() ? null : sessionRuns.getLast();
     if (run == null
         || run.lastSequence + 1 != pending.sequence
         || run.expired != expired
+        || (verdict != null && !run.builder.canAddVerdict(verdict))
         || pending.sequence - run.firstSequence >= MAX_RUN_VERDICTS
         || !run.source.replicaSet().equals(source.replicaSet())) {
       run = new OpenRun(source, pending.session, pending.sequence, expired, timeMillis);

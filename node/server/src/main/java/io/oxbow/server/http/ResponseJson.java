@@ -10,6 +10,7 @@ import io.oxbow.engine.Outcome;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.value.Values;
+import io.oxbow.replication.ResultChange;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
@@ -44,6 +45,7 @@ final class ResponseJson {
   private static final SerializableString DEFERRED = new SerializedString("deferred");
   private static final SerializableString RESULT = new SerializedString("result");
   private static final SerializableString REASON = new SerializedString("reason");
+  private static final SerializableString CHANGED = new SerializedString("changed");
   private static final SerializableString OBSERVATIONS = new SerializedString("observations");
   private static final SerializableString PRINCIPAL = new SerializedString("principal");
   private static final SerializableString ACCEPTED_AT = new SerializedString("accepted_at");
@@ -79,6 +81,16 @@ final class ResponseJson {
       json.writeString(status.hasSiteScope() ? SITE : FLEET);
     }
     writeOutcomeFields(json, status.outcome(), status.detail());
+    ResultChange change = status.change();
+    if (change != null) {
+      json.writeFieldName(CHANGED);
+      json.writeBoolean(change.isChanged());
+      if (change.predictedOutcome() != null) {
+        json.writeObjectFieldStart("predicted");
+        writeOutcomeFields(json, change.predictedOutcome(), change.predictedResult());
+        json.writeEndObject();
+      }
+    }
     FirstAcceptance acceptance = status.firstAcceptance();
     if (acceptance != null && isAcknowledgement) {
       json.writeFieldName(OBSERVATIONS);

@@ -1,6 +1,7 @@
 package io.oxbow.checker.history;
 
 import io.oxbow.checker.history.HistoryEvent.Acknowledgement;
+import io.oxbow.checker.history.HistoryEvent.Change;
 import io.oxbow.checker.history.HistoryEvent.DiskLoss;
 import io.oxbow.checker.history.HistoryEvent.ExactDigest;
 import io.oxbow.checker.history.HistoryEvent.Extent;
@@ -60,6 +61,8 @@ public final class EventCodec {
   private static final int FINAL_GOODS = 21;
   private static final int EXACT_DIGEST = 22;
   private static final int RESEND = 23;
+  private static final int PREDICTION = 30;
+  private static final int VERDICT_WITH_CHANGE = 31;
   private static final int RESTORE = 40;
   private static final int LISTED_WRITE = 41;
   private static final int LATE_WRITE = 44;
@@ -98,12 +101,25 @@ public final class EventCodec {
       case Acknowledgement(String session, long sequence) ->
           writeHeader(output, ACKNOWLEDGEMENT, session, sequence);
       case Verdict verdict -> {
-        writeHeader(output, VERDICT, verdict.session(), verdict.sequence());
+        Change change = verdict.change();
+        writeHeader(
+            output,
+            change == null ? VERDICT : VERDICT_WITH_CHANGE,
+            verdict.session(),
+            verdict.sequence());
         output.writeVarint(verdict.csn());
         writeFlag(output, verdict.isCommitted());
         output.writeByte(OUTCOMES.indexOf(verdict.outcome()));
         ValueCodec.writeMap(output, verdict.detail());
         writeFlag(output, verdict.isRetryResponse());
+        if (change != null) {
+          writeChange(output, change);
+        }
+      }
+      case HistoryEvent.Prediction prediction -> {
+        writeHeader(output, PREDICTION, prediction.session(), prediction.sequence());
+        output.writeByte(OUTCOMES.indexOf(prediction.outcome()));
+        ValueCodec.writeMap(output, prediction.result());
       }
       case SessionSite(String session, String site, boolean isSupervisor) ->
           writeHeader(output, SESSION_SITE, session, site, isSupervisor ? 1 : 0);
@@ -211,7 +227,10 @@ public final class EventCodec {
       case LISTED_WRITE -> new HistoryEvent.ListedWrite(name, input.readVarint());
       case SKIP -> new Skip(name, input.readVarint());
       case ACKNOWLEDGEMENT -> new Acknowledgement(name, input.readVarint());
-      case VERDICT ->
+      case PREDICTION ->
+          new HistoryEvent.Prediction(
+              name, input.readVarint(), readConstant(input, OUTCOMES), ValueCodec.readMap(input));
+      case VERDICT, VERDICT_WITH_CHANGE ->
           new Verdict(
               name,
               input.readVarint(),
@@ -219,7 +238,8 @@ public final class EventCodec {
               readFlag(input),
               readConstant(input, OUTCOMES),
               ValueCodec.readMap(input),
-              readFlag(input));
+              readFlag(input),
+              type == VERDICT ? null : readChange(input));
       case SESSION_SITE -> new SessionSite(name, input.readString(), readFlag(input));
       case SUBMISSION -> new Submission(name, input.readVarint(), input.readVarint());
       case PREDICTED_SUCCESS -> new PredictedSuccess(name, input.readVarint(), input.readVarint());
@@ -247,6 +267,20 @@ public final class EventCodec {
           new FinalStatus(name, readFlag(input), input.readVarint(), input.readVarint());
       default -> throw new MalformedDataException("history has unknown event type " + type);
     };
+  }
+
+  private static void writeChange(ByteWriter output, Change change) {
+    writeFlag(output, change.predictedOutcome() != null);
+    if (change.predictedOutcome() != null) {
+      output.writeByte(OUTCOMES.indexOf(change.predictedOutcome()));
+      ValueCodec.writeMap(output, change.predictedResult());
+    }
+  }
+
+  private static Change readChange(ByteReader input) {
+    return readFlag(input)
+        ? new Change(readConstant(input, OUTCOMES), ValueCodec.readMap(input))
+        : Change.NONE;
   }
 
   private static void writeRead(ByteWriter output, Read read) {

@@ -3,6 +3,7 @@ package io.oxbow.checker.history;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One observation by a client or by the fault injector. Events may be recorded in any order.
@@ -61,6 +62,24 @@ public sealed interface HistoryEvent {
   /** A node that accepted a write predicted that it is applied or merged. Optional. */
   record PredictedSuccess(String session, long sequence, long micros) implements HistoryEvent {}
 
+  /**
+   * A node's tentative reply to one {@link Submission}. Optional.
+   *
+   * @param result empty unless the outcome is applied or merged
+   */
+  record Prediction(
+      String session, long sequence, RecordedOutcome outcome, Map<String, Object> result)
+      implements HistoryEvent {}
+
+  /**
+   * A verdict's {@code changed} and {@code predicted}.
+   *
+   * @param predictedOutcome null if {@code changed} is false
+   */
+  record Change(@Nullable RecordedOutcome predictedOutcome, Map<String, Object> predictedResult) {
+    public static final Change NONE = new Change(null, Map.of());
+  }
+
   /** The {@link GoodsCounter} of a partition's committed records after the last write. */
   record FinalGoods(String partition, Map<String, Object> counts) implements HistoryEvent {}
 
@@ -72,6 +91,7 @@ public sealed interface HistoryEvent {
    *
    * @param detail the result, or the reason with or without its message
    * @param isRetryResponse whether it answered a repeated submission of the write
+   * @param change null if the verdict did not say
    */
   record Verdict(
       String session,
@@ -80,9 +100,21 @@ public sealed interface HistoryEvent {
       boolean isCommitted,
       RecordedOutcome outcome,
       Map<String, Object> detail,
-      boolean isRetryResponse)
+      boolean isRetryResponse,
+      @Nullable Change change)
       implements HistoryEvent {
     private static final String UNREADABLE = "unreadable";
+
+    public Verdict(
+        String session,
+        long sequence,
+        long csn,
+        boolean isCommitted,
+        RecordedOutcome outcome,
+        Map<String, Object> detail,
+        boolean isRetryResponse) {
+      this(session, sequence, csn, isCommitted, outcome, detail, isRetryResponse, null);
+    }
 
     /** Returns whether the node has withheld the result, or the reason's details. */
     public boolean isWithheld() {
@@ -94,7 +126,8 @@ public sealed interface HistoryEvent {
       Object code = detail.get("code");
       Map<String, Object> marked =
           code == null ? Map.of(UNREADABLE, true) : Map.of(UNREADABLE, true, "code", code);
-      return new Verdict(session, sequence, csn, isCommitted, outcome, marked, isRetryResponse);
+      return new Verdict(
+          session, sequence, csn, isCommitted, outcome, marked, isRetryResponse, change);
     }
 
     /** Returns whether this verdict is marked as unreadable, and may have {@code fullDetail}. */

@@ -70,6 +70,7 @@ final class ApiMessages {
     } else {
       detail = Map.of("code", reason.code(), "details", toMap(reason.details()));
     }
+    WriteReply.Prediction predicted = reply.predicted();
     return new Verdict(
         reply.session(),
         reply.sequence(),
@@ -77,7 +78,19 @@ final class ApiMessages {
         isCommitted,
         RecordedOutcome.valueOf(reply.outcome().name()),
         detail,
-        isRetryResponse);
+        isRetryResponse,
+        predicted == null
+            ? HistoryEvent.Change.NONE
+            : new HistoryEvent.Change(
+                RecordedOutcome.valueOf(predicted.outcome().name()), toMap(predicted.result())));
+  }
+
+  static HistoryEvent.Prediction toPrediction(WriteReply reply) {
+    return new HistoryEvent.Prediction(
+        reply.session(),
+        reply.sequence(),
+        RecordedOutcome.valueOf(reply.outcome().name()),
+        toMap(reply.result()));
   }
 
   static ReadRecord toRecord(JsonObject record) {

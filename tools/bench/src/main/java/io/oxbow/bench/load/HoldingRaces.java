@@ -13,13 +13,16 @@ import io.oxbow.checker.history.Operation;
 import io.oxbow.client.core.Cancellable;
 import io.oxbow.cluster.ClusterNames;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
  * Lets all sites pick or release a few reservations, which headquarters makes again under the same
- * ids. A cut site's pick must not consume the later reservation. The checker can tell that only of
+ * ids. A cut site's pick must not consume the later reservation. They and headquarters also book
+ * the next slot of one dock, and a cut site must keep its slots. The checker can tell that only of
  * a write that was sent once, so none is retried. Its state belongs to one event loop; the public
  * methods are for a script's thread.
  */
@@ -30,6 +33,9 @@ public final class HoldingRaces {
   private static final long REQUEST_TIMEOUT_MICROS = 10_000_000;
   private static final double RECEIPT_RATIO = 0.1;
   private static final long RECEIPT_QUANTITY = 100;
+  private static final Instant FIRST_WINDOW_START = Instant.parse("2040-01-01T00:00:00Z");
+  private static final int BOOKINGS_PER_WINDOW = 10;
+  private static final double HEADQUARTERS_BOOKING_RATIO = 0.2;
 
   private final LoadDriver driver;
   private final LoadWorker worker;
@@ -37,6 +43,7 @@ public final class HoldingRaces {
   private final List<SiteContext> sites;
   private final OpenWrites openWrites = new OpenWrites();
   private long writeCount;
+  private long bookingCount;
   private boolean isStopped;
 
   public HoldingRaces(LoadDriver driver, List<String> siteNames) {
@@ -94,6 +101,30 @@ public final class HoldingRaces {
         sites.get(random.nextInt(sites.size())),
         random.nextBoolean() ? "pick_stock" : "release_stock",
         Map.of("partition", partition, "reservation_id", chooseReservationId()));
+    bookNextSlot(random);
+  }
+
+  /** Headquarters books rarely, so that a cut site loses some of its slots and keeps the others. */
+  private void bookNextSlot(SplittableRandom random) {
+    Instant start = FIRST_WINDOW_START.plus(Duration.ofDays(bookingCount / BOOKINGS_PER_WINDOW));
+    sendWrite(
+        random.nextDouble() < HEADQUARTERS_BOOKING_RATIO
+            ? headquarters
+            : sites.get((int) (bookingCount / BOOKINGS_PER_WINDOW % sites.size())),
+        "book_next_slot",
+        Map.of(
+            "partition",
+            WorkloadShape.GLOBAL_PARTITION,
+            "booking_id",
+            NAME + "-" + bookingCount++,
+            "earliest_start",
+            start.toString(),
+            "latest_end",
+            start.plus(Duration.ofDays(1)).toString(),
+            "minutes",
+            60L,
+            "docks",
+            List.of(NAME)));
   }
 
   private String chooseReservationId() {
@@ -133,7 +164,10 @@ public final class HoldingRaces {
     if (status.hasVerdict()) {
       site.recordIfVerdict(status, /* isRetryResponse= */ false);
       openWrites.removeWrite(id);
-    } else if (status.outcome() == WriteReply.Outcome.APPLIED) {
+      return;
+    }
+    site.recordEvent(ApiMessages.toPrediction(status));
+    if (status.outcome() == WriteReply.Outcome.APPLIED) {
       site.recordEvent(new HistoryEvent.PredictedSuccess(session, 1, WallClock.getMicros()));
     }
   }

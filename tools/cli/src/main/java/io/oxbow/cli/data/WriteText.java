@@ -35,6 +35,13 @@ public final class WriteText {
         text.append(": ").append(reply.result());
       }
     }
+    WriteReply.Prediction predicted = reply.predicted();
+    if (predicted != null) {
+      text.append("; CHANGED, the prediction was ").append(formatName(predicted.outcome()));
+      if (predicted.result() != null) {
+        text.append(": ").append(predicted.result());
+      }
+    }
     return TextTable.escapeControls(text.toString());
   }
 

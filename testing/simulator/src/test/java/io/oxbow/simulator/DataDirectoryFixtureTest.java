@@ -205,8 +205,7 @@ class DataDirectoryFixtureTest {
     return root;
   }
 
-  private static void copyTree(Path source, Path target, Predicate<String> isCopied)
-      throws IOException {
+  static void copyTree(Path source, Path target, Predicate<String> isCopied) throws IOException {
     try (Stream<Path> files = Files.walk(source)) {
       for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
         if (isCopied.test(file.getFileName().toString())) {

@@ -1,6 +1,6 @@
 # An isolated node with a rolled-back disk acknowledges a write after its seal
 
-**Open.** Found by a review of the journal's own list of limits; reproduced in the simulator.
+**A fault bound, which guarantees.md states.** Found by a review of the journal's own list of limits; reproduced in the simulator.
 
 **How it shows.** A node's disk is replaced by a copy from before a reservation expired, and the node starts while it reaches neither a peer nor the commit group. It acknowledges a pick as applied, with `single_disk`.
 The units are already back in stock, so the pick is rejected with `unknown_reservation`, and listed. A write under a right that was removed and sealed meanwhile ends the same way, with `forbidden`.
@@ -20,4 +20,4 @@ The first run requires it to acknowledge the pick: a cut node stays writable, an
 
 What can be detected is handled: a starting node that reaches a peer is not ready before it has that peer's commits. `min_copies: 2` makes a node without a peer refuse the write.
 
-**Tests.** `ScheduledCallTest.isolatedNodeWithAnOldDiskAcknowledgesNoPickThatTheExpiryRejects` is expected to fail. `nodeWithAnOldDiskLearnsOfTheExpiryFromAPeer` passes.
+**Tests.** `ScheduledCallTest.pickAtAnIsolatedNodeWithAnOldDiskIsRejectedAndListed` checks what holds: the stock is right, and the pick is listed. It replaced an expected failure that no design can pass. `nodeWithAnOldDiskLearnsOfTheExpiryFromAPeer` passes.

@@ -106,3 +106,7 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 | `UnansweredAttemptTest.sizeRefusalIsFinalAfterAHedgedAttempt`, and the same case in TypeScript | Replaced: a 413 is final for the only attempt, and a write above the protocol's size is never sent. The expected failure is now a test | After an unanswered attempt, only a verdict is final |
 | Two cases of `session.test.ts` | They expect one more attempt, with `on_refusal` | A refused write that may be held or has waited is submitted |
 | `ClientConformanceTest` | A changed verdict's event also has the prediction. The browser's driver ignores `PersistenceDeniedError` | Headless Chromium always denies persistence, and `check-browser.ts` checks that warning |
+| Expected failures in `ReusedIdTest`, `DuplicateWriteTest` and `RevocationTimeTest` | They are ordinary tests, whose client sends `content_hash`, `resend_age_ms` or `observations` | Their journal files show that a node cannot answer rightly without that input |
+| The expected failure in `ScheduledCallTest` | It checks that the pick is rejected and listed | [No design passes the former check](bug-expiry-after-disk-rollback.md) |
+| `ReadTokenTest.suspendedWriteThatArrivesLateHidesNoFollowerFromItsReader` | The follower has an empty token, and not one with earlier writes | A follower of tentative writes is now suspended from the start, so no reader would see it |
+| `WriteApiTest`, `ReadApiTest`, `VerdictStreamTest` | Their expected replies have `content_hash` | It is a new field |

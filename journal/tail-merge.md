@@ -41,4 +41,4 @@ The read goes to the peers after a tenth of `site.session_wait_millis`, and keep
 
 ## Open
 
-A token that names new writes of both nodes is covered by neither until the pass ends. Watches and dry runs are not forwarded.
+A token that names new writes of both nodes is covered by neither until the pass ends, so [writes are forwarded too](bug-tail-merge-refuses-reads.md). Watches and dry runs are not forwarded.

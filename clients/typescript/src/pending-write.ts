@@ -8,6 +8,8 @@ import { isSameDestination, isSameSite, type Destination } from "./request.js";
 
 /** The `field` of a 403 that arose while the write ran, and so may depend on records. */
 const RECORDS_FIELD = "records";
+/** A lower `resend_age_ms` is omitted, since release 0.6.0 refuses that field. */
+const MIN_RESEND_AGE_MILLIS = 3_600_000;
 
 /**
  * A write that is in the outbox. Both promises reject with `RefusedError` if it is refused, with
@@ -50,6 +52,8 @@ export class PendingWrite {
   observations: string | undefined;
   /** That of its first acknowledgement, if the application was told one. It is stored. */
   firstPrediction: Prediction | undefined;
+  /** The wall clock at its submission, unless an earlier release stored it. It is stored. */
+  submittedAtMillis: number | undefined;
   prediction: WriteReply | undefined;
   /** The refusal because of which it is sent with `"on_refusal": "submit"`. */
   submittedRefusal: Problem | undefined;
@@ -83,12 +87,13 @@ export class PendingWrite {
   static parseRecord(record: string): PendingWrite {
     const textIndex = record.indexOf("{");
     if (textIndex > 0) {
-      const [key, observations, prediction] = record.slice(0, textIndex).split(" ");
+      const [key, observations, prediction, submittedAt] = record.slice(0, textIndex).split(" ");
       const write = new PendingWrite(Number(key), record.slice(textIndex));
       write.observations = observations ? decodeURIComponent(observations) : undefined;
       write.firstPrediction = prediction
         ? parseJson<Prediction>(decodeURIComponent(prediction))
         : undefined;
+      write.submittedAtMillis = submittedAt ? Number(submittedAt) : undefined;
       return write;
     }
     // Format version 1 used the sequence as key, and stored a field that is now added at each send.
@@ -97,10 +102,16 @@ export class PendingWrite {
   }
 
   formatRecord(): string {
-    const prediction = this.firstPrediction
-      ? ` ${encodeURIComponent(formatJson(this.firstPrediction))}`
-      : "";
-    return `${this.key} ${encodeURIComponent(this.observations ?? "")}${prediction}${this.text}`;
+    const prediction = this.firstPrediction ? formatJson(this.firstPrediction) : "";
+    const fields = [this.key, this.observations ?? "", prediction, this.submittedAtMillis ?? ""];
+    return fields.map(encodeURIComponent).join(" ") + this.text;
+  }
+
+  /** Returns the time since the submission, if that is long and a copy may exist. */
+  findResendAgeMillis(): number | undefined {
+    const ageMillis = Date.now() - (this.submittedAtMillis ?? Infinity);
+    const mayHaveCopy = this.isResumed || this.acknowledged || this.mayBeHeld();
+    return mayHaveCopy && ageMillis >= MIN_RESEND_AGE_MILLIS ? ageMillis : undefined;
   }
 
   /** Returns whether the write may take effect even if this outbox never sends it again. */

@@ -31,6 +31,7 @@ export const ORDERING_FIELDS = [
   "read_token",
   "observations",
   "on_refusal",
+  "resend_age_ms",
 ];
 
 /** The limit on a write's JSON in UTF-8, which a session checks before it sends the write. */

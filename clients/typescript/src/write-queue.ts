@@ -236,10 +236,12 @@ export class WriteQueue {
         ? required
         : { session: requiredSession, sequence: required };
     });
-    return new PendingWrite(
+    const write = new PendingWrite(
       key,
       joinObjects(formatJson({ session, sequence, requires }), call.text),
     );
+    write.submittedAtMillis = Date.now();
+    return write;
   }
 
   #changeState(

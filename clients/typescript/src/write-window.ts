@@ -342,6 +342,7 @@ export class WriteWindow {
       attempt: this.queue.hasBindingConflict(write) ? "after_conflict" : undefined,
       on_refusal: write.submittedRefusal && "submit",
       observations: write.observations,
+      resend_age_ms: write.findResendAgeMillis(),
     };
     write.sentAsNoop = write.verdict !== undefined && this.#findNoopRefusal(write) !== undefined;
     const text = write.sentAsNoop

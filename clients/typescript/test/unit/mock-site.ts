@@ -19,6 +19,7 @@ export type SentWrite = WriteBody & {
   observations?: string;
   on_refusal?: string;
   read_token?: string;
+  resend_age_ms?: number;
   first?: true;
   previous?: WriteId;
   skip?: WriteId[];

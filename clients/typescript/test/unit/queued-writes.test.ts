@@ -124,3 +124,23 @@ for (const [name, nodeFields, expected] of [
     );
   });
 }
+
+test("only an old resend has its age", async (context) => {
+  const site = new MockSite(context);
+  site.answerBatch = (writes) => answerWrites(writes, (write) => createReply(write, "tentative"));
+  let nowMillis = Date.now();
+  context.mock.method(Date, "now", () => nowMillis);
+  const store = new MemoryStore();
+  const { session } = await site.openSession({ store });
+  await (await session.submitWrite(CALL)).acknowledgement;
+  await session.close();
+
+  for (const [index, elapsedMillis] of [1000, 7_200_000].entries()) {
+    nowMillis += elapsedMillis;
+    const reopened = await site.openSession({ store });
+    await waitUntil(() => site.sentWrites.length === index + 2);
+    await reopened.session.close();
+  }
+
+  assert.deepEqual(site.sentWrites.map((sent) => sent.resend_age_ms), [undefined, undefined, 7_201_000]);
+});

@@ -39,6 +39,9 @@ public final class Protocol {
   /** The largest {@code limit} of a page. */
   public static final int MAX_PAGE_SIZE = 10_000;
 
+  /** The clients omit a lower {@code resend_age_ms}, a field that release 0.6.0 refuses. */
+  public static final long MIN_RESEND_AGE_MILLIS = 3_600_000;
+
   /** The largest {@code wait_ms}. */
   public static final int MAX_WAIT_MILLIS = 60_000;
 

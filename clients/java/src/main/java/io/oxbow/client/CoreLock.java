@@ -63,6 +63,11 @@ final class CoreLock implements Scheduler {
   }
 
   @Override
+  public long getWallClockMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
   public long getNanos() {
     return System.nanoTime();
   }

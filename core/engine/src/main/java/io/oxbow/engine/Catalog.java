@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>{@code topology}: a {@link TopologyRecord}.
  *   <li>{@code feature_version}: the {@link FeatureVersion}.
+ *   <li>{@code acceptance_key}: the {@link AcceptanceKey}.
  *   <li>{@code site/NAME} and {@code retired_site/NAME}: a {@link SiteRecord}.
  *   <li>{@code procedure/NAME/VERSION}: a {@link ProcedureRecord}.
  *   <li>{@code procedure_state/NAME/VERSION}: the {@link VersionState} of a superseded or closed
@@ -234,6 +235,11 @@ public final class Catalog {
     return records.featureVersion >= FeatureVersion.CURRENT;
   }
 
+  /** Returns null until the fleet is finalized. */
+  @Nullable AcceptanceKey getAcceptanceKey() {
+    return records.acceptanceKey;
+  }
+
   public Owners getOwners() {
     return owners;
   }
@@ -424,6 +430,7 @@ public final class Catalog {
     private TopologyRecord topology = TopologyRecord.EMPTY;
     private Restores restores = Restores.NONE;
     private int featureVersion = FeatureVersion.PREVIOUS;
+    private @Nullable AcceptanceKey acceptanceKey;
 
     private Builder() {}
 
@@ -468,6 +475,8 @@ public final class Catalog {
         restores = restores.withRecord(value);
       } else if (name.equals(FeatureVersion.KEY)) {
         featureVersion = FeatureVersion.decode(value);
+      } else if (name.equals(AcceptanceKey.RECORD_NAME)) {
+        acceptanceKey = value == null ? null : AcceptanceKey.decodeRecord(value);
       } else if (name.equals(TOPOLOGY_KEY)) {
         topology =
             value == null
@@ -528,6 +537,7 @@ public final class Catalog {
       copy.topology = topology;
       copy.restores = restores;
       copy.featureVersion = featureVersion;
+      copy.acceptanceKey = acceptanceKey;
       copy.revokedCredentials.putAll(revokedCredentials);
       copy.revokedPrincipals.putAll(revokedPrincipals);
       return copy;

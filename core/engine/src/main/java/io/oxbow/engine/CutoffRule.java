@@ -107,7 +107,7 @@ final class CutoffRule {
     return revocation != null
         && (site == null
             || revocation.cutoffCsn() <= effectiveCsn
-            || revocation.sinceMillis() <= write.getAcceptTimeMillis());
+            || revocation.sinceMillis() <= AcceptanceKey.getFirstAcceptTimeMillis(write));
   }
 
   private ExceptionCause createCause(String code, String change, long cutoffCsn) {

@@ -16,24 +16,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param observed an encoded list, or null if the node observed nothing
  * @param choice the write's {@link WriteExtension#CHOICE}, or null
+ * @param proof the {@link AcceptanceKey}'s proof of the first accept time, or null without a key
  */
 public record FirstAcceptance(
     String site,
     int procedureVersion,
     boolean wasDeferred,
     byte @Nullable [] observed,
-    byte @Nullable [] choice) {
+    byte @Nullable [] choice,
+    byte @Nullable [] proof) {
   /** Version 2 adds the choice. Without one the text has version 1, which release 0.6.0 reads. */
   private static final int FORMAT_VERSION = 2;
 
   /** Creates the facts for a write that makes its own choice. */
   public FirstAcceptance(
       String site, int procedureVersion, boolean wasDeferred, byte @Nullable [] observed) {
-    this(site, procedureVersion, wasDeferred, observed, null);
+    this(site, procedureVersion, wasDeferred, observed, null, null);
   }
 
   /** Returns null if a copy of {@code accepted}, a write with its prediction, needs nothing. */
-  public static @Nullable FirstAcceptance fromWrite(Write accepted) {
+  public static @Nullable FirstAcceptance fromWrite(Catalog catalog, Write accepted) {
+    AcceptanceKey key = catalog.getAcceptanceKey();
     byte[] observed = accepted.getObserved();
     boolean wasDeferred =
         accepted.wasFirstCopyDeferred() || accepted.getPredictedOutcome() == Outcome.DEFERRED;
@@ -44,7 +47,8 @@ public record FirstAcceptance(
             accepted.getProcedureVersion(),
             wasDeferred,
             observed,
-            accepted.findExtension(WriteExtension.CHOICE));
+            accepted.findExtension(WriteExtension.CHOICE),
+            key == null ? null : key.createProof(accepted));
   }
 
   /** Parses a client's text, or throws {@link MalformedDataException}. */
@@ -65,8 +69,10 @@ public record FirstAcceptance(
       throw new MalformedDataException(
           "the choice exceeds " + ExecutionLimits.MAX_RESULT_BYTES + " bytes");
     }
+    // Release 0.6.0 ignores these last bytes.
+    byte[] proof = input.hasRemaining() ? input.readRaw(AcceptanceKey.PROOF_BYTES) : null;
     if (observed.length == 0) {
-      return new FirstAcceptance(site, procedureVersion, wasDeferred, null, choice);
+      return new FirstAcceptance(site, procedureVersion, wasDeferred, null, choice, proof);
     }
     Values.validate(observed);
     if (observed[0] != Encoding.LIST
@@ -74,7 +80,7 @@ public record FirstAcceptance(
       throw new MalformedDataException(
           "the values are not a list of at most " + ExecutionLimits.MAX_RESULT_BYTES + " bytes");
     }
-    return new FirstAcceptance(site, procedureVersion, wasDeferred, observed, choice);
+    return new FirstAcceptance(site, procedureVersion, wasDeferred, observed, choice, proof);
   }
 
   public String encode() {
@@ -86,6 +92,9 @@ public record FirstAcceptance(
     output.writeBytes(observed == null ? new byte[0] : observed);
     if (choice != null) {
       output.writeBytes(choice);
+    }
+    if (proof != null) {
+      output.writeRaw(proof);
     }
     return Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
   }
@@ -99,6 +108,8 @@ public record FirstAcceptance(
     boolean isSiteValid =
         catalog.getSite(site) != null && (copy.getRetry() != null || caller.isValidAt(site));
     Write marked = copy.withFirstCopy(isSiteValid ? site : copy.getSite(), wasDeferred);
+    AcceptanceKey key = catalog.getAcceptanceKey();
+    marked = key == null || proof == null ? marked : key.applyProof(marked, proof);
     if (procedureVersion != copy.getProcedureVersion()) {
       return marked;
     }

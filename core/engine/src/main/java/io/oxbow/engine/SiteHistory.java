@@ -31,9 +31,14 @@ public record SiteHistory(
         .toList();
   }
 
+  /** Returns the last CSN that removed a subscription which the site still lacks, or 0. */
+  public long getLastUnsubscriptionCsn() {
+    return findMaximum(removedSubscriptions);
+  }
+
   /** Returns the last CSN that took a right away, or 0. */
   long getCutoffCsn() {
-    return Math.max(findMaximum(removedSubscriptions), findMaximum(removedWritablePartitions));
+    return Math.max(getLastUnsubscriptionCsn(), findMaximum(removedWritablePartitions));
   }
 
   /**

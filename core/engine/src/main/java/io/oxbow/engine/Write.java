@@ -6,6 +6,7 @@ import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.Invariants;
 import io.oxbow.runtime.MalformedDataException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -594,6 +595,11 @@ public final class Write {
   /** Hashes the procedure name, arguments, requires and flags: what a retry must repeat. */
   public long getContentHash() {
     return ByteHashing.computeHash(buffer, contentStart, argsEnd);
+  }
+
+  /** Returns the bytes that {@link #getContentHash} covers. */
+  ByteBuffer getContent() {
+    return ByteBuffer.wrap(buffer, contentStart, argsEnd - contentStart);
   }
 
   /** Returns the outcome that the client was told, or null if it was told none. */

@@ -8,7 +8,13 @@ public enum WriteExtension {
   /** What the first execution chose, which later executions keep. */
   CHOICE(1),
   /** The reason for which the accepting node refused the call. Every execution rejects it so. */
-  REFUSAL(2);
+  REFUSAL(2),
+  /** Empty. The write has {@code writes_follow_reads}, and its client had seen tentative writes. */
+  FOLLOWS_TENTATIVE_WRITES(3),
+  /** When another node first accepted the write, which an {@link AcceptanceKey} has proved. */
+  FIRST_ACCEPT_TIME(4),
+  /** Random bytes from the accepting commit node. Unlike the arguments, no endpoint shows them. */
+  SECRET(5);
 
   static final int MAX_TAG = values()[values().length - 1].tag;
 

@@ -153,7 +153,8 @@ final class ChoiceTest {
   @ParameterizedTest
   @MethodSource("listSelectingBodies")
   void resendAtAnotherNodeKeepsTheAcknowledgedChoice(String body) throws WriteRefusedException {
-    String observations = FirstAcceptance.fromWrite(predictCalls(body, 1).getFirst()).encode();
+    String observations =
+        FirstAcceptance.fromWrite(Catalog.EMPTY, predictCalls(body, 1).getFirst()).encode();
     putJob("a", "open");
     Write copy =
         FirstAcceptance.decode(observations)

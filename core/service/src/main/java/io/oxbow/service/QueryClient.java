@@ -111,6 +111,13 @@ public final class QueryClient implements ReadService {
     sendQuery(query, 0, QueryCodec::readSiteChanges, responder);
   }
 
+  /** Lets a peer of this site accept {@code writes}. A refusal of them all had no effect. */
+  public void submitWrites(WriteBatch writes, Responder<List<WriteResult>> responder) {
+    ByteWriter query = startQuery(QueryCodec.SUBMIT_WRITES, writes.context());
+    writes.writeTo(query);
+    sendQuery(query, writes.waitMillis(), WriteBatch::readResults, responder);
+  }
+
   private static ByteWriter startQuery(int kind, RequestContext context) {
     ByteWriter query = new ByteWriter(256);
     query.writeByte(QueryCodec.FORMAT_VERSION);
@@ -120,7 +127,8 @@ public final class QueryClient implements ReadService {
     boolean isSessionQuery =
         kind == QueryCodec.GET_WRITE
             || kind == QueryCodec.GET_SESSION
-            || kind == QueryCodec.LIST_VERDICTS;
+            || kind == QueryCodec.LIST_VERDICTS
+            || kind == QueryCodec.SUBMIT_WRITES;
     query.writeString(isSessionQuery ? context.caller().bearerToken() : "");
     query.writeString(context.token().encode());
     return query;

@@ -29,6 +29,9 @@ final class QueryCodec {
   static final int RESOLVE_TOKEN = 6;
   static final int LIST_SITE_CHANGES = 7;
 
+  /** Only between the nodes of a site. Release 0.6.0 refuses it as unknown. */
+  static final int SUBMIT_WRITES = 20;
+
   private QueryCodec() {}
 
   static void writeFlag(ByteWriter output, boolean flag) {
@@ -93,8 +96,7 @@ final class QueryCodec {
   }
 
   static void writePage(ByteWriter output, RecordPage page) {
-    output.writeVarint(page.records().size());
-    page.records().forEach(record -> writeRecord(output, record));
+    writeList(output, page.records(), QueryCodec::writeRecord);
     writeOptional(output, page.next(), ByteWriter::writeString);
     output.writeVarint(page.csn());
   }
@@ -147,8 +149,7 @@ final class QueryCodec {
   }
 
   static void writeStatuses(ByteWriter output, List<WriteStatus> statuses) {
-    output.writeVarint(statuses.size());
-    statuses.forEach(status -> writeStatusFields(output, status));
+    writeList(output, statuses, QueryCodec::writeStatusFields);
     statuses.forEach(status -> writeChange(output, status));
   }
 
@@ -207,7 +208,12 @@ final class QueryCodec {
                 _ -> new SiteChange(input.readString(), input.readString(), input.readVarint())));
   }
 
-  private static <T> List<T> readList(ByteReader input, Function<ByteReader, T> reader) {
+  static <T> void writeList(ByteWriter output, List<T> elements, BiConsumer<ByteWriter, T> writer) {
+    output.writeVarint(elements.size());
+    elements.forEach(element -> writer.accept(output, element));
+  }
+
+  static <T> List<T> readList(ByteReader input, Function<ByteReader, T> reader) {
     List<T> elements = new ArrayList<>();
     for (int remaining = input.readLength(); remaining > 0; remaining--) {
       elements.add(reader.apply(input));

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the queries of {@link QueryClient} from a node's own service, on its main loop. */
 public final class QueryServer {
@@ -23,14 +24,23 @@ public final class QueryServer {
   private final NodeService service;
   private final CallerVerifier callerVerifier;
   private final Predicate<SessionToken> admitsToken;
+  private final @Nullable BiConsumer<WriteBatch, Responder<List<WriteResult>>> writeAcceptor;
 
   public QueryServer(NodeService service, CallerVerifier callerVerifier) {
-    this(service, callerVerifier, _ -> true);
+    this(service, callerVerifier, _ -> true, null);
   }
 
-  /** A query whose token fails {@code admitsToken} is refused with {@code session_ahead}. */
+  /**
+   * A query whose token fails {@code admitsToken} is refused with {@code session_ahead}.
+   *
+   * @param writeAcceptor null unless every sender is trusted to name any caller
+   */
   public QueryServer(
-      NodeService service, CallerVerifier callerVerifier, Predicate<SessionToken> admitsToken) {
+      NodeService service,
+      CallerVerifier callerVerifier,
+      Predicate<SessionToken> admitsToken,
+      @Nullable BiConsumer<WriteBatch, Responder<List<WriteResult>>> writeAcceptor) {
+    this.writeAcceptor = writeAcceptor;
     this.admitsToken = admitsToken;
     this.callerVerifier = callerVerifier;
     this.service = service;
@@ -58,6 +68,11 @@ public final class QueryServer {
     }
     if (!admitsToken.test(context.token())) {
       onReply.accept(encodeRefusal(Refusal.createSessionAhead()));
+      return;
+    }
+    if (kind == QueryCodec.SUBMIT_WRITES && writeAcceptor != null) {
+      writeAcceptor.accept(
+          WriteBatch.readFrom(input, context), createResponder(onReply, WriteBatch::writeResults));
       return;
     }
     switch (kind) {

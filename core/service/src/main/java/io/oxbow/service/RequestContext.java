@@ -15,14 +15,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param validationScope the only {@link ValidationScope} in which its writes may be accepted
  * @param isKnownName whether its writes may revoke or block a name without {@code force}
+ * @param contentHash in the look-up of one write, the hash of the write that the client means
  */
 public record RequestContext(
     Caller caller,
     SessionToken token,
     @Nullable String validationScope,
-    Predicate<CredentialSelector> isKnownName) {
+    Predicate<CredentialSelector> isKnownName,
+    @Nullable Long contentHash) {
   public RequestContext(Caller caller, SessionToken token, @Nullable String validationScope) {
-    this(caller, token, validationScope, _ -> true);
+    this(caller, token, validationScope, _ -> true, null);
   }
 
   public RequestContext(Caller caller, SessionToken token) {
@@ -30,11 +32,18 @@ public record RequestContext(
   }
 
   public RequestContext withKnownNames(Predicate<CredentialSelector> isKnown) {
-    return new RequestContext(caller, token, validationScope, isKnown);
+    return new RequestContext(caller, token, validationScope, isKnown, contentHash);
   }
 
-  /** Returns whether the token shows that the client's write with that id has other content. */
+  public RequestContext withContentHash(@Nullable Long hash) {
+    return new RequestContext(caller, token, validationScope, isKnownName, hash);
+  }
+
+  /** Returns whether the request shows that the client's write with that id has other content. */
   public boolean isOtherWrite(WriteStatus status) {
+    if (contentHash != null) {
+      return contentHash != status.contentHash();
+    }
     SessionToken.Mark mark = token.findMark(SessionKey.of(caller.principal(), status.session()));
     return mark != null && mark.hashes().isOtherContent(status.sequence(), status.contentHash());
   }
@@ -56,7 +65,7 @@ public record RequestContext(
         statuses.isEmpty()
             ? null
             : token.findMark(SessionKey.of(caller.principal(), statuses.getFirst().session()));
-    if (mark == null) {
+    if (mark == null || contentHash != null) {
       return null;
     }
     for (WriteStatus status : statuses) {

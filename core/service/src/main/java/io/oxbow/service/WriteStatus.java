@@ -108,6 +108,21 @@ public record WriteStatus(
         firstAcceptance);
   }
 
+  /** Returns this status with the facts that only its accepting site knows. */
+  WriteStatus withAcceptance(boolean isSiteScope, @Nullable FirstAcceptance acceptance) {
+    return new WriteStatus(
+        session,
+        sequence,
+        csn,
+        outcome,
+        detail,
+        contentHash,
+        singleDisk,
+        isSiteScope,
+        acceptance,
+        change);
+  }
+
   public WriteStatus withSingleDisk(boolean value) {
     return value == singleDisk
         ? this

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param readTokens the tokens at the write's first submission; covering them suffices for that
  * @param firstAcceptance what the acknowledgement of an earlier submission returned
  * @param submitsOnRefusal whether a call that the node refuses is logged, to be rejected and listed
+ * @param resendAgeMillis the time since the first submission, if a node may hold a copy; else 0
  */
 public record WriteSubmission(
     WriteRequest request,
@@ -29,7 +30,8 @@ public record WriteSubmission(
     Attempt attempt,
     @Nullable List<SessionToken> readTokens,
     @Nullable FirstAcceptance firstAcceptance,
-    boolean submitsOnRefusal) {
+    boolean submitsOnRefusal,
+    long resendAgeMillis) {
   /** The reason code of a copy that was sent as {@link Attempt#AFTER_CONFLICT}. */
   public static final String CONFLICT_REPORTED = "conflict_reported";
 
@@ -78,7 +80,7 @@ public record WriteSubmission(
       Attempt attempt,
       @Nullable List<SessionToken> readTokens,
       @Nullable FirstAcceptance firstAcceptance) {
-    this(request, minCopies, writesFollowReads, attempt, readTokens, firstAcceptance, false);
+    this(request, minCopies, writesFollowReads, attempt, readTokens, firstAcceptance, false, 0);
   }
 
   public WriteSubmission withRequest(WriteRequest newRequest) {
@@ -89,12 +91,20 @@ public record WriteSubmission(
         attempt,
         readTokens,
         firstAcceptance,
-        submitsOnRefusal);
+        submitsOnRefusal,
+        resendAgeMillis);
   }
 
   public WriteSubmission withoutReadTokens() {
     return new WriteSubmission(
-        request, minCopies, writesFollowReads, attempt, null, firstAcceptance, submitsOnRefusal);
+        request,
+        minCopies,
+        writesFollowReads,
+        attempt,
+        null,
+        firstAcceptance,
+        submitsOnRefusal,
+        resendAgeMillis);
   }
 
   public WriteSubmission withAttempt(Attempt newAttempt) {
@@ -105,17 +115,44 @@ public record WriteSubmission(
         newAttempt,
         readTokens,
         firstAcceptance,
-        submitsOnRefusal);
+        submitsOnRefusal,
+        resendAgeMillis);
   }
 
   public WriteSubmission withFirstAcceptance(FirstAcceptance acceptance) {
     return new WriteSubmission(
-        request, minCopies, writesFollowReads, attempt, readTokens, acceptance, submitsOnRefusal);
+        request,
+        minCopies,
+        writesFollowReads,
+        attempt,
+        readTokens,
+        acceptance,
+        submitsOnRefusal,
+        resendAgeMillis);
+  }
+
+  public WriteSubmission withResendAge(long ageMillis) {
+    return new WriteSubmission(
+        request,
+        minCopies,
+        writesFollowReads,
+        attempt,
+        readTokens,
+        firstAcceptance,
+        submitsOnRefusal,
+        ageMillis);
   }
 
   public WriteSubmission withSubmissionOnRefusal() {
     return new WriteSubmission(
-        request, minCopies, writesFollowReads, attempt, readTokens, firstAcceptance, true);
+        request,
+        minCopies,
+        writesFollowReads,
+        attempt,
+        readTokens,
+        firstAcceptance,
+        true,
+        resendAgeMillis);
   }
 
   /** Returns the write that replaces {@code refusal}, or null if that stands. */

@@ -191,8 +191,7 @@ public final class CommitNode implements NodeService {
         new ViewReads(environment, readers, settings.requests(), state, log, readiness);
     reads = new CommitReads(viewReads);
     writes =
-        new CommitWrites(
-            environment.getClock(), state, reads, forwarder, readiness, admission::hasAllReports);
+        new CommitWrites(environment, state, reads, forwarder, readiness, admission::hasAllReports);
     changes = new ChangeReads(environment, readers, viewReads, feed);
     logReads = new LogReads(environment, viewReads, state);
     archiver = Archiver.start(environment, nodeName, state, log, admission::isLeader);

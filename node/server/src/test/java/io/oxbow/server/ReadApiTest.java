@@ -155,8 +155,10 @@ final class ReadApiTest extends FleetTestBase {
             200,
             """
             {"session": "a/b", "sequence": 1, "status": "rejected", "csn": 9,
+             "content_hash": "0000000000000000",
              "outcome": "conflict", "reason": {"code": "c", "message": "m"}}
             """);
+    scanner.get("/v1/writes/a%2Fb/1?content_hash=abc").assertProblem(ErrorCode.INVALID);
     scanner.get("/v1/writes/a%2Fb/2").assertProblem(ErrorCode.NOT_FOUND);
     scanner.get("/v1/sessions/s/verdicts?after=1").assertJson(200, "{\"verdicts\":[],\"next\":1}");
   }

@@ -36,7 +36,8 @@ final class VerdictStreamTest extends FleetTestBase {
           .containsExactly(
               "id: 2",
               "event: verdict",
-              "data: {\"session\":\"s\",\"sequence\":2,\"status\":\"committed\",\"csn\":102,"
+              "data: {\"session\":\"s\",\"sequence\":2,\"content_hash\":\"0000000000000000\","
+                  + "\"status\":\"committed\",\"csn\":102,"
                   + "\"outcome\":\"applied\"}");
       assertThat(readEvent(stream))
           .containsExactly("event: token", "data: " + SessionToken.fromCsn(102).encode());

@@ -43,7 +43,7 @@ final class WriteApiTest extends FleetTestBase {
         201,
         """
         {"session": "s", "sequence": 1, "status": "tentative", "durability": "replicated",
-         "conflict_scope": "fleet",
+         "content_hash": "0000000000000000", "conflict_scope": "fleet",
          "outcome": "merged", "result": {"sku": "Ä😀", "quantity": 5}}
         """);
     assertThat(reply.getToken().csn()).isEqualTo(FakeService.CSN);

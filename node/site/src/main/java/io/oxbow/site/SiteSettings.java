@@ -38,6 +38,8 @@ import io.oxbow.storage.Disk;
  * @param siteReplaySteps the steps of replay between two looks at the clock
  * @param siteMaxRebaseDelayMillis how long commits may wait after a rebase with many replays; four
  *     times as long at a node that gets no reads or writes
+ * @param retentionVerdictMillis the age from which a resend is deferred, since the marks of its
+ *     first copy may have expired
  * @param siteIdleSessions how many sessions stay cached on the heap
  * @param siteFollowHistoryId the history id, in hexadecimal, for which the node may discard its
  *     committed state although it is not an authorized restore; empty for none
@@ -47,6 +49,7 @@ public record SiteSettings(
     @Setting("log.retention_millis") long logRetentionMillis,
     @Setting("log.catch_up_bytes") long logCatchUpBytes,
     @Setting("retention.tombstone_millis") long retentionTombstoneMillis,
+    @Setting("retention.acknowledged_verdict_millis") long retentionVerdictMillis,
     @Setting("site.tail_quota_bytes") long siteTailQuotaBytes,
     @Setting("site.retained_write_bytes") long siteRetainedWriteBytes,
     @Setting("site.disk_reserve_bytes") long siteDiskReserveBytes,
@@ -76,6 +79,7 @@ public record SiteSettings(
           /* logRetentionMillis= */ 24 * 3_600_000L,
           /* logCatchUpBytes= */ Disk.SIZE_FROM_CAPACITY,
           /* retentionTombstoneMillis= */ 14 * 86_400_000L,
+          /* retentionVerdictMillis= */ 7 * 86_400_000L,
           /* siteTailQuotaBytes= */ 32L << 30,
           /* siteRetainedWriteBytes= */ 1L << 30,
           /* siteDiskReserveBytes= */ 256L << 20,

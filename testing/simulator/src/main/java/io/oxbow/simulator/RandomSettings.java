@@ -33,6 +33,7 @@ final class RandomSettings {
         drawLimit(500, defaults.logRetentionMillis()),
         drawLimit(500, defaults.logCatchUpBytes()),
         drawLimit(1000, defaults.retentionTombstoneMillis()),
+        defaults.retentionVerdictMillis(),
         defaults.siteTailQuotaBytes(),
         drawLimit(1 << 12, defaults.siteRetainedWriteBytes()),
         1 << 10,

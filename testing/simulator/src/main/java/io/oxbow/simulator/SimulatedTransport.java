@@ -59,6 +59,11 @@ final class SimulatedTransport implements Transport, Scheduler {
   }
 
   @Override
+  public long getWallClockMillis() {
+    return run.getNowMillis();
+  }
+
+  @Override
   public long getNanos() {
     return run.cluster().getSimulation().getNowNanos();
   }
@@ -200,7 +205,8 @@ final class SimulatedTransport implements Transport, Scheduler {
         },
         followsReads ? ApiConversions.parseReadTokens(write.write().body()) : null,
         observations == null ? null : FirstAcceptance.decode(observations),
-        write.submitsOnRefusal());
+        write.submitsOnRefusal(),
+        write.resendAgeMillis());
   }
 
   private <T> void sendRead(

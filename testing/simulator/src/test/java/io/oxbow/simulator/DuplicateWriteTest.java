@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteLink;
 import io.oxbow.engine.WriteRequest;
@@ -14,9 +15,11 @@ import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.ScanRequest;
+import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
+import io.oxbow.site.SiteSettings;
 import io.oxbow.site.node.SiteNode;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -188,16 +191,32 @@ final class DuplicateWriteTest extends SessionTestBase {
 
   @Test
   void retryThatFollowsTheExpiryOfItsMarksIsHiddenAtACutSite() {
-    startCluster(ExpiredVerdictsTest.createSettings());
+    CommitSettings settings = ExpiredVerdictsTest.createSettings();
+    cluster =
+        ScriptedScanner.startCluster(
+            SettingsRecords.replaceComponents(
+                SiteSettings.DEFAULTS,
+                Map.of("retentionVerdictMillis", settings.retention().acknowledgedVerdictMillis())),
+            settings);
+    scanner = new ScriptedScanner(cluster);
     new ScriptedScanner(cluster).decideWrite(OTHER_SITE_NODE, receipt);
     cluster.getSimulation().runFor(60_000);
     isolateNodes(SITE_NODES);
 
-    scanner.logWrite(NODE_A, receipt);
+    List<WriteSubmission> resend = List.of(new WriteSubmission(receipt).withResendAge(71_000));
 
-    Object stock = readStock(NODE_A);
-    ExpectedFailure.expectFailure(
-        "roaming-write-shown-twice", () -> assertThat(stock).isEqualTo(5L));
+    List<WriteResult> results =
+        scanner.requestValue(
+            NODE_A,
+            (service, responder) ->
+                service.submitWrites(scanner.getContext(), resend, 0, responder));
+
+    assertThat(((WriteStatus) results.getFirst()).outcome()).isEqualTo(Outcome.DEFERRED);
+    scanner = new ScriptedScanner(cluster);
+    assertThat(SITE_NODES).map(this::readStock).containsOnly(5L);
+    healNetwork();
+    assertThat(SITE_NODES).map(this::readStock).containsOnly(5L);
+    assertThat(cluster.findService(NODE_A).getStatus().tentativeCount()).isZero();
   }
 
   @Test

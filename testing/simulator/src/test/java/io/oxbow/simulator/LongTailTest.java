@@ -141,6 +141,7 @@ final class LongTailTest {
         defaults.logRetentionMillis(),
         defaults.logCatchUpBytes(),
         defaults.retentionTombstoneMillis(),
+        defaults.retentionVerdictMillis(),
         quotaBytes,
         defaults.siteRetainedWriteBytes(),
         defaults.siteDiskReserveBytes(),

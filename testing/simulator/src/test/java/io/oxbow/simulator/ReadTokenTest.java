@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.replay.TentativeView;
 import io.oxbow.service.ReadView;
@@ -12,11 +14,11 @@ import io.oxbow.service.RecordResult;
 import io.oxbow.service.Responders;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.simulator.SimulatedCluster.Answer;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.node.SiteNode;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -77,9 +79,34 @@ final class ReadTokenTest extends SessionTestBase {
     Map<String, Object> stock =
         new ScriptedScanner(cluster).readRecord(NODE_A, PARTITION, "stock/A");
 
-    Object available = stock == null ? 0L : stock.get("available");
-    ExpectedFailure.expectFailure(
-        "suspended-write-leaves-follower", () -> assertThat(available).isIn(0L, 105L));
+    assertThat(stock).isNull();
+    assertRefused(sendRead(NODE_B).refusal(), ErrorCode.SESSION_AHEAD);
+    unblockUploads();
+    assertThat(readStock(NODE_A)).isEqualTo(105L);
+  }
+
+  @Test
+  void writeIsNotShownWithoutTheSuspendedWriteOfItsOwnToken() {
+    transferFromPartitionThatIsThenRemoved(
+        () -> {
+          scanner.token =
+              SessionToken.EMPTY.withMark(
+                  new SessionToken.Mark(SessionKey.of(scanner.caller.principal(), "s"), 1, 0));
+          submitFollower();
+        });
+
+    assertThat(new ScriptedScanner(cluster).readRecord(NODE_B, PARTITION, "stock/A")).isNull();
+  }
+
+  @Test
+  void laterSuccessorOfASuspendedFollowerIsNotPredictedWithoutIt() {
+    transferFromPartitionThatIsThenRemoved(this::submitFollower);
+
+    WriteStatus status = scanner.logWrite(NODE_B, createReservation("follower", 2, 100));
+
+    assertThat(status.outcome()).isEqualTo(Outcome.DEFERRED);
+    unblockUploads();
+    assertThat(readStock(NODE_A)).isEqualTo(5L);
   }
 
   @Test
@@ -94,7 +121,7 @@ final class ReadTokenTest extends SessionTestBase {
     Map<String, Object> stock =
         new ScriptedScanner(cluster).readRecord(NODE_A, PARTITION, "stock/A");
 
-    assertThat(stock == null ? 0L : stock.get("available")).isIn(0L, 1100L, 1105L);
+    assertThat(stock == null ? 0L : stock.get("available")).isIn(0L, 1105L);
   }
 
   /**
@@ -115,6 +142,7 @@ final class ReadTokenTest extends SessionTestBase {
     for (int sequence = 1; sequence <= 5; sequence++) {
       scanner.logWrite(NODE_A, WriteRequest.createCall("other", sequence, "noop", Map.of()));
     }
+    scanner = new ScriptedScanner(cluster);
     submitFollower();
     scanner.logWrite(NODE_A, WriteRequest.createCall("s", 1, "transfer_stock", transfer));
     commitAtHeadquarters("put_site", cluster.describeSite("site-001", false, List.of()));

@@ -6,10 +6,10 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteHashes;
 import io.oxbow.service.WriteStatus;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,18 +110,29 @@ final class ReusedIdTest extends SessionTestBase {
         .noneMatch(WriteStatus::isRejected);
   }
 
-  @Test
-  void writeBeyondTheTokensHashesIsNotToldTheOtherVerdict() {
+  @ParameterizedTest
+  @ValueSource(strings = {NODE_A, NODE_C, OTHER_SITE_NODE, COMMIT_NODE})
+  void lookUpWithTheContentHashIsNotToldTheOtherVerdict(String node) {
     scanner.decideWrite(NODE_A, first);
     isolateNodes(List.of(NODE_C));
-    owner.decideWrite(NODE_A, createReceipt("s", 2, 5));
-    logBacklog(2);
+    long ownersHash = owner.logWrite(NODE_A, createReceipt("s", 2, 5)).contentHash();
+    owner.awaitVerdict(NODE_A, createReceipt("s", 2, 5));
+    long hash = scanner.logWrite(NODE_C, createReceipt("s", 2, 7)).contentHash();
+    logBacklog(3);
     healNetwork();
 
-    WriteStatus verdict = scanner.awaitVerdict(NODE_C, createReceipt("s", 2, 7));
+    for (SessionToken token : List.of(scanner.token, SessionToken.EMPTY)) {
+      assertThat(getCode(lookUpSecondWrite(node, token, hash).detail()))
+          .isEqualTo("sequence_reused");
+      assertThat(lookUpSecondWrite(node, token, ownersHash).outcome()).isEqualTo(Outcome.APPLIED);
+    }
+  }
 
-    ExpectedFailure.expectFailure(
-        "reused-id-gets-other-verdict", () -> assertThat(verdict.isRejected()).isTrue());
+  private WriteStatus lookUpSecondWrite(String node, SessionToken token, long contentHash) {
+    RequestContext context = new RequestContext(scanner.caller, token).withContentHash(contentHash);
+    return new ScriptedScanner(cluster)
+        .requestValue(
+            node, (service, responder) -> service.getWrite(context, "s", 2, 0, responder));
   }
 
   private void logBacklog(long firstSequence) {

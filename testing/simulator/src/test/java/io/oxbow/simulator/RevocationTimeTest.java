@@ -5,6 +5,7 @@ import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.engine.FirstAcceptance;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RequestContext;
@@ -12,11 +13,14 @@ import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
-import io.oxbow.testkit.ExpectedFailure;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A scanner is stolen with a pending receipt, and revoked since the time of the theft. */
 final class RevocationTimeTest {
@@ -27,30 +31,69 @@ final class RevocationTimeTest {
 
   @Test
   void writeFromBeforeTheTimeCommits() {
-    assertThat(readStockAfterRevocation(/* isResent= */ false)).isEqualTo(5);
+    assertThat(readStockAfterRevocation(_ -> {})).isEqualTo(5);
   }
 
   @Test
   void writeFromBeforeTheTimeCommitsAlthoughItWasResentAtAnotherSite() {
-    long stock = readStockAfterRevocation(/* isResent= */ true);
-
-    ExpectedFailure.expectFailure(
-        "revocation-rejects-resent-write", () -> assertThat(stock).isEqualTo(5));
+    assertThat(readStockAfterRevocation(first -> resendReceipt("s", 1, 5, first))).isEqualTo(5);
   }
 
-  private long readStockAfterRevocation(boolean isResent) {
+  /** The thief's write with the same id takes that id, so the first one is rejected too. */
+  @ParameterizedTest
+  @CsvSource({"s, 500, 0", "thief, 5, 5"})
+  void proofOfOneWriteBackdatesNoOther(String session, int quantity, long expectedStock) {
+    assertThat(readStockAfterRevocation(first -> resendReceipt(session, 1, quantity, first)))
+        .isEqualTo(expectedStock);
+  }
+
+  @Test
+  void proofWithAnEarlierTimeIsIgnored() {
+    long stock =
+        readStockAfterRevocation(
+            _ -> {
+              FirstAcceptance stolen =
+                  submitReceipt(
+                      NODE_A, new WriteSubmission(RecoveryCluster.createReceipt("thief", 1, 500)));
+              ByteBuffer.wrap(stolen.proof()).putLong(0);
+              resendReceipt("thief", 1, 500, stolen);
+            });
+
+    assertThat(stock).isEqualTo(5);
+  }
+
+  @Test
+  void proofUnderAReplacedKeyIsIgnored() {
+    long stock =
+        readStockAfterRevocation(
+            first -> {
+              Map<String, ?> arguments =
+                  Map.of("feature_version", 2, "rotate_acceptance_key", true);
+              fleet.commitWrite(
+                  "hq-1", WriteRequest.createCall("keys", 1, "finalize_upgrade", arguments));
+              fleet.simulation.getNetwork().healAll();
+              fleet.cutSite(SITE);
+              fleet.simulation.runFor(8000);
+              fleet.cutSite(OTHER_SITE);
+              resendReceipt("s", 1, 5, first);
+            });
+
+    assertThat(stock).isZero();
+  }
+
+  /** {@code afterTheft} gets the first acknowledgement of a receipt of 5. */
+  private long readStockAfterRevocation(Consumer<FirstAcceptance> afterTheft) {
     for (String site : List.of(SITE, OTHER_SITE)) {
       fleet.startSite(site);
       fleet.cutSite(site);
     }
-    submitReceipt(NODE_A);
+    FirstAcceptance first =
+        submitReceipt(NODE_A, new WriteSubmission(RecoveryCluster.createReceipt("s", 1, 5)));
     fleet.simulation.runFor(2000);
     long theftMillis =
         fleet.simulation.getNode(NODE_A).getEnvironment().getClock().getWallClockMillis();
     fleet.simulation.runFor(2000);
-    if (isResent) {
-      submitReceipt(OTHER_SITE + "-a");
-    }
+    afterTheft.accept(first);
     String since = Instant.ofEpochSecond(theftMillis / 1000).toString();
     fleet.commitWrite(
         "hq-1",
@@ -63,12 +106,18 @@ final class RevocationTimeTest {
     return fleet.readStock("hq-1", ReadView.LATEST);
   }
 
-  private void submitReceipt(String node) {
-    WriteSubmission receipt = new WriteSubmission(RecoveryCluster.createReceipt("s", 1, 5));
+  private void resendReceipt(String session, long sequence, int quantity, FirstAcceptance first) {
+    WriteRequest request = RecoveryCluster.createReceipt(session, sequence, quantity);
+    var _ =
+        submitReceipt(OTHER_SITE + "-a", new WriteSubmission(request).withFirstAcceptance(first));
+  }
+
+  private FirstAcceptance submitReceipt(String node, WriteSubmission receipt) {
     List<WriteResult> results =
         fleet.sendRequest(
             node,
             (service, responder) -> service.submitWrites(CONTEXT, List.of(receipt), 0, responder));
     assertThat(results).singleElement().isInstanceOf(WriteStatus.class);
+    return FirstAcceptance.decode(((WriteStatus) results.getFirst()).firstAcceptance().encode());
   }
 }

@@ -1,6 +1,5 @@
 package io.oxbow.simulator;
 
-import static io.oxbow.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
@@ -205,17 +204,16 @@ class ScheduledCallTest extends FreightFleetTestBase {
   }
 
   @Test
-  void isolatedNodeWithAnOldDiskAcknowledgesNoPickThatTheExpiryRejects() {
+  void pickAtAnIsolatedNodeWithAnOldDiskIsRejectedAndListed() {
     restoreDiskFromBeforeExpiry();
     fleet.simulation.getNetwork().isolate(List.of(NODE_A));
     fleet.startNodes(List.of(NODE_A));
     WriteStatus pick = submitCall(NODE_A, "pick_stock", RESERVATION);
     assertThat(pick.singleDisk()).isTrue();
     healSite();
-    long available = readAvailableStock();
-    expectFailure(
-        "expiry-after-disk-rollback",
-        () -> assertThat(available).isEqualTo(pick.outcome() == Outcome.APPLIED ? 7 : 10));
+
+    assertThat(readAvailableStock()).isEqualTo(10);
+    assertThat(listExceptionCodes()).containsExactly("unknown_reservation");
   }
 
   @Test

@@ -2,17 +2,19 @@ package io.oxbow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.runtime.Channel;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -95,9 +97,46 @@ final class TailMergeTest extends SessionTestBase {
     cluster.getSimulation().runFor(10_000);
 
     assertThat(readStock(NODE_B)).isEqualTo(SIDE_WRITE_COUNT + 40L);
-    assertThat(refusalCodes).isSubsetOf(ErrorCode.SESSION_AHEAD);
-    ExpectedFailure.expectFailure(
-        "tail-merge-refuses-reads", () -> assertThat(refusalCodes).isEmpty());
+    assertThat(refusalCodes).isEmpty();
+    assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_writes")).isPositive();
+  }
+
+  @Test
+  void writeIsAcceptedOnceAlthoughThePeerThatTookItDoesNotAnswer() {
+    startSlowMerge();
+    for (long sequence = 1;
+        cluster.getSimulation().getCounterTotal("site_forwarded_writes") == 0;
+        sequence++) {
+      assertThat(sequence).isLessThan(20);
+      scanner.logWrite(NODE_A, createReceipt("first", sequence, 1));
+      scanner.logWrite(NODE_B, createReceipt("second", sequence, 1));
+      cluster.getSimulation().runFor(200);
+    }
+    long stock = (Long) readStock(NODE_A);
+    cluster
+        .getSimulation()
+        .getNetwork()
+        .interceptMessages(
+            Channel.PEER_READS,
+            (message, send) -> {
+              if (!parseEnvelope(message).hasQueryReply()) {
+                send.accept(message);
+              }
+            });
+
+    scanner.logWrite(NODE_B, createReceipt("third", 1, 1_000_000));
+    cluster.getSimulation().runFor(20_000);
+
+    assertThat((Long) readStock(NODE_B)).isBetween(stock + 1_000_000, 1_999_999L);
+    assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_writes")).isOne();
+  }
+
+  private static Envelope parseEnvelope(byte[] message) {
+    try {
+      return Envelope.parseFrom(message);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException(e);
+    }
   }
 
   /** Execution takes no simulated time, so a slow link prolongs the merge. */

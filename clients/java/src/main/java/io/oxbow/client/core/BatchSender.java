@@ -172,7 +172,8 @@ final class BatchSender {
               write.stored,
               acknowledgedSequence,
               write.findAttemptKind(),
-              write.submittedRefusal != null));
+              write.submittedRefusal != null,
+              write.findResendAgeMillis(pool.scheduler.getWallClockMillis())));
     }
     int unansweredNode =
         batch.getFirst().refusalCount == 0 ? -1 : batch.getFirst().findUnansweredNode();

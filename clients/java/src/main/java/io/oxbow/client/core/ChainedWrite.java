@@ -84,6 +84,16 @@ final class ChainedWrite {
     return rejectsOnConflict && !isResumed && !mayBeHeld() ? BindingConflicts.FIRST_ATTEMPT : null;
   }
 
+  /** Returns the time since the submission if that is long and a copy may exist, and else 0. */
+  long findResendAgeMillis(long nowMillis) {
+    long ageMillis = nowMillis - stored.submittedAtMillis();
+    return (isResumed || mayBeHeld())
+            && stored.submittedAtMillis() != 0
+            && ageMillis >= Protocol.MIN_RESEND_AGE_MILLIS
+        ? ageMillis
+        : 0;
+  }
+
   void addUnanswered(Set<Destination> destinations) {
     unanswered = new LinkedHashSet<>(unanswered);
     for (Destination destination : destinations) {

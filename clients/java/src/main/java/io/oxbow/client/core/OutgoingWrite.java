@@ -12,15 +12,17 @@ import org.jspecify.annotations.Nullable;
  * @param acknowledgedSequence every write of the chain through this one has left the outbox
  * @param attempt see {@link BindingConflicts}
  * @param submitsOnRefusal whether a node that refuses the call passes it to the commit group
+ * @param resendAgeMillis see {@link ChainedWrite#findResendAgeMillis}
  */
 public record OutgoingWrite(
     StoredWrite write,
     long acknowledgedSequence,
     @Nullable String attempt,
-    boolean submitsOnRefusal) {
+    boolean submitsOnRefusal,
+    long resendAgeMillis) {
   OutgoingWrite toLaterAttempt() {
     return BindingConflicts.FIRST_ATTEMPT.equals(attempt)
-        ? new OutgoingWrite(write, acknowledgedSequence, null, submitsOnRefusal)
+        ? new OutgoingWrite(write, acknowledgedSequence, null, submitsOnRefusal, resendAgeMillis)
         : this;
   }
 
@@ -34,6 +36,9 @@ public record OutgoingWrite(
     }
     if (submitsOnRefusal) {
       json.append(",\"on_refusal\":\"submit\"");
+    }
+    if (resendAgeMillis > 0) {
+      json.append(",\"resend_age_ms\":").append(resendAgeMillis);
     }
     if (write.observations() != null) {
       json.append(",\"observations\":")

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasBindingConflict whether the application may have been told that a conflict is final
  * @param observations those of its first acknowledgement, which every later send carries
  * @param prediction that of its first acknowledgement, if the application was told one
+ * @param submittedAtMillis the wall clock at its submission; 0 in an earlier release's outbox
  */
 public record StoredWrite(
     String principal,
@@ -36,7 +37,8 @@ public record StoredWrite(
     @Nullable Problem noopCause,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasBindingConflict,
     @Nullable String observations,
-    WriteReply.@Nullable Prediction prediction) {
+    WriteReply.@Nullable Prediction prediction,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long submittedAtMillis) {
   /** Encodes {@code body}, which must have a session and a sequence. */
   public static StoredWrite create(
       String principal, ChainPosition link, WriteBody body, @Nullable Problem noopCause) {
@@ -57,7 +59,8 @@ public record StoredWrite(
         noopCause,
         false,
         null,
-        null);
+        null,
+        0);
   }
 
   public WriteReference toReference() {
@@ -86,7 +89,8 @@ public record StoredWrite(
         noopCause,
         hasBindingConflict,
         observations,
-        prediction);
+        prediction,
+        submittedAtMillis);
   }
 
   /** Returns whether the body exceeds the size that the protocol allows. */
@@ -117,7 +121,8 @@ public record StoredWrite(
         noopCause,
         hasBindingConflict,
         observations,
-        prediction);
+        prediction,
+        submittedAtMillis);
   }
 
   StoredWrite withBindingConflict() {
@@ -132,7 +137,8 @@ public record StoredWrite(
         noopCause,
         true,
         observations,
-        prediction);
+        prediction,
+        submittedAtMillis);
   }
 
   StoredWrite withAcknowledgement(String text, WriteReply.@Nullable Prediction firstPrediction) {
@@ -147,7 +153,24 @@ public record StoredWrite(
         noopCause,
         hasBindingConflict,
         text,
-        firstPrediction);
+        firstPrediction,
+        submittedAtMillis);
+  }
+
+  StoredWrite withSubmissionTime(long timeMillis) {
+    return new StoredWrite(
+        principal,
+        session,
+        sequence,
+        link,
+        requires,
+        body,
+        refusal,
+        noopCause,
+        hasBindingConflict,
+        observations,
+        prediction,
+        timeMillis);
   }
 
   StoredWrite withLink(ChainPosition changed) {
@@ -162,6 +185,7 @@ public record StoredWrite(
         noopCause,
         hasBindingConflict,
         observations,
-        prediction);
+        prediction,
+        submittedAtMillis);
   }
 }

@@ -283,7 +283,9 @@ final class WriteQueue {
                 null,
                 null)
             .withVersion(call.version());
-    StoredWrite write = StoredWrite.create(principal, link, body, null);
+    StoredWrite write =
+        StoredWrite.create(principal, link, body, null)
+            .withSubmissionTime(core.pool.scheduler.getWallClockMillis());
     // Later tokens name the write itself, so no node covers them once its only copy is lost.
     List<String> readTokens = tokens.getSnapshot().tokens();
     return Boolean.TRUE.equals(call.writesFollowReads())

@@ -30,6 +30,23 @@ class QueuedWriteTest {
   }
 
   @Test
+  void onlyAnOldResendHasItsAge() throws IOException {
+    device.submitWrite("p");
+    device.restartWith(device.outbox);
+    site.runMillis(100);
+    assertThat(site.receivedWrites).hasSize(2).allMatch(write -> write.resendAgeMillis() == 0);
+    device.core.close();
+
+    site.runMillis(7_200_000);
+    device.restartWith(device.outbox);
+    site.runMillis(100);
+
+    StringBuilder json = new StringBuilder();
+    site.receivedWrites.get(2).appendJson(json);
+    assertThat(json).containsPattern("\"resend_age_ms\":7200\\d{3}");
+  }
+
+  @Test
   void namedVersionIsSentAfterARestart() throws IOException {
     site.isReachable = false;
     device.core.submitWrites(

@@ -110,6 +110,11 @@ final class ScriptedSite implements Transport, Scheduler {
   }
 
   @Override
+  public long getWallClockMillis() {
+    return 1 + nowNanos / 1_000_000;
+  }
+
+  @Override
   public long getNanos() {
     return nowNanos;
   }

@@ -154,7 +154,9 @@ public final class Admission {
     leadership = started;
     leaderTerm = term;
     if (components.state().getApplied().csn() == 0) {
-      byte[] payload = FoundingWrite.createPayload(environment.getClock().getWallClockMillis());
+      byte[] payload =
+          FoundingWrite.createPayload(
+              environment.getClock().getWallClockMillis(), environment.getRandom());
       var _ = started.submitSection(Command.Kind.DIRECT, 0, payload);
     }
     sessionsByLink.replaceAll((link, _) -> started.openSession(link.getPeerName(), link::send));

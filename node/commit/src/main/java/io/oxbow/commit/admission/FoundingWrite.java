@@ -4,11 +4,13 @@ import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.FeatureVersion;
 import io.oxbow.engine.Role;
+import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.WriteValidator;
 import io.oxbow.runtime.ByteWriter;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 
 /**
  * The first write of a new commit group. No node of an earlier release belongs to its fleet, so it
@@ -22,7 +24,7 @@ final class FoundingWrite {
   private FoundingWrite() {}
 
   /** Returns the payload of a direct section. */
-  static byte[] createPayload(long timeMillis) {
+  static byte[] createPayload(long timeMillis, RandomGenerator random) {
     WriteRequest request =
         WriteRequest.createCall(
             "founding",
@@ -31,10 +33,10 @@ final class FoundingWrite {
             Map.of("feature_version", FeatureVersion.CURRENT));
     ByteWriter payload = new ByteWriter(256);
     try {
-      payload.writeBytes(
+      Write write =
           new WriteValidator()
-              .validate(Catalog.EMPTY, request, CALLER, Catalog.HEADQUARTERS, timeMillis)
-              .getEncoded());
+              .validate(Catalog.EMPTY, request, CALLER, Catalog.HEADQUARTERS, timeMillis);
+      payload.writeBytes(FeatureVersion.addSecret(write, random).getEncoded());
     } catch (WriteRefusedException e) {
       throw new IllegalStateException("the founding write is invalid", e);
     }

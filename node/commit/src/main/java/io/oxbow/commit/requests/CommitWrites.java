@@ -8,6 +8,7 @@ import io.oxbow.commit.state.MemberReadiness;
 import io.oxbow.commit.state.StoredVerdicts;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.CredentialSelector;
+import io.oxbow.engine.FeatureVersion;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
@@ -18,6 +19,7 @@ import io.oxbow.engine.WriteValidator;
 import io.oxbow.engine.expression.ExecutionLimits;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.Clock;
+import io.oxbow.runtime.Environment;
 import io.oxbow.service.DryRun;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
@@ -37,6 +39,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Validates the writes that a commit node receives, and answers with verdicts. Main loop. */
@@ -45,6 +48,7 @@ public final class CommitWrites {
   private static final long MAX_VALIDATION_STEPS = ExecutionLimits.MAX_STEPS;
 
   private final Clock clock;
+  private final RandomGenerator random;
   private final CommitState state;
   private final CommitReads reads;
   private final WriteForwarder forwarder;
@@ -58,13 +62,14 @@ public final class CommitWrites {
   private record ForwardedBatch(String principal, List<WriteRequest> requests) {}
 
   public CommitWrites(
-      Clock clock,
+      Environment environment,
       CommitState state,
       CommitReads reads,
       WriteForwarder forwarder,
       MemberReadiness readiness,
       BooleanSupplier hasAllReports) {
-    this.clock = clock;
+    this.clock = environment.getClock();
+    this.random = environment.getRandom();
     this.state = state;
     this.reads = reads;
     this.forwarder = forwarder;
@@ -240,7 +245,8 @@ public final class CommitWrites {
           payload.getLength() == 0 ? ErrorCode.TOO_LARGE : ErrorCode.OVERLOADED,
           "the batch exceeds " + Admission.MAX_SECTION_BYTES + " bytes");
     }
-    payload.writeBytes(submission.bindReportedConflict(write).getEncoded());
+    payload.writeBytes(
+        FeatureVersion.addSecret(submission.bindReportedConflict(write), random).getEncoded());
     return null;
   }
 

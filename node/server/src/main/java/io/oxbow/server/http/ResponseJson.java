@@ -17,6 +17,7 @@ import io.oxbow.service.Refusal;
 import io.oxbow.service.WriteStatus;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class ResponseJson {
   // A batch writes each of these 1,000 times, so they are encoded in advance.
   private static final SerializableString SESSION = new SerializedString("session");
   private static final SerializableString SEQUENCE = new SerializedString("sequence");
+  private static final SerializableString CONTENT_HASH = new SerializedString("content_hash");
   private static final SerializableString STATUS = new SerializedString("status");
   private static final SerializableString TENTATIVE = new SerializedString("tentative");
   private static final SerializableString COMMITTED = new SerializedString("committed");
@@ -61,6 +63,8 @@ final class ResponseJson {
     json.writeString(status.session());
     json.writeFieldName(SEQUENCE);
     json.writeNumber(status.sequence());
+    json.writeFieldName(CONTENT_HASH);
+    json.writeString(HexFormat.of().toHexDigits(status.contentHash()));
     json.writeFieldName(STATUS);
     if (status.isTentative()) {
       json.writeString(TENTATIVE);

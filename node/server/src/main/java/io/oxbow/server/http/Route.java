@@ -17,7 +17,7 @@ enum Route {
   LOOK_UP_RECORDS(
       "GET", "/v1/indexes/{partition}/{name}", Role.READER, "equals", "after", "limit", "view"),
   WATCH_RECORDS("GET", "/v1/watch/{partition}", Role.READER, "prefix", "view", "after", "wait_ms"),
-  GET_WRITE("GET", "/v1/writes/{session}/{sequence}", Role.READER, "wait_ms"),
+  GET_WRITE("GET", "/v1/writes/{session}/{sequence}", Role.READER, "wait_ms", "content_hash"),
   GET_SESSION("GET", "/v1/sessions/{session}", Role.READER),
   LIST_VERDICTS("GET", "/v1/sessions/{session}/verdicts", Role.READER, "after", "limit", "wait_ms"),
   LIST_CHANGES("GET", "/v1/changes", Role.READER, "partition", "after", "limit", "wait_ms"),

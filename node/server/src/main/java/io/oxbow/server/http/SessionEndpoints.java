@@ -5,12 +5,17 @@ import io.oxbow.engine.SessionKey;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.SessionStatus;
 import io.oxbow.service.WriteStatus;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The requests that look up a session's writes and verdicts. */
 final class SessionEndpoints {
   /** The largest integer that a JavaScript client represents exactly. */
   static final long MAX_SEQUENCE = (1L << 53) - 1;
+
+  private static final Pattern CONTENT_HASH = Pattern.compile("[0-9a-f]{16}");
 
   private final ApiContext api;
   private final NodeService service;
@@ -35,13 +40,27 @@ final class SessionEndpoints {
     long sequence =
         QueryParameters.parseLong(exchange.getPathParameter(1), "sequence", 1, MAX_SEQUENCE);
     long waitMillis = exchange.getQuery().getWaitMillis();
+    Long contentHash = parseContentHash(exchange.getQuery().getText("content_hash"));
     exchange.<WriteStatus>callService(
         responder ->
-            service.getWrite(exchange.getContext(), session, sequence, waitMillis, responder),
+            service.getWrite(
+                exchange.getContext().withContentHash(contentHash),
+                session,
+                sequence,
+                waitMillis,
+                responder),
         status ->
             exchange.sendJson(
                 HttpResponseStatus.OK,
                 json -> ResponseJson.writeWriteStatus(json, service, status, false)));
+  }
+
+  private static @Nullable Long parseContentHash(@Nullable String text) {
+    if (text != null && !CONTENT_HASH.matcher(text).matches()) {
+      throw ProblemException.createInvalid(
+          "content_hash", "content_hash must be the 16 hexadecimal digits of an acknowledgement");
+    }
+    return text == null ? null : HexFormat.fromHexDigitsToLong(text);
   }
 
   void getSession(Exchange exchange) {

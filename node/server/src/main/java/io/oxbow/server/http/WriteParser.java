@@ -65,6 +65,7 @@ final class WriteParser {
   private boolean rejectOnPredictedConflict;
   private Attempt attempt = Attempt.UNKNOWN;
   private boolean submitsOnRefusal;
+  private long resendAgeMillis;
   private int minCopies = 1;
   private long acknowledgedSequence;
   private boolean writesFollowReads;
@@ -90,6 +91,7 @@ final class WriteParser {
     ACKNOWLEDGED_SEQUENCE,
     WRITES_FOLLOW_READS,
     OBSERVATIONS,
+    RESEND_AGE_MS,
     READ_TOKEN,
     FIRST,
     PREVIOUS,
@@ -261,6 +263,7 @@ final class WriteParser {
       case ACKNOWLEDGED_SEQUENCE ->
           acknowledgedSequence = readInteger(name, 0, SessionEndpoints.MAX_SEQUENCE);
       case WRITES_FOLLOW_READS -> writesFollowReads = readBoolean(name);
+      case RESEND_AGE_MS -> resendAgeMillis = readInteger(name, 0, SessionEndpoints.MAX_SEQUENCE);
       case OBSERVATIONS -> firstAcceptance = FirstAcceptance.decode(readString(name));
       case READ_TOKEN -> readTokens = readSessionTokens(name);
     }
@@ -313,7 +316,8 @@ final class WriteParser {
         session == null && attempt == Attempt.UNKNOWN ? Attempt.FIRST : attempt,
         readTokens,
         firstAcceptance,
-        submitsOnRefusal);
+        submitsOnRefusal,
+        resendAgeMillis);
   }
 
   private @Nullable WriteLink createLink() {

@@ -33,12 +33,14 @@ import io.oxbow.service.SessionToken;
 import io.oxbow.service.SiteChange;
 import io.oxbow.service.WatchPage;
 import io.oxbow.service.WatchRequest;
+import io.oxbow.service.WriteBatch;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.TentativeLog;
+import io.oxbow.site.pacing.MergePolicy;
 import io.oxbow.site.peer.EntryStability;
 import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.replica.Replica;
@@ -56,6 +58,7 @@ import io.oxbow.site.request.SessionReads;
 import io.oxbow.site.request.TokenResolutions;
 import io.oxbow.site.request.WatchReads;
 import io.oxbow.site.request.WriteAcceptance;
+import io.oxbow.site.request.WriteForwarding;
 import io.oxbow.site.request.WriteLookup;
 import io.oxbow.site.request.WriteReplyCollector;
 import io.oxbow.storage.Disk;
@@ -85,6 +88,7 @@ public final class SiteNode implements NodeService {
   private final WriteValidator validator = new WriteValidator();
   private final WriteReplyCollector.Counters writeCounters;
   private final AcceptanceQueue acceptanceQueue;
+  private final WriteForwarding writeForwarding;
 
   /** Recovers the node's state from {@code disk}, and starts to reconcile it. */
   public SiteNode(
@@ -123,10 +127,12 @@ public final class SiteNode implements NodeService {
         new WatchReads(support, recordReads, replica.getViewChanges(), replica.getOriginId());
     sessionReads = new SessionReads(support);
     writeCounters = new WriteReplyCollector.Counters(environment.getMetrics());
+    writeForwarding = new WriteForwarding(support, this::isMerging, this::acceptWrites);
     registerGauges(environment.getMetrics());
     // A covered token makes the read answer at once, so that it is never forwarded again.
     parts.peerReads.listen(
-        new QueryServer(this, CallerVerifier.REFUSING, recordReads::isCoveredTentatively));
+        new QueryServer(
+            this, CallerVerifier.REFUSING, recordReads::isCoveredTentatively, this::acceptWrites));
   }
 
   /** Runs {@code override-peer-wait}, the only operator's command of a site node. */
@@ -155,13 +161,30 @@ public final class SiteNode implements NodeService {
       List<WriteSubmission> submissions,
       long waitMillis,
       Responder<List<WriteResult>> responder) {
+    if (admitViewRequest(responder)) {
+      writeForwarding.submitWrites(new WriteBatch(context, submissions, waitMillis), responder);
+    }
+  }
+
+  private void acceptWrites(WriteBatch writes, Responder<List<WriteResult>> responder) {
     if (admitViewRequest(responder) && admitWrites(responder)) {
       WriteReplyCollector reply =
           new WriteReplyCollector(
-              support, acceptanceQueue, writeCounters, context, waitMillis, responder);
+              support,
+              acceptanceQueue,
+              writeCounters,
+              writes.context(),
+              writes.waitMillis(),
+              responder);
       acceptanceQueue.addRequest(
-          new WriteAcceptance(support, validator, context, submissions, acceptanceQueue, reply));
+          new WriteAcceptance(
+              support, validator, writes.context(), writes.submissions(), acceptanceQueue, reply));
     }
+  }
+
+  private boolean isMerging() {
+    return MergePolicy.isLongMerge(
+        replica.getTail().countWritesAfter(replica.getPublishedVector()));
   }
 
   @Override

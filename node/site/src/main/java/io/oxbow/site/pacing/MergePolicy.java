@@ -37,6 +37,11 @@ public final class MergePolicy {
     return isDue;
   }
 
+  /** Returns whether so many writes await their insertion that it may take long. */
+  public static boolean isLongMerge(long receivedCount) {
+    return receivedCount >= MIN_STREAM_WRITES;
+  }
+
   public void handleTick(long elapsedMillis) {
     streamIdleMillis += elapsedMillis;
   }

@@ -9,15 +9,15 @@ import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.service.QueryClient;
 import io.oxbow.service.QueryServer;
-import io.oxbow.service.ReadService;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Lets the nodes of a site answer each other's tentative reads. During a long rebase, a node cannot
- * publish its peers' new writes, but the peer that issued a token covers it. The reads have links
- * of their own, so that no page delays an acknowledgement. Owned by the main loop.
+ * Lets the nodes of a site answer each other's tentative reads, and take each other's writes.
+ * During a long rebase, a node cannot publish its peers' new writes, but the peer that issued a
+ * token covers it. The reads have links of their own, so that no page delays an acknowledgement.
+ * Owned by the main loop.
  */
 public final class PeerReads {
   private final Environment environment;
@@ -30,10 +30,10 @@ public final class PeerReads {
   }
 
   /** Returns the site's other nodes that are ready. Each refuses a token that it does not cover. */
-  public List<ReadService> listServices() {
+  public List<QueryClient> listServices() {
     return sitePeers.stream()
         .filter(PeerState::isServing)
-        .<ReadService>map(peer -> new QueryClient(getLink(peer.getIdentity().name())))
+        .map(peer -> new QueryClient(getLink(peer.getIdentity().name())))
         .toList();
   }
 

@@ -7,6 +7,7 @@ import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
 import io.oxbow.replay.Prediction;
 import io.oxbow.replay.TentativeValue;
+import io.oxbow.replay.TentativeView;
 import io.oxbow.replication.wire.Frame;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,13 @@ public final class PublishedView {
   public long findSuspensionVersion() {
     long version = getPrefix().getPosition().getSubscriptionVersion();
     return VirtualRecords.hasSuspendedWriteBefore(replica.getView(), version) ? version : 0;
+  }
+
+  /** Returns whether {@link FollowerSuspension} hides the write. */
+  public boolean isSuspendedFollower(SessionKey session, long sequence) {
+    TentativeView view = replica.getView();
+    return view.get(VirtualRecords.ANY_SUSPENDED_KEY) != null
+        && view.get(VirtualRecords.createSuspendedFollowerKey(session, sequence)) != null;
   }
 
   public boolean hasDeferredWrite(SessionKey session) {

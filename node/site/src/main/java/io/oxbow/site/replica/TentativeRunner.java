@@ -289,8 +289,13 @@ public final class TentativeRunner implements WriteRunner {
   }
 
   private Execution execute(Catalog catalog, Write write, RecordReader reader) {
-    // Its client was told that it has no local effect, and every node of the site agrees.
-    if (!isRunnable(write) && !isPromoted(write)) {
+    // Otherwise its client was told that it has no local effect, and every node of the site agrees.
+    boolean mayRun = isRunnable(write) || isPromoted(write);
+    if (FollowerSuspension.isSuspended(catalog, write, reader)) {
+      Execution deferral = FollowerSuspension.createDeferral(write);
+      return mayRun && mayHaveRun(write) ? recordSuspension(write, deferral) : deferral;
+    }
+    if (!mayRun) {
       return Execution.DEFERRED;
     }
     for (long required : write.getRequires()) {
@@ -305,11 +310,13 @@ public final class TentativeRunner implements WriteRunner {
       }
     }
     Execution execution = executor.execute(catalog, write, reader);
-    // If the first execution of a write that awaits no CSN is deferred, no view ever runs it.
-    boolean isSuspended =
-        execution.getOutcome() == Outcome.DEFERRED
-            && (write.getPredictedOutcome() != null || write.getAwaitedCsn() != 0);
+    boolean isSuspended = execution.getOutcome() == Outcome.DEFERRED && mayHaveRun(write);
     return isSuspended ? recordSuspension(write, execution) : execution;
+  }
+
+  /** If the first execution of a write that awaits no CSN is deferred, no view ever runs it. */
+  private static boolean mayHaveRun(Write deferred) {
+    return deferred.getPredictedOutcome() != null || deferred.getAwaitedCsn() != 0;
   }
 
   private static Execution recordSuspension(Write copy, Execution execution) {

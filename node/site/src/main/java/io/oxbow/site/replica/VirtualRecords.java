@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code 'u' csn}: a write that was accepted at the CSN is <em>suspended</em>: other views
  *       may have run it, but this one lacks a partition or a definition that it needs.
  *   <li>{@code 'v'}: some write is suspended, which spares most reads a scan.
+ *   <li>{@code 'f' session sequence}: {@link FollowerSuspension} has suspended the write.
  *   <li>{@code 'a' session}: writes of the session wait. The value is their CSN and their first
  *       sequence.
  *   <li>{@code 'w' session sequence}: {@link #WAITING} while no copy of the write has run, or
@@ -56,6 +57,7 @@ public final class VirtualRecords {
   private static final int REJECTED = 'r';
   private static final int DEFERRED = 'd';
   private static final int SUSPENDED = 'u';
+  private static final int SUSPENDED_FOLLOWER = 'f';
   private static final int AWAITING = 'a';
   private static final int WRITE_STATE = 'w';
   private static final int CSN = 'c';
@@ -178,6 +180,10 @@ public final class VirtualRecords {
             .put((byte) SUSPENDED)
             .putLong(acceptedCsn)
             .array());
+  }
+
+  static RecordKey createSuspendedFollowerKey(SessionKey session, long sequence) {
+    return createKey(SUSPENDED_FOLLOWER, session, sequence);
   }
 
   static RecordKey createAwaitingKey(SessionKey session) {

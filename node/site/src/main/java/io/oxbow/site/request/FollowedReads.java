@@ -1,5 +1,8 @@
 package io.oxbow.site.request;
 
+import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteExtension;
+import io.oxbow.engine.WriteFeature;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteSubmission;
@@ -35,6 +38,19 @@ final class FollowedReads {
     return submission.writesFollowReads()
         && !isCovered(context.token())
         && (readTokens == null || !readTokens.stream().allMatch(this::isCovered));
+  }
+
+  /** Returns {@code write} with what a view needs to keep it behind the reads that it follows. */
+  Write markFollower(Write write) {
+    Write follower = write.withFollowedReads();
+    SessionToken token =
+        support.guarantees().issueReadToken(context.token(), /* tentative= */ false);
+    boolean hasTentativeReads =
+        !token.readVector().isEmpty()
+            || !token.marks().stream().allMatch(SessionToken.Mark::isCommitted);
+    return hasTentativeReads && write.hasFeature(WriteFeature.EXTENSIONS)
+        ? follower.withExtension(WriteExtension.FOLLOWS_TENTATIVE_WRITES, new byte[0])
+        : follower;
   }
 
   boolean isCovered(SessionToken token) {

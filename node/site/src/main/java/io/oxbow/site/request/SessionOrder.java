@@ -103,11 +103,20 @@ final class SessionOrder {
     long inheritedCsn = getInheritedCsn(session, request);
     // A peer has what committed through this replica set before the write, but maybe nothing else.
     // A CSN that is already reached also lets the write run behind an earlier one that waits.
-    return inheritedCsn == 0
-            && (isPredecessorFromAnotherSet(session, request)
-                || getPredecessorsAwaitedCsn(session, request) != 0)
-        ? published.getCsn()
-        : inheritedCsn;
+    if (inheritedCsn != 0) {
+      return inheritedCsn;
+    }
+    if (isPredecessorFromAnotherSet(session, request)
+        || getPredecessorsAwaitedCsn(session, request) != 0) {
+      return published.getCsn();
+    }
+    // It is deferred behind a suspended predecessor, and must run once that has committed.
+    WriteId predecessor = request.getPredecessor();
+    return predecessor != null
+            && published.isSuspendedFollower(
+                getPredecessorSession(session, request), predecessor.sequence())
+        ? TentativeRunner.INITIAL_CSN
+        : 0;
   }
 
   /** Returns the CSN for which any predecessor in the tail waits, or 0. */

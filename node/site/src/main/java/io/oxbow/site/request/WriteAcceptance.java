@@ -291,7 +291,7 @@ public final class WriteAcceptance {
             0,
             Outcome.DEFERRED,
             null,
-            0,
+            write.getContentHash(),
             /* singleDisk= */ false,
             /* hasSiteScope= */ false,
             null));
@@ -403,15 +403,20 @@ public final class WriteAcceptance {
   private void executeWrite(SessionState session, WriteSubmission submission)
       throws WriteRefusedException {
     WriteRequest request = submission.request();
+    // The view may include an earlier copy whose marks have expired.
+    boolean mayBeExpired =
+        submission.resendAgeMillis() > support.settings().retentionVerdictMillis();
     Write write =
         submission.bindReportedConflict(
-            validateWrite(submission, order.getAwaitedCsn(session, request)));
+            validateWrite(submission, mayBeExpired ? 0 : order.getAwaitedCsn(session, request)));
     boolean isBound = write.getBindingReason() != null;
     // Below a later sequence, the view might show the write twice or out of order.
     boolean isOvertaken = SessionOrder.isOvertaken(session, request);
     Execution execution =
         acceptor.predictWrite(
-            isOvertaken && !isBound ? write.withPrediction(Execution.DEFERRED) : write);
+            (isOvertaken || mayBeExpired) && !isBound
+                ? write.withPrediction(Execution.DEFERRED)
+                : write);
     boolean followsInsertion = order.followsInsertion(session, request);
     if (followsInsertion) {
       // The view lacks a predecessor, so that execution only gave its cost and observations.
@@ -460,10 +465,10 @@ public final class WriteAcceptance {
             0,
             execution.getOutcome(),
             execution.getDetail(),
-            0,
+            write.getContentHash(),
             /* singleDisk= */ false,
             execution.getOutcome() != Outcome.DEFERRED && published.hasSiteScope(write),
-            FirstAcceptance.fromWrite(predicted)));
+            FirstAcceptance.fromWrite(published.getPrefix().getCatalog(), predicted)));
   }
 
   private Execution deferExecution(Write write, Execution execution) {
@@ -483,6 +488,6 @@ public final class WriteAcceptance {
             submission.firstAcceptance());
     CredentialSelector.checkCall(write, context.isKnownName());
     // A peer may get the write before the commits that it follows.
-    return submission.writesFollowReads() ? write.withFollowedReads() : write;
+    return submission.writesFollowReads() ? reads.markFollower(write) : write;
   }
 }

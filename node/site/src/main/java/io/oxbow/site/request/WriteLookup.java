@@ -129,6 +129,6 @@ public final class WriteLookup {
         durability.getEntryLevel(stamp.originId(), stamp.timestamp())
             != Durability.Level.REPLICATED,
         prediction.outcome() != Outcome.DEFERRED && published.hasSiteScope(write),
-        FirstAcceptance.fromWrite(write));
+        FirstAcceptance.fromWrite(published.getPrefix().getCatalog(), write));
   }
 }

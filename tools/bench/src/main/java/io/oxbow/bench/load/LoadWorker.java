@@ -28,6 +28,11 @@ record LoadWorker(
   }
 
   @Override
+  public long getWallClockMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
   public long getNanos() {
     return System.nanoTime();
   }

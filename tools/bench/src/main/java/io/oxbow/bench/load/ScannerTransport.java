@@ -171,7 +171,11 @@ final class ScannerTransport implements Transport {
                   .map(
                       write ->
                           new OutgoingWrite(
-                              write.write(), limit, write.attempt(), write.submitsOnRefusal()))
+                              write.write(),
+                              limit,
+                              write.attempt(),
+                              write.submitsOnRefusal(),
+                              write.resendAgeMillis()))
                   .toList(),
               transferNanos,
               scope);

@@ -158,7 +158,7 @@ final class WorkloadScanner implements SessionObserver {
         new ScannerTransport(site, repetitions)
             .sendRequest(
                 site.worker().random().nextInt(site.nodes().size()),
-                new Request.SubmitWrites(List.of(new OutgoingWrite(write, 0, null, false)), 0),
+                new Request.SubmitWrites(List.of(new OutgoingWrite(write, 0, null, false, 0)), 0),
                 pool.fetchCredential(),
                 pool.getSessionTokens(),
                 _ -> {});

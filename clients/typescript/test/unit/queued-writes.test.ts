@@ -132,7 +132,9 @@ test("only an old resend has its age", async (context) => {
   context.mock.method(Date, "now", () => nowMillis);
   const store = new MemoryStore();
   const { session } = await site.openSession({ store });
-  await (await session.submitWrite(CALL)).acknowledgement;
+  await (
+    await session.submitWrite(CALL)
+  ).acknowledgement;
   await session.close();
 
   for (const [index, elapsedMillis] of [1000, 7_200_000].entries()) {
@@ -142,5 +144,8 @@ test("only an old resend has its age", async (context) => {
     await reopened.session.close();
   }
 
-  assert.deepEqual(site.sentWrites.map((sent) => sent.resend_age_ms), [undefined, undefined, 7_201_000]);
+  assert.deepEqual(
+    site.sentWrites.map((sent) => sent.resend_age_ms),
+    [undefined, undefined, 7_201_000],
+  );
 });

@@ -5,8 +5,8 @@ import static io.oxbow.consensus.MemberContext.HEARTBEATS_PER_LEADER_TIMEOUT;
 /**
  * Derives a member's {@link MemberHealth} from one observation in each heartbeat interval. Lag is
  * measured against what a majority has achieved, so a group that is slow as a whole has no lagging
- * member. Lag counts ticks, which stop with the process, so the lateness of the ticks is measured
- * too. Owned by the Raft loop.
+ * member. Lag counts ticks, which stop with the process, so pauses of the process are measured too.
+ * Owned by the Raft loop.
  */
 final class HealthMonitor {
   static final int MAX_LAG_TICKS = HEARTBEATS_PER_LEADER_TIMEOUT * 3 / 2;
@@ -52,13 +52,13 @@ final class HealthMonitor {
   }
 
   /**
-   * Records the time since the previous tick. A tick that is on time pays back one interval.
+   * Records the intervals that the process has missed. A tick without any pays one back.
    *
    * @param hasSteadyQuorum whether the others form a quorum without stalls, and so can serve better
    */
-  void recordTickInterval(long elapsedTicks, boolean hasSteadyQuorum) {
+  void recordPauses(long missedTicks, boolean hasSteadyQuorum) {
     previousStalledTicks = stalledTicks;
-    long changeTicks = elapsedTicks <= 1 ? -1 : elapsedTicks - 1;
+    long changeTicks = missedTicks == 0 ? -1 : missedTicks;
     stalledTicks = Math.clamp(stalledTicks + changeTicks, 0, DEPOSED_TICKS);
     isStalled = stalledTicks > (isStalled ? RECOVERY_LAG_TICKS : MAX_LAG_TICKS);
     this.hasSteadyQuorum = hasSteadyQuorum;

@@ -168,13 +168,13 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   }
 
   /** Runs once per heartbeat interval. */
-  void runTick() {
+  void runTick(long missedTicks) {
     List<String> targets = new ArrayList<>(context.peerNames());
     targets.addAll(RaftModels.listMembers(log.getLatestMembership()));
     messenger.links().setTargets(targets);
     peerReports.runTick();
     confirmations.completeConfirmed(context.name(), getCommittedMembership(), peerReports);
-    supervisor.runTick(core, getPhase() == Phase.ACTIVE);
+    supervisor.runTick(core, getPhase() == Phase.ACTIVE, missedTicks);
     sendReports();
     if (leadership != null) {
       leadership.runTick();

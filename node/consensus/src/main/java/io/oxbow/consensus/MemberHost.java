@@ -22,6 +22,7 @@ final class MemberHost implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(MemberHost.class);
 
   private final MemberContext context;
+  private final PauseDetector pauses;
   private final MetadataFile metadata;
   private final long appliedIndex;
   private final GroupLinks links;
@@ -47,7 +48,8 @@ final class MemberHost implements ReplicatedLog {
     this.discovery = new GroupDiscovery(context.name(), metadata, links, appliedIndex > 0);
     this.status = createDiscoveryStatus();
     this.protection = new WitnessGate(context, metadata).describeProtection();
-    this.lastTickMillis = getNowMillis();
+    this.pauses = new PauseDetector(context.environment().getClock(), context.getHeartbeatMillis());
+    this.lastTickMillis = context.getMonotonicMillis();
   }
 
   static MemberHost open(MemberContext context, long appliedIndex) {
@@ -108,7 +110,8 @@ final class MemberHost implements ReplicatedLog {
 
   @Override
   public MemberHealth getHealth() {
-    long missedTickCount = (getNowMillis() - lastTickMillis) / context.getHeartbeatMillis();
+    long missedTickCount =
+        (pauses.recordActivity() - lastTickMillis) / context.getHeartbeatMillis();
     return missedTickCount > HealthMonitor.MAX_LAG_TICKS ? MemberHealth.BLOCKED : health;
   }
 
@@ -186,6 +189,8 @@ final class MemberHost implements ReplicatedLog {
     if (member != null) {
       member.start();
     }
+    // The time that the start took is no pause.
+    var _ = pauses.takeMissedIntervalCount();
     runTick();
   }
 
@@ -195,17 +200,14 @@ final class MemberHost implements ReplicatedLog {
         discovery.runTick();
         status = createDiscoveryStatus();
       }
-      runOnMember(Member::runTick);
+      long missedTicks = pauses.takeMissedIntervalCount();
+      runOnMember(running -> running.runTick(missedTicks));
       health = member == null ? MemberHealth.NO_QUORUM : member.getHealth();
       protection = member == null ? protection : member.describeProtection();
       quorumWallClockMillis = member == null ? 0 : member.computeQuorumWallClockMillis();
-      lastTickMillis = getNowMillis();
+      lastTickMillis = context.getMonotonicMillis();
       context.raftLoop().schedule(context.getHeartbeatMillis(), this::runTick);
     }
-  }
-
-  private long getNowMillis() {
-    return context.environment().getClock().getMonotonicMillis();
   }
 
   private void closeMember(Runnable onClosed) {

@@ -28,7 +28,6 @@ final class ProgressSupervisor {
   private List<String> slowVoters = List.of();
   private boolean canLead;
   private int deposedTerm;
-  private long lastTickMillis = Long.MAX_VALUE;
 
   ProgressSupervisor(
       MemberContext context, EntryLog log, Messenger messenger, PeerReports reports) {
@@ -72,11 +71,12 @@ final class ProgressSupervisor {
    * Runs once per heartbeat interval.
    *
    * @param isActive whether the member is in phase {@code ACTIVE}
+   * @param missedTicks see {@link PauseDetector}
    */
-  void runTick(RaftCore core, boolean isActive) {
+  void runTick(RaftCore core, boolean isActive, long missedTicks) {
     Membership membership = log.getLatestMembership();
     MemberHealth previousHealth = getHealth();
-    recordTickInterval(membership);
+    monitor.recordPauses(missedTicks, hasSteadyQuorum(membership));
     monitor.recordObservation(createObservation(core, membership));
     if (isActive && getHealth() != previousHealth) {
       LOG.info(
@@ -145,14 +145,9 @@ final class ProgressSupervisor {
     core.abandonLeader();
   }
 
-  private void recordTickInterval(Membership membership) {
-    long nowMillis = context.environment().getClock().getMonotonicMillis();
-    monitor.recordTickInterval(
-        Math.max(0, nowMillis - lastTickMillis) / context.getHeartbeatMillis(),
-        Quorums.isQuorum(
-            membership,
-            voter -> reports.hasRecentReport(voter, report -> !report.getIsStalling())));
-    lastTickMillis = nowMillis;
+  private boolean hasSteadyQuorum(Membership membership) {
+    return Quorums.isQuorum(
+        membership, voter -> reports.hasRecentReport(voter, report -> !report.getIsStalling()));
   }
 
   private Observation createObservation(RaftCore core, Membership membership) {

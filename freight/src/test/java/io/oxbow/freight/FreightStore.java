@@ -238,6 +238,19 @@ final class FreightStore {
     return applyEffects(execution);
   }
 
+  Catalog getCatalog() {
+    return catalog;
+  }
+
+  Write getLastWrite() {
+    return acceptedWrites.getLast();
+  }
+
+  /** Runs a write that only the commit group may create. */
+  Execution executeInternal(WriteRequest request) {
+    return applyWrite(Write.create(request, caller, Catalog.HEADQUARTERS, 0));
+  }
+
   /**
    * Registers the pack's indexes. Each is built in one step, so call it before creating pallets.
    */

@@ -58,6 +58,11 @@ abstract class BuiltInProcedure {
     return false;
   }
 
+  /** Returns whether the executor runs the record rules on the effects of {@link #execute}. */
+  boolean isSubjectToRules() {
+    return true;
+  }
+
   /** Throws {@code InvalidFieldException} for rules that the signature cannot express. */
   void checkArguments(Catalog catalog, Write write) {}
 
@@ -91,6 +96,9 @@ abstract class BuiltInProcedure {
               new RecordProcedures.Noop(),
               new PutRecords(),
               new OverrideOwner(),
+              new RevertProcedures.Announce(),
+              new RevertProcedures.Apply(),
+              new RevertProcedures.Cancel(),
               new ScheduledCalls.RunScheduled(),
               new DeviceBlocks.SetBlock("block_device", true),
               new DeviceBlocks.SetBlock("unblock_device", false),

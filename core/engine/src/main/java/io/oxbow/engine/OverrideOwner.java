@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  * that writes owned partitions. Each owner gets the write as an exception.
  */
 final class OverrideOwner extends BuiltInProcedure {
+  static final String NAME = "override_owner";
+
   OverrideOwner() {
-    super("override_owner", Role.ADMIN, "{\"procedure\": \"name\", \"args\": \"object\"}");
+    super(NAME, Role.ADMIN, "{\"procedure\": \"name\", \"args\": \"object\"}");
   }
 
   @Override
@@ -51,7 +53,7 @@ final class OverrideOwner extends BuiltInProcedure {
         "args.procedure", "must be a registered procedure or put_records");
   }
 
-  private static Execution addCauses(Catalog catalog, String principal, Execution execution) {
+  static Execution addCauses(Catalog catalog, String principal, Execution execution) {
     Map<String, ExceptionCause> causesByOwner = new TreeMap<>();
     for (int index = 0; index < execution.getEffectCount(); index++) {
       String partition = execution.getEffectKey(index).getPartition();

@@ -332,7 +332,9 @@ public final class WriteExecutor {
     } catch (MalformedDataException e) {
       throw procedure.changesCatalog() ? createMalformedError(e) : e;
     }
-    return RecordRules.applyRules(catalog, write, execution, transaction, reader);
+    return procedure.isSubjectToRules()
+        ? RecordRules.applyRules(catalog, write, execution, transaction, reader)
+        : execution;
   }
 
   private Execution runNestedCall(Catalog catalog, NestedCall call, RecordReader reader) {

@@ -275,7 +275,7 @@ public final class WriteValidator {
   }
 
   private static boolean isReserved(String name) {
-    return name.equals(Seal.MARKER_PROCEDURE) || name.equals(ScheduledCalls.RUN_PROCEDURE);
+    return name.startsWith("_") && BuiltInProcedure.find(name) != null;
   }
 
   private static WriteRefusedException createVersionClosed(String name, int version) {

@@ -3,6 +3,7 @@ package io.oxbow.commit;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.execution.ExecutionPipeline;
 import io.oxbow.commit.requests.CommitReads;
+import io.oxbow.commit.revert.RevertCommands;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.runtime.Environment;
 import io.oxbow.service.Refusal;
@@ -32,6 +33,7 @@ final class AdminCommands {
   private final ExecutionPipeline pipeline;
   private final CommitReads reads;
   private final ReplicatedLog log;
+  private final RevertCommands reverts;
   private final Executor backupLoop;
   private boolean backupRunning;
 
@@ -40,7 +42,9 @@ final class AdminCommands {
       Disk disk,
       ExecutionPipeline pipeline,
       CommitReads reads,
-      ReplicatedLog log) {
+      ReplicatedLog log,
+      RevertCommands reverts) {
+    this.reverts = reverts;
     this.environment = environment;
     this.disk = disk;
 
@@ -72,6 +76,9 @@ final class AdminCommands {
       case "backup" ->
           startBackup(values.getFirst(), values.size() > 1 ? values.get(1) : null, responder);
       case "replace-member" -> replaceMember(values.get(0), values.get(1), responder);
+      case RevertCommands.PLAN_COMMAND -> respondWhenDone(reverts.planRevert(arguments), responder);
+      case RevertCommands.APPLY_COMMAND ->
+          respondWhenDone(reverts.applyRevert(arguments), responder);
       case "found-witnesses" ->
           respondWhenDone(log.foundWitnesses().thenApply(_ -> Map.of()), responder);
       case "override-restart-rule" ->
@@ -82,7 +89,8 @@ final class AdminCommands {
                   ErrorCode.NOT_FOUND,
                   "unknown command "
                       + command
-                      + "; expected backup, found-witnesses, replace-member or override-restart-rule"));
+                      + "; expected backup, found-witnesses, plan-revert, apply-revert, replace-member or"
+                      + " override-restart-rule"));
     }
   }
 

@@ -18,6 +18,7 @@ import io.oxbow.commit.requests.CommitWrites;
 import io.oxbow.commit.requests.LogReads;
 import io.oxbow.commit.requests.ViewReads;
 import io.oxbow.commit.requests.WriteForwarder;
+import io.oxbow.commit.revert.RevertCommands;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.MemberReadiness;
@@ -195,7 +196,13 @@ public final class CommitNode implements NodeService {
     changes = new ChangeReads(environment, readers, viewReads, feed);
     logReads = new LogReads(environment, viewReads, state);
     archiver = Archiver.start(environment, nodeName, state, log, admission::isLeader);
-    adminCommands = new AdminCommands(environment, disk, pipeline, reads, log);
+    RevertCommands reverts =
+        new RevertCommands(
+            environment,
+            settings.requests(),
+            settings.pipeline(),
+            new RevertCommands.Components(disk, state, reads, forwarder, new RevertBases(state)));
+    adminCommands = new AdminCommands(environment, disk, pipeline, reads, log, reverts);
     new VerdictExpiry(environment, settings.retention(), state, readers, admission).start();
     new IndexBuilder(environment, state, readers, admission).start();
     recoveryReads = new RecoveryReads(environment.getMainLoop(), state, readers, reads, admission);

@@ -296,6 +296,7 @@ public final class SimulationRun {
     participants.add(new LargeRecordEditor(run, administrator));
     participants.add(new IndexAudit(run, administrator));
     participants.add(new ExpiringHolds(run));
+    participants.add(new RevertingAdmin(run));
     participants.add(new BindingWriter(run));
     participants.add(new QueueConsumer(run, administrator));
     if (simulation.getSeed() % 5 != 0) {

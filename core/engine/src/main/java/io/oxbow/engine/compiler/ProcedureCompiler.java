@@ -5,6 +5,8 @@ import dev.cel.common.types.CelType;
 import dev.cel.common.types.ListType;
 import dev.cel.common.types.MapType;
 import dev.cel.common.types.SimpleType;
+import io.oxbow.engine.procedure.HoldingScope;
+import io.oxbow.engine.procedure.InverseScope;
 import io.oxbow.engine.procedure.Parameter;
 import io.oxbow.engine.procedure.ParameterList;
 import io.oxbow.engine.procedure.Procedure;
@@ -76,6 +78,8 @@ public final class ProcedureCompiler {
         "description",
         "role",
         "rule",
+        InverseScope.FIELD,
+        HoldingScope.FIELD,
         "parameters",
         "preconditions",
         "choose",
@@ -99,6 +103,8 @@ public final class ProcedureCompiler {
     Procedure.parseStrings(definition, Procedure.REFUSE_RETRY);
     Procedure.parseStrings(definition, Procedure.OPTIONAL_INDEXES);
     RuleScope.parse(definition);
+    InverseScope.parse(definition);
+    HoldingScope.parse(definition);
     return new ProcedureCompiler(definition).compileProgram();
   }
 

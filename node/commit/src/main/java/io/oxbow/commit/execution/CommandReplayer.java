@@ -42,7 +42,6 @@ import org.jspecify.annotations.Nullable;
  * the logged one. The write log continues with them. One thread uses it, and every call blocks.
  */
 public final class CommandReplayer implements AutoCloseable {
-  private static final PipelineSettings SETTINGS = PipelineSettings.DEFAULTS;
   private static final long GENERATION_BYTES = 32 << 20;
 
   private final CommitState state;
@@ -56,7 +55,11 @@ public final class CommandReplayer implements AutoCloseable {
   private @Nullable Consumer<WriteImages> observer;
 
   public CommandReplayer(Disk disk) {
-    state = new CommitState(disk, SETTINGS, WriteLogSettings.DEFAULTS, Metrics.DISCARDING);
+    this(disk, PipelineSettings.DEFAULTS);
+  }
+
+  public CommandReplayer(Disk disk, PipelineSettings settings) {
+    state = new CommitState(disk, settings, WriteLogSettings.DEFAULTS, Metrics.DISCARDING);
     fetcher = new StoreFetcher(state, Runnable::run, 1);
     appliedIndex = state.getApplied().index();
   }

@@ -61,7 +61,7 @@ public final class WriteForwarder implements LeaderLink.Listener {
   }
 
   /** Submits the payload of a direct section, and calls back with a result for each write. */
-  void submitBatch(byte[] payload, int writeCount, Consumer<List<WriteResult>> onResults) {
+  public void submitBatch(byte[] payload, int writeCount, Consumer<List<WriteResult>> onResults) {
     if (pendingBytes >= settings.maxPendingWriteBytes()) {
       Refusal refusal =
           new Refusal(ErrorCode.OVERLOADED, pendingBytes + " bytes of writes await their verdicts");

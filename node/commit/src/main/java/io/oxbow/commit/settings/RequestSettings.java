@@ -12,21 +12,24 @@ import io.oxbow.runtime.Setting;
  * @param writeTimeoutMillis how long a write waits for its verdict
  * @param maxPendingReads reads that run or wait; more are refused
  * @param maxPendingWriteBytes writes that await their verdicts; more are refused
+ * @param maxRevertPlanBytes the memory of one plan of a revert; more writes take several plans
  */
 public record RequestSettings(
     @Setting("requests.token_wait_millis") int tokenWaitMillis,
     @Setting("requests.leader_wait_millis") int leaderWaitMillis,
     @Setting("requests.write_timeout_millis") int writeTimeoutMillis,
     @Setting("requests.max_pending_reads") int maxPendingReads,
-    @Setting("requests.max_pending_write_bytes") long maxPendingWriteBytes) {
+    @Setting("requests.max_pending_write_bytes") long maxPendingWriteBytes,
+    @Setting("requests.max_revert_plan_bytes") long maxRevertPlanBytes) {
 
   public static final RequestSettings DEFAULTS =
-      new RequestSettings(1_000, 3_000, 10_000, 10_000, 32 << 20);
+      new RequestSettings(1_000, 3_000, 10_000, 10_000, 32 << 20, 128 << 20);
 
   public RequestSettings {
     checkRange("requests.token_wait_millis", tokenWaitMillis, 0, 600_000);
     checkRange("requests.leader_wait_millis", leaderWaitMillis, 0, 600_000);
     checkRange("requests.write_timeout_millis", writeTimeoutMillis, leaderWaitMillis, 600_000);
+    checkRange("requests.max_revert_plan_bytes", maxRevertPlanBytes, 1, 1 << 30);
     checkRange("requests.max_pending_reads", maxPendingReads, 1, Integer.MAX_VALUE);
     checkRange("requests.max_pending_write_bytes", maxPendingWriteBytes, 1, Long.MAX_VALUE);
   }

@@ -3,6 +3,7 @@ package io.oxbow.server.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.api.ErrorCode;
+import io.oxbow.commit.revert.RevertCommands;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.DeviceBlocks;
 import io.oxbow.engine.value.Values;
@@ -143,6 +144,9 @@ final class OperatorEndpoints {
       Values.toJavaMap(RequestJson.readBody(exchange, Values::readJson))
           .forEach((name, value) -> arguments.compute(name, (_, _) -> value));
     }
+    arguments.put(
+        RevertCommands.ORIGIN_ARGUMENT,
+        new RevertCommands.Origin(exchange.getCaller(), api.topology().get().backupDirectory()));
     LOG.info("{} runs the admin command {}", exchange.getCaller().principal(), command);
     exchange.<Map<String, Object>>callService(
         responder -> commands.runAdminCommand(command, arguments, responder),

@@ -92,10 +92,11 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
     races.start();
     run.beginMeasurement();
     CoverageSampler coverage = new CoverageSampler(driver.getObserver());
+    RevertChecks reverts = new RevertChecks(run.getCluster(), new SplittableRandom(shape.seed()));
     Map<String, Long> faultCounts;
     try (coverage;
         var _ = new BacklogSampler(driver, residents)) {
-      faultCounts = injectFaults(run);
+      faultCounts = injectFaults(run, reverts);
     }
     Map<String, Long> deviceFaultCounts = devices.stop();
     Measurements measurements = run.endMeasurement();
@@ -104,6 +105,7 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
     devices.drainOutboxes();
     depots.finish(run.getReport());
     new FinalAudit(driver).awaitEmptyTails();
+    reverts.finish(run.getReport());
     devices.auditOpenWrites();
     races.auditOpenWrites();
 
@@ -121,7 +123,7 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
     report.putField("leader_changes", coverage.getLeaderChangeCount());
   }
 
-  private Map<String, Long> injectFaults(LocalRun run) {
+  private Map<String, Long> injectFaults(LocalRun run, RevertChecks reverts) {
     SplittableRandom random = new SplittableRandom(~load.shape().seed());
     long endMicros = WallClock.getMicros() + duration.toMillis() * 1_000;
     List<String> sites = new ArrayList<>(run.getCluster().getSiteNames());
@@ -164,6 +166,11 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
           new ClusterFaultInjector(run, load, ClusterNames.WITNESSES, random.split(), probe);
       tasks.add(() -> witnessInjector.injectFaults(Fault.WITNESS_FAULTS, endMicros));
     }
+    tasks.add(
+        () -> {
+          reverts.runCases(endMicros);
+          return List.of();
+        });
     Map<String, Long> counts = new TreeMap<>();
     for (List<Fault> faults : ParallelTasks.mapAll(tasks, Supplier::get)) {
       faults.forEach(fault -> counts.merge(fault.name().toLowerCase(Locale.ROOT), 1L, Long::sum));

@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
       ApplyTopologyCommand.class,
       RetireSiteCommand.class,
       GroupCommands.CreateGroup.class,
+      RevertCommand.class,
       GroupCommands.ReplaceMember.class,
       GroupCommands.FoundWitnesses.class,
       GroupCommands.OverrideRestartRule.class,

@@ -1,0 +1,241 @@
+package io.oxbow.commit.revert;
+
+import io.oxbow.commit.requests.WriteForwarder;
+import io.oxbow.commit.revert.PlannedRevert.Status;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.engine.Caller;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RevertRecords;
+import io.oxbow.engine.RevertStep;
+import io.oxbow.engine.RevertStep.Phase;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteRequest;
+import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.Environment;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+
+/**
+ * Commits a plan. It announces the reverts that need seals, and applies each revert, newest first,
+ * once its seals have ended and no newer write of its records waits. The commit group checks every
+ * write again, so an interrupted or concurrent run does no harm. Owned by the main loop.
+ */
+final class RevertRun {
+  private static final int MAX_BATCH_WRITES = 200;
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+  private static final long POLL_MILLIS = 200;
+
+  /** Outlasts an election. */
+  private static final long BATCH_TIMEOUT_MILLIS = 30_000;
+
+  private final Environment environment;
+  private final CommitState state;
+  private final Executor worker;
+  private final WriteForwarder forwarder;
+  private final List<PlannedRevert> reverts;
+  private final Caller caller;
+  private final String session;
+  private final CompletableFuture<Void> result = new CompletableFuture<>();
+  private long lastSequence;
+  private long deadlineMillis;
+
+  /** The round of each replica set whose seal has not ended. */
+  private Map<String, Long> awaitedRounds = Map.of();
+
+  RevertRun(
+      Environment environment,
+      CommitState state,
+      Executor worker,
+      WriteForwarder forwarder,
+      RevertPlan plan,
+      Caller caller) {
+    this.environment = environment;
+    this.state = state;
+    this.worker = worker;
+    this.forwarder = forwarder;
+    this.reverts = plan.reverts();
+    this.caller = caller;
+    session = "revert." + Long.toHexString(environment.getRandom().nextLong());
+  }
+
+  /** Reverts whose seals take longer than {@code waitMillis} end as waiting. */
+  CompletableFuture<Void> start(long waitMillis) {
+    List<PlannedRevert> announced =
+        selectReverts(revert -> revert.isPending() && !revert.awaitedSets.isEmpty());
+    submitWrites(
+        Phase.ANNOUNCE,
+        announced,
+        () -> {
+          deadlineMillis = environment.getClock().getMonotonicMillis() + waitMillis;
+          worker.execute(
+              () -> {
+                Map<String, Long> rounds = readRequestedRounds(announced);
+                environment.getMainLoop().execute(() -> applyReverts(rounds));
+              });
+        });
+    return result;
+  }
+
+  private Map<String, Long> readRequestedRounds(List<PlannedRevert> announced) {
+    Map<String, Long> rounds = new TreeMap<>();
+    return state.readView(
+        view -> {
+          for (PlannedRevert revert : announced) {
+            Map<String, Long> own = getStep(revert).records().readAwaitedRounds(view::readValue);
+            if (own != null) {
+              own.forEach((replicaSet, round) -> rounds.merge(replicaSet, round, Math::max));
+            }
+          }
+          return rounds;
+        });
+  }
+
+  private void applyReverts(Map<String, Long> rounds) {
+    awaitedRounds = rounds;
+    Set<RecordKey> blockedKeys = new HashSet<>();
+    List<PlannedRevert> applicable = new ArrayList<>();
+    for (PlannedRevert revert : selectReverts(PlannedRevert::isPending)) {
+      RevertStep step = getStep(revert);
+      revert.awaitedSets = step.replicaSets().stream().filter(rounds::containsKey).toList();
+      if (revert.awaitedSets.isEmpty() && Collections.disjoint(blockedKeys, step.keys())) {
+        applicable.add(revert);
+      } else {
+        revert.status = Status.WAITING;
+        blockedKeys.addAll(step.keys());
+      }
+    }
+    submitWrites(
+        Phase.APPLY,
+        applicable,
+        () ->
+            submitWrites(
+                Phase.CANCEL,
+                selectReverts(revert -> revert.isAnnounced && !revert.isPending()),
+                this::awaitSeals));
+  }
+
+  private void awaitSeals() {
+    if (awaitedRounds.isEmpty() || environment.getClock().getMonotonicMillis() >= deadlineMillis) {
+      result.complete(null);
+      return;
+    }
+    Map<String, Long> rounds = new TreeMap<>(awaitedRounds);
+    Runnable continueRun =
+        () -> {
+          if (rounds.size() < awaitedRounds.size()) {
+            applyReverts(rounds);
+          } else {
+            awaitSeals();
+          }
+        };
+    Runnable readSeals =
+        () -> {
+          removeEndedRounds(rounds);
+          environment.getMainLoop().execute(continueRun);
+        };
+    environment.getMainLoop().schedule(POLL_MILLIS, () -> worker.execute(readSeals));
+  }
+
+  private void removeEndedRounds(Map<String, Long> rounds) {
+    Catalog catalog = state.getApplied().catalog();
+    var _ =
+        state.readView(
+            view ->
+                rounds
+                    .entrySet()
+                    .removeIf(
+                        entry ->
+                            RevertRecords.isSealed(
+                                catalog, view::readValue, entry.getKey(), entry.getValue())));
+  }
+
+  private void submitWrites(Phase phase, List<PlannedRevert> remaining, Runnable onEnd) {
+    if (remaining.isEmpty()) {
+      onEnd.run();
+      return;
+    }
+    ByteWriter payload = new ByteWriter(4096);
+    long acknowledgedSequence = lastSequence;
+    long nowMillis = environment.getClock().getWallClockMillis();
+    int count = 0;
+    while (count < Math.min(MAX_BATCH_WRITES, remaining.size())
+        && payload.getLength() < MAX_BATCH_BYTES) {
+      WriteRequest request =
+          getStep(remaining.get(count++))
+              .createRequest(phase, session, ++lastSequence)
+              .withAcknowledgedSequence(acknowledgedSequence)
+              .withCsns(state.getApplied().csn(), 0);
+      payload.writeBytes(
+          Write.create(request, caller, Catalog.HEADQUARTERS, nowMillis).getEncoded());
+    }
+    List<PlannedRevert> next = remaining.subList(count, remaining.size());
+    submitBatch(
+        new Batch(phase, remaining.subList(0, count), payload.toByteArray()),
+        environment.getClock().getMonotonicMillis() + BATCH_TIMEOUT_MILLIS,
+        () -> submitWrites(phase, next, onEnd));
+  }
+
+  private record Batch(Phase phase, List<PlannedRevert> reverts, byte[] payload) {}
+
+  /** A retry has the same ids, so that a late copy cannot run after the writes that follow. */
+  private void submitBatch(Batch batch, long retryDeadlineMillis, Runnable onEnd) {
+    forwarder.submitBatch(
+        batch.payload(),
+        batch.reverts().size(),
+        results -> {
+          WriteResult failure =
+              results.stream().filter(Refusal.class::isInstance).findFirst().orElse(null);
+          if (!(failure instanceof Refusal refusal)) {
+            for (int index = 0; index < results.size(); index++) {
+              recordVerdict(
+                  batch.phase(), batch.reverts().get(index), (WriteStatus) results.get(index));
+            }
+            onEnd.run();
+          } else if (environment.getClock().getMonotonicMillis() < retryDeadlineMillis) {
+            environment
+                .getMainLoop()
+                .schedule(POLL_MILLIS, () -> submitBatch(batch, retryDeadlineMillis, onEnd));
+          } else {
+            result.completeExceptionally(
+                new RevertException(
+                    "the revert has stopped part-way (%s); run it again"
+                        .formatted(refusal.code().getCode())));
+          }
+        });
+  }
+
+  private static void recordVerdict(Phase phase, PlannedRevert revert, WriteStatus verdict) {
+    if (phase == Phase.CANCEL) {
+      revert.isAnnounced = false;
+    } else if (verdict.isRejected()) {
+      revert.recordRejection(Objects.requireNonNull(verdict.detail()));
+    } else if (phase == Phase.ANNOUNCE) {
+      revert.isAnnounced = true;
+    } else {
+      revert.isAnnounced = false;
+      revert.status = Status.REVERTED;
+      revert.revertCsn = verdict.csn();
+    }
+  }
+
+  private List<PlannedRevert> selectReverts(Predicate<PlannedRevert> filter) {
+    return reverts.stream().filter(filter).toList();
+  }
+
+  private static RevertStep getStep(PlannedRevert revert) {
+    return Objects.requireNonNull(revert.step);
+  }
+}

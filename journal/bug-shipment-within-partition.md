@@ -1,11 +1,11 @@
 # A shipment within one partition fails if its receipt commits first
 
-This bug is open.
-
 - **Found by** an independent tester (a model) of the clients.
 - **Symptom.** A cut site ships a pallet to its own partition, which another site shares. That site's receipt is rejected with `already_exists`. The shipment then commits, and waits with the title until the pallet is scanned again.
 - **Cause.** Until the shipment commits, the partition has the pallet.
-- **Why it is open.** The early receipt has the same arguments and finds the same records as a mistaken scan of a pallet that never left, which must get `already_exists`. So no rule can accept only the first.
-  Refusing such shipments would not make them work in either order, and would break the programs that commit them in the right one. `move_pallet` moves a pallet within a partition in one write.
+- **Fix.** The early receipt has the same arguments and finds the same records as a mistaken scan, so no rule can reject only the second. Both are now `merged`, and change no pallet: they wait in `pending_receipt/ID`, and the matching shipment completes the move.
+  A scan at the pallet's own location, which is what a repeated scan is, still gets `already_exists`.
+- **Rejected.** In the `handover/` record, mistaken scans would fill its 16 entries, and one could take the title of a later shipment from another partition.
+- **Limit.** Until the shipment commits, the pallet is at its old location. If the receipt names that very location, it is rejected as a repetition, and must be scanned again after the shipment.
 - **Why the checks missed it.** The workload has such shipments, but the checker's model rejects the receipt too.
-- **Test.** `HandoverTest.receiptCanPrecedeAShipmentWithinOnePartition`, an expected failure.
+- **Test.** `HandoverTest.receiptCanPrecedeAShipmentWithinOnePartition` and `mistakenReceiptMatchesNoShipmentToAnotherPartition`.

@@ -110,3 +110,7 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 | The expected failure in `ScheduledCallTest` | It checks that the pick is rejected and listed | [No design passes the former check](bug-expiry-after-disk-rollback.md) |
 | `ReadTokenTest.suspendedWriteThatArrivesLateHidesNoFollowerFromItsReader` | The follower has an empty token, and not one with earlier writes | A follower of tentative writes is now suspended from the start, so no reader would see it |
 | `WriteApiTest`, `ReadApiTest`, `VerdictStreamTest` | Their expected replies have `content_hash` | It is a new field |
+| `HandoverTest.receiptCanPrecedeAShipmentWithinOnePartition`, and the checker's `HandoverModel` | The early receipt is `merged`; the expected failure had asked for `applied` | It changes no pallet until its shipment commits, which a scanner must be able to tell |
+| `ImportedPalletTest` | A location of 1.5 gives `invalid_record`, not `evaluation_error` | The rule tests any type with `is_name` |
+| `ExpiryRightsTest`'s order of an unknown partition | It is imported with `allow_unknown_partition` | The rule rejects it otherwise |
+| The freight pack's `UpgradeTest` | It finalizes the upgrade before it registers the pack, and requires each registration to commit | The pack has program format 6 |

@@ -23,7 +23,9 @@ The counts of the rejected options follow from their rules; only the first and t
 
 - **The true order runs first.** My first design always put the predicted records first. That defeats a check such as "no earlier job is waiting", and changes a procedure that takes the last record of
   a list even without a conflict. Now the preference applies only after an execution has succeeded with an unpredicted record. It reorders a range and never hides or invents a record, so tests of emptiness and counts stay right.
-- **What counts as selected** is inferred from the effects, since values have no provenance in the frame. If the inference misses, the call selects again, and its verdict says that it changed. `choose` is the exact form.
+- **A third run hides the other records.** A tester's best-fit and last-in-first-out procedures rank the records themselves, so one added record got 20 of 20 calls rejected. Hiding can falsify a stored count, so that run counts only if
+  it has as many effects as the run on the true range, and every new value in their common records comes from the selected one. A procedure that fails this test still has its calls rejected, and needs `choose`.
+- **What counts as selected** is inferred from the effects, since values have no provenance in the frame. My first rule, a changed key that ends with the id, missed `use/ID/DATE` and `label/BARCODE`. If the inference misses, the call selects again, and its verdict says that it changed. `choose` is the exact form.
 - **A call on a whole range selects nothing**, so it takes new records. The last pallet of a range looks the same, so a range in which no predicted record remains counts as lost.
 - **The write's version enables the default, not the program's.** Procedures that are already registered get it when the upgrade is finalized. Calls that were accepted before have no stored choice, and run as they did.
 - **The choice is not an observation.** It is stored only with a predicted success, and a supervisor's retry makes a new one.

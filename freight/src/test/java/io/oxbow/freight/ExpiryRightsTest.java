@@ -56,7 +56,10 @@ class ExpiryRightsTest {
     store
         .connectCaller("site", Role.ADMIN)
         .assertApplied(
-            "put_records", "'records':{'reservation/r':{'holder_site':'site'," + order + "}}");
+            "put_records",
+            "'allow_unknown_partition':true,'records':{'reservation/r':{'holder_site':'site',"
+                + order
+                + "}}");
     changeCatalog("remove_site", Map.of("site", "site"));
 
     assertThat(store.runScheduledCalls())

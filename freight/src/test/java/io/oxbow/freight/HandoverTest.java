@@ -10,7 +10,6 @@ import io.oxbow.engine.Role;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.value.Values;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -180,12 +179,23 @@ class HandoverTest {
 
   @Test
   void receiptCanPrecedeAShipmentWithinOnePartition() throws Exception {
-    String verdict = receivePallet("a", "s1");
+    assertThat(receivePallet("a", "s1")).isEqualTo("MERGED");
     assertThat(shipPallet("a", "s1", "a")).isEqualTo("APPLIED");
 
-    assertThat(verdict).isIn("APPLIED", "already_exists");
-    ExpectedFailure.expectFailure(
-        "shipment-within-partition", () -> assertThat(verdict).isEqualTo("APPLIED"));
+    assertThat(listKeys("a")).containsExactly("pallet/P");
+    // A second scan finds the pallet at the location of the first.
+    assertThat(receivePallet("a", "s1")).isEqualTo("already_exists");
+    assertThat(claimPallet("a")).isEqualTo("APPLIED");
+  }
+
+  @Test
+  void mistakenReceiptMatchesNoShipmentToAnotherPartition() throws Exception {
+    assertThat(receivePallet("a", "s1")).isEqualTo("MERGED");
+    assertThat(shipPallet("a", "s1", "b")).isEqualTo("APPLIED");
+
+    assertThat(listKeys("a")).containsExactly("moved_pallet/P");
+    assertThat(receivePallet("b", "s1")).isEqualTo("APPLIED");
+    assertThat(claimPallet("b")).isEqualTo("APPLIED");
   }
 
   @Test

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.ScheduledCalls;
 import io.oxbow.engine.value.Values;
-import io.oxbow.testkit.ExpectedFailure;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -135,12 +135,39 @@ class ImportRuleTest {
 
   @Test
   void importedOrderLineNeedsAKnownPartition() throws Exception {
-    ExpectedFailure.expectFailure(
-        "imported-order-line-unknown-partition",
-        () ->
-            assertImport(
-                "'reservation/r':{'lines':[{'partition':'regoin','sku':'A','quantity':2}]}",
-                "invalid_record"));
+    String order = "'reservation/r':{'lines':[{'partition':'%s','sku':'A','quantity':2}]}";
+    assertImport(order.formatted("regoin"), "invalid_record");
+    assertImport(order.formatted("region"), "APPLIED");
+  }
+
+  @Test
+  void headquartersUsesOnlyPartitionsThatExist() throws Exception {
+    FreightStore headquarters = store.connectCaller("hq", Role.ADMIN);
+    store.putRecord(
+        "site", "reservation/r", "{'lines':[{'partition':'own','sku':'A','quantity':2}]}");
+    String receipt = "'partition':'own','sku':'A','quantity':1";
+    headquarters.assertRejected("receive_stock", receipt, "invalid", "{'field':'partition'}");
+    headquarters.assertRejected(
+        "release_stock", "'reservation_id':'r'", "invalid", "{'field':'partition'}");
+    assertThat(
+            FreightStore.formatVerdict(
+                headquarters.importRecords("own", Map.of("k", Map.of()), true)))
+        .isEqualTo("invalid");
+
+    headquarters.assertApplied(
+        "put_records",
+        "'partition':'own','records':{'stock/B':{'available':1}},'allow_unknown_partition':true");
+    headquarters.assertApplied("receive_stock", receipt);
+    headquarters.assertApplied("release_stock", "'reservation_id':'r'");
+  }
+
+  @Test
+  void importedNamesAreOnesThatAProcedureAccepts() throws Exception {
+    for (String name : List.of("''", "'Ann\\t'", "'" + "x".repeat(129) + "'")) {
+      assertImport("'pallet/P':{'location':'A','holder':" + name + "}", "invalid_record");
+      assertImport("'pallet/P':{'location':" + name + "}", "invalid_record");
+      assertImport("'reservation/r':{'quantity':1,'sku':" + name + "}", "invalid_record");
+    }
   }
 
   @Test

@@ -28,7 +28,7 @@ class ImportedPalletTest {
         "'holder':7|invalid_record",
         "'holder':false|invalid_record",
         "'location':12|invalid_record",
-        "'location':1.5|evaluation_error"
+        "'location':1.5|invalid_record"
       })
   void unusableFieldIsRejectedUnlessItIsAlreadyStored(String fields, String expected)
       throws Exception {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.value.Values;
-import io.oxbow.testkit.ExpectedFailure;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -86,11 +85,23 @@ class LargeDockDayTest {
 
   @Test
   void bookingsOfAFullDayWithTheLongestIdsCanBeDeletedInOneWrite() throws Exception {
-    String verdict = deleteBookingsOfADay(1440, 128);
+    assertThat(deleteBookingsOfADay(1440, 128)).isEqualTo("APPLIED");
+    assertThat(store.scanRecords("site", "")).isEmpty();
+  }
 
-    assertThat(verdict).isIn("APPLIED", "limit_exceeded");
-    ExpectedFailure.expectFailure(
-        "docks-exceed-write-limits", () -> assertThat(verdict).isEqualTo("APPLIED"));
+  @Test
+  void deletionOfHalfADayKeepsTheOtherEntries() throws Exception {
+    List<Entry> entries = createDay("a", 1440, 128, 0);
+    entries.forEach(this::storeBooking);
+    assertThat(importDay(store, entries)).isEqualTo("APPLIED");
+    Map<String, Object> deletions = new HashMap<>();
+    entries.subList(0, 720).forEach(entry -> deletions.put("booking/" + entry.id(), null));
+
+    assertThat(FreightStore.formatVerdict(store.importRecords("site", deletions, false)))
+        .isEqualTo("APPLIED");
+    assertThat(store.scanRecords("site", "dock/").values())
+        .singleElement()
+        .satisfies(day -> assertThat((List<?>) day.get("bookings")).hasSize(720));
   }
 
   private String deleteBookingsOfADay(int bookingCount, int idLength) throws Exception {

@@ -123,9 +123,7 @@ class UpgradeTest {
     site.assertApplied("reschedule_booking", "'booking_id':'b','dock':'E'," + INTERVAL);
     site.assertApplied("cancel_booking", "'booking_id':'b'");
     site.deferCall("receive_stock", "'sku':'A','quantity':4");
-    for (WriteRequest request : FreightPack.getRegistrationRequests()) {
-      fleet.executeRequest(request);
-    }
+    upgradeFleet(fleet);
     assertThat(fleet.commitWrites(site)).hasSize(7).containsOnly("APPLIED");
     assertThat(fleet.getRecord("site", "reservation/r"))
         .containsEntry("quantity", 1L)
@@ -138,9 +136,7 @@ class UpgradeTest {
   @Test
   void oldPickIsRejectedOnlyIfItsNodeSawTheExpiry() throws Exception {
     cut.assertApplied("pick_stock", "'reservation_id':'r'");
-    for (WriteRequest request : FreightPack.getRegistrationRequests()) {
-      headquarters.executeRequest(request);
-    }
+    upgradeFleet(headquarters);
     headquarters.executeRequest(
         WriteRequest.createCall(
             "setup", 1, "open_procedure_version", Map.of("name", "pick_stock", "version", 1)));
@@ -227,17 +223,17 @@ class UpgradeTest {
   }
 
   /** Returns a scanner at a site that knows the new pack. */
-  private void finalizeUpgrade() throws Exception {
-    headquarters.executeRequest(
+  private static void upgradeFleet(FreightStore admin) throws Exception {
+    admin.executeRequest(
         WriteRequest.createCall(
             "upgrade", 1, FeatureVersion.FINALIZE_PROCEDURE, Map.of("feature_version", 2)));
+    for (WriteRequest request : FreightPack.getRegistrationRequests()) {
+      assertThat(admin.executeRequest(request).isSuccess()).isTrue();
+    }
   }
 
   private FreightStore registerPack() throws Exception {
-    finalizeUpgrade();
-    for (WriteRequest request : FreightPack.getRegistrationRequests()) {
-      assertThat(headquarters.executeRequest(request).isSuccess()).isTrue();
-    }
+    upgradeFleet(headquarters);
     return headquarters.connectCaller("site", Role.SCANNER);
   }
 }

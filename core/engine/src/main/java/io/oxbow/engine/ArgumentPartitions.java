@@ -72,6 +72,16 @@ public final class ArgumentPartitions implements RecordAccess {
     throw createAccessError();
   }
 
+  @Override
+  public boolean isPartition(int value) {
+    throw createAccessError();
+  }
+
+  @Override
+  public boolean wasDeleted(int partition, int key) {
+    throw createAccessError();
+  }
+
   private static AbortException createAccessError() {
     return new AbortException(Execution.FORBIDDEN, "a precondition must not access records");
   }

@@ -216,6 +216,11 @@ public final class Catalog {
     return partitions.contains(partition);
   }
 
+  /** Returns whether {@code partition} is no site's, in a fleet that has sites to compare with. */
+  public boolean lacksPartition(String partition) {
+    return !partitions.isEmpty() && !partitions.contains(partition);
+  }
+
   /** Returns the revision from which a topology file must have been edited; 0 before the first. */
   public long getTopologyRevision() {
     return records.topology.revision();

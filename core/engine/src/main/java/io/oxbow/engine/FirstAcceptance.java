@@ -7,6 +7,9 @@ import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.Base64;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,7 +105,8 @@ public record FirstAcceptance(
   /**
    * Returns {@code copy}, a write that has just been created, with these facts. The site counts
    * only if {@code caller} could have sent the write there, or for a retry, whose site is read from
-   * its stored original. The values count only for their version.
+   * its stored original. The values count only for a version that observes and chooses as theirs
+   * does.
    */
   public Write applyTo(Write copy, Catalog catalog, Caller caller) {
     boolean isSiteValid =
@@ -110,12 +114,25 @@ public record FirstAcceptance(
     Write marked = copy.withFirstCopy(isSiteValid ? site : copy.getSite(), wasDeferred);
     AcceptanceKey key = catalog.getAcceptanceKey();
     marked = key == null || proof == null ? marked : key.applyProof(marked, proof);
-    if (procedureVersion != copy.getProcedureVersion()) {
+    if (procedureVersion != copy.getProcedureVersion() && !hasSameInputs(catalog, copy)) {
       return marked;
     }
     marked = observed == null ? marked : marked.withObserved(observed);
     return choice == null || !copy.hasFeature(WriteFeature.CHOICES)
         ? marked
         : marked.withExtension(WriteExtension.CHOICE, choice);
+  }
+
+  private boolean hasSameInputs(Catalog catalog, Write copy) {
+    ProcedureRecord called = catalog.getProcedure(copy);
+    ProcedureRecord first =
+        procedureVersion < 1 ? null : catalog.getProcedure(copy.getProcedure(), procedureVersion);
+    if (called == null || first == null) {
+      return false;
+    }
+    Map<String, ?> calledFields = Values.toJavaMap(called.definition());
+    Map<String, ?> firstFields = Values.toJavaMap(first.definition());
+    return Stream.of("observe", "choose")
+        .allMatch(name -> Objects.equals(calledFields.get(name), firstFields.get(name)));
   }
 }

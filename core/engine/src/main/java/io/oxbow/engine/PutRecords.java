@@ -51,6 +51,10 @@ public final class PutRecords extends BuiltInProcedure {
         """);
   }
 
+  static boolean allowsUnknownPartition(Write write) {
+    return Arguments.decode(write).allowUnknownPartition();
+  }
+
   /** Returns what {@code expected_digests} must name for a record with this canonical value. */
   public static String computeDigest(byte[] value) {
     return HexFormat.of().toHexDigits(ByteHashing.computeHash(value, 0, value.length));

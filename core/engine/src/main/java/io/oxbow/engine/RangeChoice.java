@@ -2,19 +2,13 @@ package io.oxbow.engine;
 
 import io.oxbow.engine.expression.AbortException;
 import io.oxbow.engine.expression.ExecutionLimits;
-import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
-import java.util.Collection;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.SequencedSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,36 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 record RangeChoice(SequencedSet<RecordKey> keys, boolean isExhaustive) {
   static final String UNAVAILABLE = "choice_unavailable";
-
-  /**
-   * Returns the choice of the successful {@code execution}. It has each record that the write
-   * changes, or whose id ends a changed key, as in {@code hold/ID}. If there is none, it has those
-   * whose id or key is in the result.
-   *
-   * @param idsByKey the records that the range reads returned
-   * @param isTruncated whether a range read reached its limit
-   */
-  static RangeChoice fromExecution(
-      Execution execution, SequencedMap<RecordKey, String> idsByKey, boolean isTruncated) {
-    Set<RecordKey> changedKeys = new HashSet<>();
-    Set<String> names = new HashSet<>();
-    for (int index = 0; index < execution.getEffectCount(); index++) {
-      changedKeys.add(execution.getEffectKey(index));
-      String key = execution.getEffectKey(index).getKey();
-      if (!idsByKey.containsKey(execution.getEffectKey(index))) {
-        names.add(key.substring(key.indexOf('/') + 1));
-        names.add(key.substring(key.lastIndexOf('/') + 1));
-      }
-    }
-    SequencedSet<RecordKey> keys = selectKeys(idsByKey, changedKeys, names);
-    byte[] result = execution.getResult();
-    if (keys.isEmpty() && result != null && !changedKeys.isEmpty()) {
-      names.clear();
-      collectStrings(Values.toJava(result), names);
-      keys = selectKeys(idsByKey, changedKeys, names);
-    }
-    return new RangeChoice(keys, !isTruncated && keys.size() == idsByKey.size());
-  }
 
   /** Decodes a write's untrusted extension, or throws {@link AbortException}. */
   static RangeChoice decode(byte[] encoded) {
@@ -106,28 +70,5 @@ record RangeChoice(SequencedSet<RecordKey> keys, boolean isExhaustive) {
         "the call had selected %s in %s, which is no longer available to it"
             .formatted(lostKey.getKey(), lostKey.getPartition()),
         Map.of("partition", lostKey.getPartition(), "key", lostKey.getKey()));
-  }
-
-  private static SequencedSet<RecordKey> selectKeys(
-      SequencedMap<RecordKey, String> idsByKey, Set<RecordKey> changedKeys, Set<String> names) {
-    SequencedSet<RecordKey> keys = new LinkedHashSet<>();
-    idsByKey.forEach(
-        (key, id) -> {
-          if (changedKeys.contains(key) || names.contains(id) || names.contains(key.getKey())) {
-            keys.add(key);
-          }
-        });
-    return keys;
-  }
-
-  private static void collectStrings(@Nullable Object value, Set<String> strings) {
-    if (value instanceof String text) {
-      strings.add(text);
-    }
-    Collection<?> elements =
-        value instanceof Map<?, ?> map
-            ? map.values()
-            : value instanceof List<?> list ? list : List.of();
-    elements.forEach(element -> collectStrings(element, strings));
   }
 }

@@ -8,12 +8,11 @@ import io.oxbow.engine.expression.RecordAccess;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.Values;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RangeReads {
   /** About the time of a seek. */
-  private static final int STEPS_PER_RANGE_READ = 512;
+  static final int STEPS_PER_RANGE_READ = 512;
 
   private static final byte[] ID = Values.fromJava("id");
   private static final byte[] KEY = Values.fromJava("key");
@@ -35,10 +34,10 @@ final class RangeReads {
   private final RecordAccess records;
   private final WriteContext context;
 
-  /** The records that the range reads have returned, apart from those of an observation. */
-  private final SequencedMap<RecordKey, String> returnedIdsByKey = new LinkedHashMap<>();
+  /** Leaves out the records that an observation has read. */
+  private final RangeCandidates candidates;
 
-  private boolean isTruncated;
+  private boolean hidesOtherRecords;
   private @Nullable RangeChoice preferredChoice;
 
   /** Created on first use, since it has a {@link Transaction} of its own. */
@@ -48,29 +47,25 @@ final class RangeReads {
     this.frame = frame;
     this.records = records;
     this.context = context;
+    candidates = new RangeCandidates(frame);
   }
 
   void reset() {
-    if (!returnedIdsByKey.isEmpty()) {
-      returnedIdsByKey.clear();
-    }
-    isTruncated = false;
+    candidates.reset();
     preferredChoice = null;
   }
 
-  /**
-   * Until the next reset, each range read lists the records of {@code choice} first, if they are in
-   * its range. The reader must return whole records.
-   */
-  void preferChoice(RangeChoice choice) {
-    preferredChoice = choice;
+  RangeCandidates getCandidates() {
+    return candidates;
   }
 
-  /** Returns what {@code execution}, the current one, selected, or null if it had no candidate. */
-  @Nullable RangeChoice findChoice(Execution execution) {
-    return returnedIdsByKey.isEmpty() || execution.getOutcome() == Outcome.CONFLICT
-        ? null
-        : RangeChoice.fromExecution(execution, returnedIdsByKey, isTruncated);
+  /**
+   * Until the next reset, a range that has records of {@code choice} lists those first, and with
+   * {@code hidesOthers} no other. The reader must return whole records.
+   */
+  void preferChoice(RangeChoice choice, boolean hidesOthers) {
+    preferredChoice = choice;
+    hidesOtherRecords = hidesOthers;
   }
 
   int scanRecords(RecordReader reader, int partition, int prefix, int limit) {
@@ -154,19 +149,25 @@ final class RangeReads {
       int limit,
       BiPredicate<RecordKey, Integer> isInRange) {
     SequencedSet<RecordKey> orderedKeys = listPreferredKeys(partition, prefix, isInRange);
-    orderedKeys.addAll(firstKeys);
+    if (orderedKeys.isEmpty() || !hidesOtherRecords) {
+      orderedKeys.addAll(firstKeys);
+    }
     List<RecordKey> keys = orderedKeys.stream().limit(frame.getInt(limit)).toList();
     int prefixLength = prefix.getKeyBytes().length;
-    if (!context.isObserving()) {
-      int idStart = prefix.getKey().length();
-      keys.forEach(key -> returnedIdsByKey.putIfAbsent(key, key.getKey().substring(idStart)));
-      isTruncated |= keys.size() == frame.getInt(limit);
+    if (!context.isObserving() && keys.size() == frame.getInt(limit)) {
+      candidates.markTruncated();
     }
     int listBase = frame.getStackSize();
     for (RecordKey key : keys) {
       byte[] keyBytes = key.getKeyBytes();
       int keyString = frame.appendString(keyBytes);
       int value = records.read(partition, keyString);
+      if (!context.isObserving()) {
+        String id =
+            new String(
+                keyBytes, prefixLength, keyBytes.length - prefixLength, StandardCharsets.UTF_8);
+        candidates.addRecord(key, id, value);
+      }
       int mapBase = frame.getStackSize();
       pushField(ID, frame.appendString(keyBytes, prefixLength, keyBytes.length));
       pushField(KEY, keyString);

@@ -135,6 +135,13 @@ final class RecordRules implements RecordReader {
     return reader.holdsPartition(key);
   }
 
+  /**
+   * Returns whether the record existed before the write, and the write or a rule has deleted it.
+   */
+  boolean wasDeleted(RecordKey key) {
+    return effects.containsKey(key) && effects.get(key) == null && readPrevious(key) != null;
+  }
+
   private byte[] createArguments(RuleScope scope, RecordKey key) {
     Map<String, byte[]> arguments = new HashMap<>();
     for (String name : scope.parameters()) {

@@ -16,8 +16,10 @@ import io.oxbow.engine.value.RecordHead;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +79,12 @@ final class Transaction implements RecordAccess {
   private Catalog catalog = Catalog.EMPTY;
   private RecordReader reader = _ -> null;
 
+  /** The state before the write, which {@link #reader} is not while a record rule runs. */
+  private RecordReader baseReader = _ -> null;
+
+  /** The partitions outside the catalog that this write has found to exist. */
+  private final Set<String> unlistedPartitions = new HashSet<>();
+
   /** Null at headquarters, which may read every partition. */
   private @Nullable SiteRecord site;
 
@@ -122,6 +130,8 @@ final class Transaction implements RecordAccess {
     catalog = currentCatalog;
     ownedPartitions = catalog.getOwners().getAllPartitions();
     site = acceptingSite;
+    baseReader = recordReader;
+    unlistedPartitions.clear();
     restart(recordReader);
   }
 
@@ -293,9 +303,7 @@ final class Transaction implements RecordAccess {
       throw AbortException.createLimitExceeded("range read count", ExecutionLimits.MAX_RANGE_READS);
     }
     RecordKey partitionKey = RecordKey.of(frame.getString(partition), "");
-    if (!reader.holdsPartition(partitionKey)) {
-      throw new DeferredException();
-    }
+    checkAvailable(partitionKey);
     (context.isObserving() ? observedRangePartitions : rangePartitions).add(partitionKey);
     // The reader and the index entries show the state before the write.
     for (int index = 0; index < entryCount; index++) {
@@ -445,6 +453,53 @@ final class Transaction implements RecordAccess {
     }
   }
 
+  /** A site's rights name only partitions that exist, so only headquarters can mistype one. */
+  private void checkAvailable(RecordKey key) {
+    if (!reader.holdsPartition(key)) {
+      throw new DeferredException();
+    }
+    if (site == null
+        && context.hasFeature(WriteFeature.KNOWN_PARTITIONS)
+        && !hasPartition(key.getPartition())) {
+      throw PartitionNames.createUnknownError("partition", key.getPartition());
+    }
+  }
+
+  @Override
+  public boolean isPartition(int value) {
+    frame.checkComplete(value);
+    return Encoding.isString(frame.getTag(value))
+        && PartitionNames.isValid(
+            frame.getBytes(), frame.getContentStart(value), frame.getEnd(value))
+        && hasPartition(frame.getString(value));
+  }
+
+  /** A partition of no site exists while it has a record, which an admin's import must create. */
+  private boolean hasPartition(String name) {
+    if (!catalog.lacksPartition(name) || unlistedPartitions.contains(name)) {
+      return true;
+    }
+    frame.chargeSteps(RangeReads.STEPS_PER_RANGE_READ);
+    RecordKey start = RecordKey.of(name, "");
+    boolean exists =
+        context.allowsUnknownPartitions()
+            || (site == null
+                && !baseReader
+                    .listKeys(start, SplitRecords.createHiddenStartKey(name), 1)
+                    .isEmpty());
+    if (exists) {
+      unlistedPartitions.add(name);
+    }
+    return exists;
+  }
+
+  @Override
+  public boolean wasDeleted(int partition, int key) {
+    checkAccess(partition, false);
+    frame.chargeSteps(MAX_SEARCHED_ENTRIES);
+    return reader instanceof RecordRules rules && rules.wasDeleted(createRecordKey(partition, key));
+  }
+
   private boolean containsPartition(PartitionSet partitions, int partition) {
     return partitions.contains(
         frame.getBytes(), frame.getContentStart(partition), frame.getEnd(partition));
@@ -475,8 +530,8 @@ final class Transaction implements RecordAccess {
 
   private Entry addEntry(int partition, int key) {
     RecordKey recordKey = createRecordKey(partition, key);
-    if (partition != heldPartition && !reader.holdsPartition(recordKey)) {
-      throw new DeferredException();
+    if (partition != heldPartition) {
+      checkAvailable(recordKey);
     }
     heldPartition = partition;
     int maxCount = hashesEntries ? ExecutionLimits.MAX_USED_RECORDS : ExecutionLimits.MAX_RECORDS;

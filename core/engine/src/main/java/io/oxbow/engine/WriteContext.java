@@ -113,6 +113,12 @@ final class WriteContext implements WriteAccess {
             reader);
   }
 
+  /** Returns whether an admin has asked for the write to create the partitions that it names. */
+  boolean allowsUnknownPartitions() {
+    return BuiltInProcedure.find(getWrite()) instanceof PutRecords
+        && PutRecords.allowsUnknownPartition(getWrite());
+  }
+
   boolean hasFeature(WriteFeature feature) {
     return write != null && write.hasFeature(feature);
   }

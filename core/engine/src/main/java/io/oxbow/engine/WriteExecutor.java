@@ -2,6 +2,7 @@ package io.oxbow.engine;
 
 import io.oxbow.engine.expression.AbortException;
 import io.oxbow.engine.expression.BodyRequiredException;
+import io.oxbow.engine.expression.EvaluationException;
 import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.InvalidFieldException;
@@ -279,14 +280,16 @@ public final class WriteExecutor {
 
   /**
    * Returns {@code execution}, unless it selects a record that the prediction did not. The call
-   * then runs again with the predicted records first in its range reads, and is rejected if that
-   * does not help. So a check that fails on the true order still rejects the write.
+   * then runs again with the predicted records first in their ranges, and then, for a procedure
+   * that ranks records itself, with no others. It is rejected if neither helps. So a check that
+   * fails on the true range still rejects the write.
    */
   private Execution keepRangeChoice(
       Catalog catalog, Write write, Procedure procedure, Execution execution, RecordReader reader) {
     byte[] stored = write.findExtension(WriteExtension.CHOICE);
-    RangeReads rangeReads = transaction.getRangeReads();
-    RangeChoice choice = stored == null && isCommitGroup ? null : rangeReads.findChoice(execution);
+    RangeCandidates candidates = transaction.getRangeReads().getCandidates();
+    RangeChoice choice =
+        stored == null && isCommitGroup ? null : candidates.findChoice(write, execution);
     if (choice == null) {
       return execution;
     }
@@ -298,17 +301,32 @@ public final class WriteExecutor {
     if (predicted.allows(choice)) {
       return execution;
     }
+    rows.checkNoHeadReturned();
     rows.enableJoins();
-    context.reset(catalog, write);
-    transaction.restart(reader);
-    rangeReads.preferChoice(predicted);
-    bindArguments(procedure, write);
-    Execution repeated = transaction.runProcedure(procedure);
-    RangeChoice repeatedChoice = rangeReads.findChoice(repeated);
-    if (repeatedChoice == null || repeatedChoice.keys().isEmpty()) {
-      return predicted.createRejection(choice);
+    for (boolean hidesOthers : new boolean[] {false, true}) {
+      context.reset(catalog, write);
+      transaction.restart(reader);
+      transaction.getRangeReads().preferChoice(predicted, hidesOthers);
+      Execution repeated = tryRunProcedure(procedure, write);
+      RangeChoice kept = candidates.findChoice(write, repeated);
+      if (kept != null
+          && !kept.keys().isEmpty()
+          && predicted.allows(kept)
+          && (!hidesOthers || candidates.differsOnlyByChoice(repeated, kept, execution))) {
+        return repeated;
+      }
+      choice = kept == null || hidesOthers ? choice : kept;
     }
-    return predicted.allows(repeatedChoice) ? repeated : predicted.createRejection(repeatedChoice);
+    return predicted.createRejection(choice);
+  }
+
+  private Execution tryRunProcedure(Procedure procedure, Write write) {
+    bindArguments(procedure, write);
+    try {
+      return transaction.runProcedure(procedure);
+    } catch (EvaluationException e) {
+      return createConflict(e.getCode(), Objects.requireNonNull(e.getMessage()));
+    }
   }
 
   private Execution executeBuiltIn(Catalog catalog, Write write, RecordReader reader) {

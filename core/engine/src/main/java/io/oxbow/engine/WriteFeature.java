@@ -36,6 +36,8 @@ public enum WriteFeature {
   CHOICES(5),
   /** The verdict keeps the prediction if it differs. */
   RESULT_CHANGES(5),
+  /** A write of headquarters uses only partitions that exist. */
+  KNOWN_PARTITIONS(5),
   /** An evaluation error names its statement and its record. */
   ERROR_LOCATIONS(5),
   /** A change of the catalog must leave every procedure the indexes and calls that it names. */

@@ -58,11 +58,29 @@ final class ChoiceTest {
         `update`: [{`let`: {`id`: `jobs.filter(job, !(job.id in given))[0].id`}},
                    {`put`: {`partition`: `'a'`, `key`: `'given'`, `value`: {`ids`: `given + [id]`}}}, {`result`: `id`}]
         """,
+        createMarkingBody("'use/' + ROW.id + '/2027-03-01'"),
+        createMarkingBody("'label-' + ROW.value.barcode"),
+        """
+        `let`: {`rows`: `scan('a', 'job/', 100)`},
+        `update`: [{`let`: {`best`: `rows.filter(row, rows.all(other, row.id <= other.id))[0]`}},
+                   {`delete`: {`partition`: `'a'`, `key`: `best.key`}},
+                   {`put`: {`partition`: `'a'`, `key`: `'last'`, `value`: {`barcode`: `best.value.barcode`}}},
+                   {`result`: `best.id`}]
+        """,
         """
         `check`: false,
         `merge`: [{`for`: `job`, `in`: `scan('a', 'job/', 2)`,
                    `update`: [{`delete`: {`partition`: `'a'`, `key`: `job.key`}}, {`result`: `job.id`}]}]
         """);
+  }
+
+  /** The result names no record, so only {@code markerKey} shows the choice. */
+  private static String createMarkingBody(String markerKey) {
+    return """
+        `let`: {`jobs`: `scan('a', 'job/', 100).filter(job, read('a', %s) == null)`},
+        `update`: [{`put`: {`partition`: `'a'`, `key`: `%s`, `value`: {}}}, {`result`: `'#' + jobs[0].id`}]
+        """
+        .formatted(markerKey.replace("ROW", "job"), markerKey.replace("ROW", "jobs[0]"));
   }
 
   @BeforeEach
@@ -131,6 +149,20 @@ final class ChoiceTest {
   }
 
   @Test
+  void callThatStoresACountIsNotRunOnAPartOfItsRange() throws WriteRefusedException {
+    List<Write> writes =
+        predictCalls(
+            """
+            `let`: {`jobs`: `scan('a', 'job/', 100)`},
+            `update`: [{`delete`: {`partition`: `'a'`, `key`: `jobs[size(jobs) - 1].key`}},
+                       {`put`: {`partition`: `'a'`, `key`: `'queue'`, `value`: {`count`: `size(jobs) - 1`}}}]
+            """,
+            1);
+    putJob("f", "open");
+    assertThat(commitCalls(writes)).containsExactly("choice_unavailable");
+  }
+
+  @Test
   void callOnAWholeRangeTakesItsNewRecords() throws WriteRefusedException {
     List<Write> writes = predictCalls(DELETE_ALL, 1);
     putJob("a", "open");
@@ -152,10 +184,12 @@ final class ChoiceTest {
 
   @ParameterizedTest
   @MethodSource("listSelectingBodies")
-  void resendAtAnotherNodeKeepsTheAcknowledgedChoice(String body) throws WriteRefusedException {
+  void resendKeepsTheAcknowledgedChoiceAlsoInTheNextVersion(String body)
+      throws WriteRefusedException {
     String observations =
         FirstAcceptance.fromWrite(Catalog.EMPTY, predictCalls(body, 1).getFirst()).encode();
     putJob("a", "open");
+    store.register("{`name`: `take`, `description`: `The next version`, " + body + "}");
     Write copy =
         FirstAcceptance.decode(observations)
             .applyTo(store.accept(createCall("take", "{}"), SCANNER, "a"), store.catalog, SCANNER);
@@ -206,7 +240,7 @@ final class ChoiceTest {
                 verdict.isSuccess()
                     ? Values.toJava(verdict.getResult())
                     : Values.toJavaMap(verdict.getReason()).get("code"))
-        .map(String::valueOf)
+        .map(value -> String.valueOf(value).replace("#", ""))
         .toList();
   }
 
@@ -214,7 +248,7 @@ final class ChoiceTest {
   private void putJob(String id, String state) throws WriteRefusedException {
     store.commitCall(
         "put_records",
-        "{`partition`: `a`, `records`: {`job/%s`: {`state`: `%s`, `notes`: `%s`}}}"
+        "{`partition`: `a`, `records`: {`job/%s`: {`barcode`: `B-%1$s`, `state`: `%s`, `notes`: `%s`}}}"
             .formatted(id, state, "n".repeat(600)));
   }
 

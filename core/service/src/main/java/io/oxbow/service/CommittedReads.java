@@ -183,12 +183,29 @@ public final class CommittedReads {
     if (partition.equals(Catalog.SYSTEM_PARTITION) || catalog.hasPartition(partition)) {
       return null;
     }
-    try (StateCursor cursor =
-        view.openCursor(KeyRange.ofPartition(partition), StateCursor.Direction.ASCENDING)) {
+    // A write that was rejected for the partition's name can leave a hidden session mark in it.
+    KeyRange range =
+        KeyRange.ofPartition(partition).endAt(SplitRecords.createHiddenStartKey(partition));
+    try (StateCursor cursor = view.openCursor(range, StateCursor.Direction.ASCENDING)) {
       return cursor.readNext() != null
           ? null
           : new Refusal(ErrorCode.NOT_FOUND, "there is no partition " + partition, "partition", 0);
     }
+  }
+
+  /**
+   * Like {@link #checkPartition}, for a read of records. The code is {@code invalid}, since clients
+   * take {@code not_found} for an absent record.
+   */
+  public static @Nullable Refusal checkRecordRead(
+      StateView view, Catalog catalog, String partition) {
+    Refusal unknown =
+        catalog.lacksPartition(partition) && !partition.startsWith("_")
+            ? checkPartition(view, catalog, partition)
+            : null;
+    return unknown == null
+        ? null
+        : new Refusal(ErrorCode.INVALID, unknown.message(), unknown.field(), 0);
   }
 
   public static Refusal createChangesExpired(long afterCsn) {

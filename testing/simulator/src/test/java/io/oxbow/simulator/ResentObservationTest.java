@@ -15,6 +15,7 @@ import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
+import io.oxbow.freight.FreightPack;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
@@ -24,6 +25,7 @@ import io.oxbow.service.WriteSubmission;
 import io.oxbow.testkit.SimulatedProcess;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +69,25 @@ class ResentObservationTest {
     WriteSubmission pick = acknowledgeAtIsolatedNode("pick_stock", "'reservation_id':'r'");
     commitCall("hq-1", "release_stock", "'reservation_id':'r'");
     commitCall("hq-1", "reserve_stock", RESERVE);
+    assertThat(getCode(resendWrite(OTHER_NODE, pick, OTHER_SITE))).isEqualTo("holding_changed");
+  }
+
+  @Test
+  void pickKeepsItsObservationInALaterVersionOfItsProcedure() {
+    commitCall("hq-1", "reserve_stock", RESERVE);
+    WriteSubmission pick = acknowledgeAtIsolatedNode("pick_stock", "'reservation_id':'r'");
+    commitCall("hq-1", "release_stock", "'reservation_id':'r'");
+    commitCall("hq-1", "reserve_stock", RESERVE);
+    Map<String, Object> definition =
+        Values.toJavaMap(
+            FreightPack.createCatalog(List.of()).getProcedure("pick_stock", 1).definition());
+    definition.put("description", "The next version");
+    fleet.commitWrite(
+        "hq-1",
+        WriteRequest.createCall(
+            "admin", 1, "register_procedure", Map.of("definition", definition)));
+    fleet.simulation.runFor(2000);
+
     assertThat(getCode(resendWrite(OTHER_NODE, pick, OTHER_SITE))).isEqualTo("holding_changed");
   }
 

@@ -7,6 +7,8 @@ import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.types.CelKind;
 import dev.cel.common.types.CelType;
 import dev.cel.common.types.SimpleType;
+import io.oxbow.engine.procedure.Procedure;
+import io.oxbow.engine.procedure.ProgramFeature;
 import io.oxbow.engine.value.ValueNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,9 +30,19 @@ final class ExpressionCompiler {
 
   private final Variables variables;
   private int expressionCount;
+  private int formatVersion = Procedure.PREVIOUS_FORMAT_VERSION;
 
   ExpressionCompiler(Variables variables) {
     this.variables = variables;
+  }
+
+  void requireFeature(ProgramFeature feature) {
+    formatVersion = Math.max(formatVersion, feature.getFirstVersion());
+  }
+
+  /** Returns the lowest format version that has every required feature. */
+  int getFormatVersion() {
+    return formatVersion;
   }
 
   /** Compiles CEL text whose type must be {@code expected}, or only known at run time. */
@@ -97,7 +109,8 @@ final class ExpressionCompiler {
     }
     CelAbstractSyntaxTree tree = CelEnvironment.checkExpression(source, scope);
     Object code =
-        new ExpressionTranslator(source, inputs, variables).translate(tree.getExpr(), scope);
+        new ExpressionTranslator(source, inputs, variables, this::requireFeature)
+            .translate(tree.getExpr(), scope);
     return new Compiled(code, tree.getResultType());
   }
 

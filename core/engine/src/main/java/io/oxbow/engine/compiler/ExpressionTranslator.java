@@ -6,6 +6,7 @@ import dev.cel.common.ast.CelExpr.CelCall;
 import dev.cel.common.ast.CelExpr.CelComprehension;
 import dev.cel.common.ast.CelExpr.ExprKind.Kind;
 import dev.cel.common.types.SimpleType;
+import io.oxbow.engine.procedure.ProgramFeature;
 import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.ValueNode;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Translates one checked CEL tree to the stored form, and refuses what is outside the subset. */
@@ -20,11 +22,17 @@ final class ExpressionTranslator {
   private final ValueNode source;
   private final Inputs inputs;
   private final Variables variables;
+  private final Consumer<ProgramFeature> requireFeature;
 
-  ExpressionTranslator(ValueNode source, Inputs inputs, Variables variables) {
+  ExpressionTranslator(
+      ValueNode source,
+      Inputs inputs,
+      Variables variables,
+      Consumer<ProgramFeature> requireFeature) {
     this.source = source;
     this.inputs = inputs;
     this.variables = variables;
+    this.requireFeature = requireFeature;
   }
 
   static Object createConstant(@Nullable Object value) {
@@ -94,6 +102,10 @@ final class ExpressionTranslator {
       case "_+_", "_&&_", "_||_" -> flattenChain(name.replace("_", ""), operands);
       case "_-_", "_*_", "_/_", "_%_", "_==_", "_!=_", "_<_", "_<=_", "_>_", "_>=_" ->
           createOperation(name.replace("_", ""), operands);
+      case "is_name", "is_partition", "was_deleted" -> {
+        requireFeature.accept(ProgramFeature.RULE_FUNCTIONS);
+        yield createOperation(name, operands);
+      }
       case "contains",
           "size",
           "string",

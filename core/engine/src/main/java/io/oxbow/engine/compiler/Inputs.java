@@ -14,7 +14,16 @@ enum Inputs {
   RECORD;
 
   private static final Set<String> STATE_FUNCTIONS =
-      Set.of("read", "scan", "lookup", "accept_time", "is_observed", "is_retry");
+      Set.of(
+          "read",
+          "scan",
+          "lookup",
+          "accept_time",
+          "is_observed",
+          "is_retry",
+          "is_partition",
+          "was_deleted",
+          "is_name");
   private static final Set<String> CALLER_FUNCTIONS =
       Set.of("principal", "site", "first_site", "role", "write_id");
 

@@ -55,8 +55,6 @@ public final class ProcedureCompiler {
   /** The parameters and the choice, which {@code let} sees. */
   private Scope inputScope = Scope.EMPTY;
 
-  private int formatVersion = Procedure.PREVIOUS_FORMAT_VERSION;
-
   private ProcedureCompiler(ValueNode definition) {
     this.definition = definition;
     paths = new StatementPaths(definition);
@@ -160,7 +158,7 @@ public final class ProcedureCompiler {
         || parameterScope.variables().containsKey(CHOICE)) {
       throw choose.createError("cannot be used with rule, reselect or a parameter named choice");
     }
-    formatVersion = Math.max(formatVersion, ProgramFeature.EXPLICIT_CHOICES.getFirstVersion());
+    expressions.requireFeature(ProgramFeature.EXPLICIT_CHOICES);
     List<Object> steps = new ArrayList<>();
     Object value =
         compileValue(choose, "value", compileLet(choose.getField("let"), parameterScope, steps));
@@ -174,7 +172,7 @@ public final class ProcedureCompiler {
         new TreeMap<>(
             Map.of(
                 "format",
-                formatVersion,
+                expressions.getFormatVersion(),
                 "parameters",
                 valueOrEmpty(definition.getField("parameters")),
                 "variable_count",

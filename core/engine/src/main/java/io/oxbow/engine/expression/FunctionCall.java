@@ -1,6 +1,7 @@
 package io.oxbow.engine.expression;
 
 import io.oxbow.engine.value.Encoding;
+import io.oxbow.engine.value.Names;
 import io.oxbow.engine.value.RecordHead;
 import io.oxbow.engine.value.Timestamps;
 import io.oxbow.engine.value.ValueType;
@@ -24,6 +25,9 @@ final class FunctionCall extends Expression {
     IS_OBSERVED(0),
     IS_RETRY(0),
     NOT(1),
+    IS_NAME(1),
+    IS_PARTITION(1),
+    WAS_DELETED(2),
     SIZE(1),
     STRING(1),
     PLACEHOLDER(1),
@@ -74,6 +78,9 @@ final class FunctionCall extends Expression {
       case OVERLAPPING ->
           TimeFunctions.listOverlapping(frame, first, second, operands[2].evaluate(frame));
       case NOT -> toReference(!frame.getBoolean(first));
+      case IS_NAME -> toReference(Names.isName(frame.getBytes(), first));
+      case IS_PARTITION -> toReference(frame.getRecords().isPartition(first));
+      case WAS_DELETED -> toReference(frame.getRecords().wasDeleted(first, second));
       case SIZE -> frame.appendInt(computeSize(frame, first));
       case STRING -> convertToString(frame, first);
       case PLACEHOLDER -> formatPlaceholder(frame, first);

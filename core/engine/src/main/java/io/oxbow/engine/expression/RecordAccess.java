@@ -20,4 +20,12 @@ public interface RecordAccess {
   boolean canRead(int partition);
 
   boolean canWrite(int partition);
+
+  /** Returns whether {@code value}, of any type, is the name of a partition that exists. */
+  boolean isPartition(int value);
+
+  /**
+   * Returns whether this is a record rule, and the write that it follows has deleted the record.
+   */
+  boolean wasDeleted(int partition, int key);
 }

@@ -3,6 +3,7 @@ package io.oxbow.engine.procedure;
 import io.oxbow.engine.expression.Frame;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.InvalidFieldException;
+import io.oxbow.engine.value.Names;
 import io.oxbow.engine.value.Timestamps;
 import io.oxbow.engine.value.ValueNode;
 import java.util.Arrays;
@@ -13,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The declared type of an argument, which checks and normalizes the values given for it. */
 public final class Parameter {
-  private static final int MAX_NAME_BYTES = 128;
-
   /** In a declaration, a type is its constant in lower case. */
   public enum Type {
     ANY,
@@ -69,7 +68,7 @@ public final class Parameter {
     mustExist = options.getField("exists").withDefault(false).getBoolean();
     long lowest = type == Type.INT ? Long.MIN_VALUE : type == Type.NAME ? 1 : 0;
     long defaultMax =
-        type == Type.INT ? Long.MAX_VALUE : type == Type.NAME ? MAX_NAME_BYTES : Integer.MAX_VALUE;
+        type == Type.INT ? Long.MAX_VALUE : type == Type.NAME ? Names.MAX_BYTES : Integer.MAX_VALUE;
     min = options.getField("min").withDefault(lowest).getLong(lowest, Long.MAX_VALUE);
     max = options.getField("max").withDefault(defaultMax).getLong(min, Long.MAX_VALUE);
     access = parseConstant(Access.values(), options.getField("access").withDefault("write"));
@@ -115,7 +114,7 @@ public final class Parameter {
     int start = frame.getContentStart(value);
     int end = frame.getEnd(value);
     return isInRange(end - start)
-        && (type == Type.STRING || !hasControlCharacter(frame.getBytes(), start, end));
+        && (type == Type.STRING || !Names.hasControlCharacter(frame.getBytes(), start, end));
   }
 
   private int checkCanonical(Frame frame, int value) {
@@ -126,17 +125,6 @@ public final class Parameter {
       }
     }
     return value;
-  }
-
-  /** Finds U+0000 to U+001F and U+007F to U+009F in valid UTF-8. */
-  private static boolean hasControlCharacter(byte[] text, int start, int end) {
-    for (int index = start; index < end; index++) {
-      int unit = text[index] & 0xff;
-      if (unit < 0x20 || unit == 0x7f || (unit == 0xc2 && (text[index + 1] & 0xff) < 0xa0)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private int bindPartition(Frame frame, int value) {

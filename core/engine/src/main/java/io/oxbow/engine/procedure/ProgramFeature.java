@@ -14,7 +14,9 @@ public enum ProgramFeature {
   /** A value that a record rule replaces no longer counts towards the rules' byte limit. */
   REFUNDED_RULE_BYTES(5),
   /** The statement {@code choose}. */
-  EXPLICIT_CHOICES(6);
+  EXPLICIT_CHOICES(6),
+  /** The functions {@code is_name}, {@code is_partition} and {@code was_deleted}. */
+  RULE_FUNCTIONS(6);
 
   private final int firstVersion;
 

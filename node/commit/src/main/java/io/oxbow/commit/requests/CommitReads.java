@@ -56,8 +56,16 @@ public final class CommitReads implements ReadService {
         view == ReadView.LATEST,
         0,
         responder,
-        (state, token, mayWait) ->
-            Answer.createResponse(CommittedReads.getRecord(state, key), token));
+        (state, token, mayWait) -> {
+          RecordResult record = CommittedReads.getRecord(state, key);
+          Refusal refusal =
+              record.value() == null
+                  ? CommittedReads.checkRecordRead(state, reads.getCatalog(), key.getPartition())
+                  : null;
+          return refusal == null
+              ? Answer.createResponse(record, token)
+              : Answer.createRefusal(refusal);
+        });
   }
 
   @Override
@@ -69,7 +77,9 @@ public final class CommitReads implements ReadService {
         0,
         responder,
         (state, token, mayWait) -> {
-          Refusal refusal = CommittedReads.checkScan(state, request);
+          Refusal refusal =
+              CommittedReads.checkRecordRead(state, reads.getCatalog(), request.partition());
+          refusal = refusal != null ? refusal : CommittedReads.checkScan(state, request);
           return refusal == null
               ? Answer.createResponse(CommittedReads.scanRecords(state, request), token)
               : Answer.createRefusal(refusal);

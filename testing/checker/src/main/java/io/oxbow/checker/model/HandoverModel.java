@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Shipments, receipts and the titles of provisional pallets. */
 final class HandoverModel {
+  private static final String PENDING_PREFIX = "pending_receipt/";
   private static final String RECEIPT_FIELD = "provisional_receipt";
   private static final String TRANSIT_KEY = "config/transit_partitions";
   private static final int MAX_UNMATCHED_COUNT = 16;
@@ -38,6 +39,18 @@ final class HandoverModel {
     if (!handover.listShipments(arguments.getText("shipment_id"), partition).isEmpty()) {
       return handover.reject("already_exists");
     }
+    Map<String, Object> pending = state.getValue(partition, PENDING_PREFIX + palletId);
+    if (pending != null
+        && titled != null
+        && partition.equals(arguments.getText("to_partition"))
+        && pending.equals(createPendingReceipt(arguments, pending.get("location")))) {
+      deleteTitle(partition, key, pallet);
+      Map<String, Object> moved = titled.copyMap();
+      moved.put("location", pending.get("location"));
+      state.putValue(partition, key, moved);
+      state.putValue(partition, PENDING_PREFIX + palletId, null);
+      return ModelResult.createApplied(Map.of("pallet_id", palletId));
+    }
     Map<String, Object> shipment = createEntry(arguments);
     shipment.put("to_partition", arguments.getText("to_partition"));
     shipment.put(
@@ -54,6 +67,7 @@ final class HandoverModel {
     }
     handover.store();
     state.putValue(partition, key, null);
+    state.putValue(partition, PENDING_PREFIX + palletId, null);
     state.putValue(
         partition,
         MARKER_PREFIX + palletId,
@@ -77,7 +91,15 @@ final class HandoverModel {
           || (hasTitle
               && !(handover.holdsReceipt(receipt)
                   && receipt.getText("shipment_id").equals(shipmentId)))) {
-        return createRejection("already_exists", partition, key);
+        if (arguments.getText("location").equals(previous.get("location"))
+            || !handover.listShipments(shipmentId, null).isEmpty()) {
+          return createRejection("already_exists", partition, key);
+        }
+        state.putValue(
+            partition,
+            PENDING_PREFIX + palletId,
+            createPendingReceipt(arguments, arguments.getText("location")));
+        return ModelResult.createGranted(/* isAsRequested= */ false, Map.of("pallet_id", palletId));
       }
       previousHandover =
           handover.holdsReceipt(receipt)
@@ -117,6 +139,14 @@ final class HandoverModel {
     state.putValue(partition, key, (titled == null ? pallet : titled).copyMap());
     state.putValue(partition, MARKER_PREFIX + palletId, null);
     return ModelResult.createApplied(Map.of("pallet_id", palletId));
+  }
+
+  private static Map<String, Object> createPendingReceipt(
+      Fields arguments, @Nullable Object location) {
+    return createMap(
+        "shipment_id", arguments.getText("shipment_id"),
+        "transit_partition", arguments.getText("transit_partition"),
+        "location", location);
   }
 
   private void addTransitPartition(String partition, String transitPartition) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
+import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteLink;
@@ -239,6 +240,45 @@ final class DuplicateWriteTest extends SessionTestBase {
               assertThat(exception.write().getArgs()).isEqualTo(afterReset.args());
               assertThat(getCode(exception.verdict().detail())).isEqualTo("duplicate_unverifiable");
             });
+  }
+
+  /** Only the second site's copy of the verdict is left when the third copy arrives. */
+  @Test
+  void mispredictedCopyIsListedAfterTheFirstVerdictHasExpired() {
+    CommitSettings settings = ExpiredVerdictsTest.createSettings();
+    long retentionMillis = 60_000;
+    startCluster(
+        SettingsRecords.replaceComponents(
+            settings,
+            Map.of(
+                "retention",
+                new RetentionSettings(
+                    retentionMillis,
+                    retentionMillis,
+                    Long.MAX_VALUE,
+                    retentionMillis,
+                    1000,
+                    2000))));
+    WriteRequest reservation = createReservation("s", 1, 3);
+    isolateNodes(SITE_NODES);
+    isolateNodes(List.of(NODE_C));
+    new ScriptedScanner(cluster).logWrite(NODE_A, reservation);
+    scanner.logWrite(NODE_C, createReceipt("other", 1, 5));
+    assertThat(scanner.logWrite(NODE_C, reservation).outcome()).isEqualTo(Outcome.APPLIED);
+    ScriptedScanner roamer = new ScriptedScanner(cluster);
+    assertThat(roamer.decideWrite(OTHER_SITE_NODE, reservation).isRejected()).isTrue();
+    cluster.getSimulation().runFor(retentionMillis * 3 / 4);
+    cluster.getSimulation().getNetwork().healAll();
+    cluster.getSimulation().getNetwork().isolate(List.of(NODE_C));
+    cluster.getSimulation().runFor(8000);
+    roamer.decideWrite(OTHER_SITE_NODE, createReceipt("s", 2, 1));
+    cluster.getSimulation().runFor(retentionMillis / 3);
+
+    healNetwork();
+
+    assertThat(new ScriptedScanner(cluster).listExceptions(NODE_A))
+        .singleElement()
+        .returns("insufficient_stock", exception -> getCode(exception.verdict().detail()));
   }
 
   private List<RecordKey> readStoredKeys() {

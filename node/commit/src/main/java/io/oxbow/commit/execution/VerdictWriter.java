@@ -209,7 +209,7 @@ final class VerdictWriter {
         && CommandFeature.CHECKED_DUPLICATES.isEnabledIn(commandVersion)) {
       // The set's own run may have a withheld result, which differs from every prediction.
       Verdict complete =
-          isMispredicted(pending, verdict) ? findFirstVerdict(pending, record) : null;
+          isMispredicted(pending, verdict) ? findCompleteVerdict(pending, record, first) : null;
       // A recovery meets the copies in another order, which must not move the exception.
       boolean staysUnlisted =
           pending.wasUnlisted
@@ -246,6 +246,15 @@ final class VerdictWriter {
 
   private static boolean isMispredicted(PendingWrite pending, Verdict verdict) {
     return CommandWriteRunner.isMispredicted(pending.write, verdict.outcome(), verdict.detail());
+  }
+
+  /** Returns the first verdict, or {@code copy} of it once that has expired. */
+  private @Nullable Verdict findCompleteVerdict(
+      PendingWrite pending, SessionRecord record, Verdict copy) {
+    Verdict first = findFirstVerdict(pending, record);
+    return first == null && CommandFeature.COPIED_VERDICT_LISTING.isEnabledIn(commandVersion)
+        ? copy
+        : first;
   }
 
   /** Returns the verdict of the write that first used the sequence, or null if it has expired. */

@@ -19,7 +19,9 @@ public enum CommandFeature {
   /** The partition {@code _exceptions} records where each write is listed. */
   EXCEPTION_INDEX(3),
   /** Replica sets get scheduled runs, marks of copies and unpredicted verdicts. */
-  RECOVERY_RECORDS(3);
+  RECOVERY_RECORDS(3),
+  /** A mispredicted duplicate is listed by its own set's copy of a verdict that has expired. */
+  COPIED_VERDICT_LISTING(4);
 
   private final int firstVersion;
 

@@ -1,5 +1,10 @@
 package io.oxbow.commit;
 
+import io.oxbow.commit.revert.ScratchSpace;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.FileVisitOption;
+import java.util.stream.Stream;
 import io.oxbow.commit.revert.RevertCommands;
 import io.oxbow.commit.revert.RevertException;
 import io.oxbow.commit.state.CommitState;
@@ -32,6 +37,7 @@ record RevertBases(CommitState state) implements RevertCommands.BaseInstaller {
       }
       return;
     }
+    ScratchSpace.checkFreeBytes(scratch, measureBytes(base));
     Position position = Backups.installBackup(base, scratch);
     if (!isAncestor(position.getHistoryId(), position.getCsn())) {
       throw new RevertException(base + " is no backup of this fleet's history");
@@ -51,6 +57,14 @@ record RevertBases(CommitState state) implements RevertCommands.BaseInstaller {
             .map(BackupDirectory.StoredBackup::path)
             .findFirst()
             .orElse(null);
+  }
+
+  private static long measureBytes(Path backup) {
+    try (Stream<Path> paths = Files.walk(backup, 2, FileVisitOption.FOLLOW_LINKS)) {
+      return paths.mapToLong(path -> path.toFile().length()).sum();
+    } catch (IOException e) {
+      throw new RevertException("this member cannot read the backup " + backup + ": " + e);
+    }
   }
 
   private boolean isAncestor(long historyId, long csn) {

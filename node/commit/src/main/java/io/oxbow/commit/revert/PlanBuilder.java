@@ -1,5 +1,6 @@
 package io.oxbow.commit.revert;
 
+import io.oxbow.storage.Disk;
 import io.oxbow.commit.execution.CommandReplayer;
 import io.oxbow.commit.execution.WriteImages;
 import io.oxbow.commit.log.WriteLog;
@@ -54,9 +55,10 @@ final class PlanBuilder {
   }
 
   /** {@code replayer} must be at a state before the first chosen write. */
-  void collectWrites(CommandReplayer replayer) {
+  void collectWrites(CommandReplayer replayer, Disk scratch) {
     replayer.observeWrites(csn -> selection.findRangeStart(csn) != 0, this::addWrite);
     while (replayer.getCsn() < selection.getLastCsn()) {
+      ScratchSpace.checkFreeBytes(scratch, 0);
       long csn = replayer.getCsn();
       WriteLog.EncodedRecord record = state.useStore(_ -> state.getWriteLog().readRecordAfter(csn));
       if (record == null || record.getFromCsn() > csn) {

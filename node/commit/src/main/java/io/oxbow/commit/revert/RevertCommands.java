@@ -170,7 +170,7 @@ public final class RevertCommands {
                 .bases()
                 .installBase(scratch, backup, origin.backupDirectory(), selection.getFirstCsn());
             try (CommandReplayer replayer = new CommandReplayer(scratch, scratchSettings)) {
-              builder.collectWrites(replayer);
+              builder.collectWrites(replayer, scratch);
             }
           }
           if (arguments.containsKey("csns") && !arguments.containsKey("through")) {

@@ -33,6 +33,7 @@ const sitePages = [
 ];
 
 await checkHealthyFleet();
+await checkWitnessFaults();
 await checkSiteFaults();
 await checkMemberFaults();
 await checkSlowHeal();
@@ -49,6 +50,18 @@ async function checkHealthyFleet(): Promise<void> {
   await waitForText(sitePages, ".badge", `site-001-b · ready · ${version}`);
   const link = desktop.locator("#sites [title=site-001-b]");
   assert.equal(await link.getAttribute("href"), getNodeUrl("site-001-b"));
+}
+
+async function checkWitnessFaults(): Promise<void> {
+  await waitForTile("Loss of headquarters", "Protected3 of 3");
+  const witnessPage = await openDashboard(browser, getNodeUrl("witness-1"), PHONE_WIDTH);
+  await waitForText([witnessPage], ".tile", `Leader${leader}`);
+  await witnessPage.close();
+  await injectFaults("cut witness-2");
+  await waitForText(pages, "#witnesses tr", "witness-2Unreachable");
+  await waitForText(pages, "#problems", "Witnesses that do not count: witness-2.");
+  await injectFaults("heal witness-2");
+  await waitForText(pages, "#problems", HEALTHY);
 }
 
 async function checkSiteFaults(): Promise<void> {

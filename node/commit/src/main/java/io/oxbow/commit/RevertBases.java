@@ -1,17 +1,17 @@
 package io.oxbow.commit;
 
-import io.oxbow.commit.revert.ScratchSpace;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.FileVisitOption;
-import java.util.stream.Stream;
 import io.oxbow.commit.revert.RevertCommands;
 import io.oxbow.commit.revert.RevertException;
+import io.oxbow.commit.revert.ScratchSpace;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.Histories;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.storage.Disk;
+import java.io.IOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

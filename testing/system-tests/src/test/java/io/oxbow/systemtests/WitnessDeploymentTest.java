@@ -108,10 +108,7 @@ final class WitnessDeploymentTest {
   }
 
   private long commitWrite() {
-    return fleet
-        .runAdmin("write receive_stock partition=global sku=A quantity=1")
-        .path("csn")
-        .asLong();
+    return fleet.runAdmin("write noop").path("csn").asLong();
   }
 
   private void waitForProtection(String state) {

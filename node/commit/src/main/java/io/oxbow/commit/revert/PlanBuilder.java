@@ -1,6 +1,5 @@
 package io.oxbow.commit.revert;
 
-import io.oxbow.storage.Disk;
 import io.oxbow.commit.execution.CommandReplayer;
 import io.oxbow.commit.execution.WriteImages;
 import io.oxbow.commit.log.WriteLog;
@@ -19,6 +18,7 @@ import io.oxbow.engine.WriteExecutor;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
+import io.oxbow.storage.Disk;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;

@@ -26,7 +26,7 @@ public final class CommittedReads {
   public static final int MAX_PAGE_BYTES = 4 << 20;
 
   /** A scan page ends once it has passed this many deleted records. */
-  private static final int MAX_SKIPPED_RECORDS = 10_000;
+  static final int MAX_SKIPPED_RECORDS = 10_000;
 
   /** The most records that {@link #listChangesFromState} examines. */
   private static final int MAX_EXAMINED_RECORDS = 50_000;
@@ -49,6 +49,17 @@ public final class CommittedReads {
 
   public static RecordResult getRecord(StateView state, RecordKey key) {
     return completeRecord(state::readValue, getRow(state, key));
+  }
+
+  /** Returns the record under an overlay, whose row of {@code key} is {@code tentative} or none. */
+  public static RecordResult getRecord(
+      StateView state, RecordKey key, @Nullable Effect tentative, RecordReader rows) {
+    if (tentative == null) {
+      return getRecord(state, key);
+    }
+    RecordResult committed = getRow(state, key);
+    return completeRecord(
+        rows, new RecordResult(key, tentative.value(), committed.version(), true, committed.csn()));
   }
 
   /** Returns the row under {@code key}, which may be only a head. */
@@ -147,10 +158,11 @@ public final class CommittedReads {
 
   /**
    * Derives one frame from the records' versions, for a reader behind the retained log. Returns
-   * null if deletions would be missing, or the partition is too large for one frame.
+   * null if deletions would be missing, or the partition is too large for one frame. The states in
+   * between are unknown, so it also returns null for more than {@code limit} changes.
    */
   public static @Nullable ChangePage listChangesFromState(
-      StateView state, String partition, long afterCsn) {
+      StateView state, String partition, long afterCsn, int limit) {
     if (afterCsn < state.getTombstoneHorizon()) {
       return null;
     }
@@ -168,7 +180,9 @@ public final class CommittedReads {
           changes.add(row);
         }
         bytes += getSizeBytes(row);
-        if (++examinedCount > MAX_EXAMINED_RECORDS || bytes > 4L * MAX_PAGE_BYTES) {
+        if (changes.size() > limit
+            || ++examinedCount > MAX_EXAMINED_RECORDS
+            || bytes > 4L * MAX_PAGE_BYTES) {
           return null;
         }
       }
@@ -225,7 +239,7 @@ public final class CommittedReads {
     return new RecordResult(effect.key(), effect.value(), effect.version(), false, csn);
   }
 
-  private static @Nullable Effect readOverlay(Iterator<Effect> overlay, KeyRange range) {
+  static @Nullable Effect readOverlay(Iterator<Effect> overlay, KeyRange range) {
     Effect next = overlay.hasNext() ? overlay.next() : null;
     return next != null && range.contains(next.key()) ? next : null;
   }

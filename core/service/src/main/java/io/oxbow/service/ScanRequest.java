@@ -21,4 +21,9 @@ public record ScanRequest(
       String partition, String prefix, @Nullable String after, int limit, ReadView view) {
     this(partition, prefix, after, limit, view, null);
   }
+
+  /** Returns this request for at most {@code maxLimit} records. */
+  public ScanRequest withMaxLimit(int maxLimit) {
+    return new ScanRequest(partition, prefix, after, Math.min(limit, maxLimit), view, index);
+  }
 }

@@ -4,17 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
+import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.NodeService;
+import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.Responder;
 import io.oxbow.service.SessionToken;
 import io.oxbow.simulator.SimulatedCluster.Answer;
+import io.oxbow.testkit.SimulatedNetwork;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The changes after CSN 0, at a site that got the partition by a snapshot. */
 final class ChangeFeedTest extends SessionTestBase {
@@ -35,6 +41,65 @@ final class ChangeFeedTest extends SessionTestBase {
     assertThat(subscribeAndListChanges().value().changes())
         .map(change -> change.key().getKey())
         .containsExactlyInAnyOrder("stock/A", "reservation/r");
+  }
+
+  @Test
+  void pageFromTheRecordsIsRefusedAboveItsLimit() {
+    reserveStock();
+    subscribeAndListChanges();
+
+    assertRefused(listChanges(NODE_A, REGION, 0, 1).refusal(), ErrorCode.EXPIRED);
+  }
+
+  /** The cut makes frames of several commits. Each replaces the key {@code last}. */
+  @ParameterizedTest
+  @ValueSource(strings = {NODE_A, "hq-1"})
+  void pageHoldsWholeCommitsUpToItsLimit(String node) {
+    startCluster(CommitSettings.DEFAULTS);
+    cluster.getSimulation().runFor(6000);
+    long csn = listChanges("hq-1", "global", 0, 1).value().toCsn();
+    SimulatedNetwork network = cluster.getSimulation().getNetwork();
+    network.isolate(SITE_NODES);
+    for (int commitIndex = 0; commitIndex < 6; commitIndex++) {
+      Map<String, Object> records = new HashMap<>(Map.of("last", Map.of("index", commitIndex)));
+      // These take several chunks.
+      for (int index = 1; index < 10; index++) {
+        records.put(
+            commitIndex + "/" + index, Map.of("text", "x".repeat(commitIndex % 2 * 40_000)));
+      }
+      Map<String, ?> arguments = Map.of("partition", "global", "records", records);
+      scanner.logWrite(
+          findLeader(), WriteRequest.createCall("s", commitIndex + 1, "put_records", arguments));
+      cluster.getSimulation().runFor(20);
+    }
+    SITE_NODES.forEach(
+        name -> SimulatedCluster.COMMIT_NODES.forEach(member -> network.resetLinks(name, member)));
+    network.healAll();
+    long lastCsn = cluster.findService(findLeader()).getStatus().csn();
+    cluster
+        .getSimulation()
+        .runUntil(() -> cluster.findService(node).getStatus().csn() >= lastCsn, 10_000);
+
+    for (int limit : List.of(1, 25)) {
+      List<Integer> pageSizes = new ArrayList<>();
+      List<RecordResult> changes;
+      long afterCsn = csn;
+      do {
+        ChangePage page = listChanges(node, "global", afterCsn, limit).value();
+        afterCsn = page.toCsn();
+        changes = page.changes();
+        pageSizes.add(changes.size());
+      } while (!changes.isEmpty());
+      assertThat(pageSizes)
+          .isEqualTo(limit == 1 ? List.of(10, 10, 10, 10, 10, 10, 0) : List.of(20, 20, 20, 0));
+    }
+  }
+
+  private Answer<ChangePage> listChanges(String node, String partition, long afterCsn, int limit) {
+    return scanner.sendRequest(
+        node,
+        (service, responder) ->
+            service.listChanges(scanner.getContext(), partition, afterCsn, limit, 0, responder));
   }
 
   @Test
@@ -121,9 +186,6 @@ final class ChangeFeedTest extends SessionTestBase {
 
   private Answer<ChangePage> subscribeAndListChanges() {
     commitAtHeadquarters("put_site", cluster.describeSite("site-001", true, List.of()));
-    return scanner.sendRequest(
-        NODE_A,
-        (service, responder) ->
-            service.listChanges(scanner.getContext(), REGION, 0, 100, 0, responder));
+    return listChanges(NODE_A, REGION, 0, 100);
   }
 }

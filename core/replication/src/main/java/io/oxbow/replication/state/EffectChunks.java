@@ -24,6 +24,12 @@ public final class EffectChunks {
   /** The most bytes that a chunk's effects may take before compression. */
   public static final int MAX_RAW_BYTES = 256 << 20;
 
+  /**
+   * The changes of an epoch or a generation are in key order, and continue in another chunk only
+   * after one with this many bytes. Larger chunks compress no better, and are decoded whole.
+   */
+  public static final int FULL_RAW_BYTES = 256 << 10;
+
   /** Version 1 has the same layout, but no heads or bodies. */
   private static final int FORMAT_VERSION = 2;
 
@@ -85,6 +91,18 @@ public final class EffectChunks {
       input = new ByteReader(decompressBody(chunk, offset, checksumOffset - offset, rawBytes));
     }
     return decodeBody(partition, input);
+  }
+
+  /**
+   * Returns whether another chunk may continue the epoch or generation of a valid {@code chunk}.
+   */
+  public static boolean isFull(byte[] chunk) {
+    ByteReader input = new ByteReader(chunk);
+    var _ = input.readVersion(FORMAT_VERSION, "effect chunk");
+    input.skip(input.readLength());
+    long rawBytes = input.readVarint();
+    int storedBytes = chunk.length - input.getPosition() - Integer.BYTES;
+    return (rawBytes == UNCOMPRESSED ? storedBytes : rawBytes) >= FULL_RAW_BYTES;
   }
 
   private static List<Effect> decodeBody(byte[] partition, ByteReader input) {

@@ -10,9 +10,6 @@ import java.util.List;
 
 /** Turns cache entries into the chunks of frames. Any thread may use it. */
 public final class ChunkEncoder {
-  /** Larger chunks compress no better, and the receiver decodes a chunk whole. */
-  private static final int MAX_RAW_CHUNK_BYTES = 256 << 10;
-
   /** Growing a new buffer for each chunk would be a quarter of a leader's allocation. */
   private static final ThreadLocal<ByteWriter> BODY =
       ThreadLocal.withInitial(() -> new ByteWriter(256));
@@ -33,7 +30,7 @@ public final class ChunkEncoder {
     EffectChunks.Builder builder = new EffectChunks.Builder(partition, BODY.get());
     for (long address : addresses) {
       window.copyTo(address, builder);
-      if (builder.getRawBytes() >= MAX_RAW_CHUNK_BYTES) {
+      if (builder.getRawBytes() >= EffectChunks.FULL_RAW_BYTES) {
         chunks.add(builder.build());
       }
     }

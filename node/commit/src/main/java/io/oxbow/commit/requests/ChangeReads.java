@@ -3,7 +3,6 @@ package io.oxbow.commit.requests;
 import io.oxbow.commit.feed.ChangeRange;
 import io.oxbow.commit.feed.FeedServer;
 import io.oxbow.commit.requests.ViewReads.Answer;
-import io.oxbow.replication.state.EffectChunks;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
@@ -41,13 +40,12 @@ public final class ChangeReads {
       String principal,
       String partition,
       long afterCsn,
-      int maxBytes,
+      int limit,
       long deadlineMillis,
       SessionToken token,
       Responder<ChangePage> responder) {
-    /** Returns the request for the fewest changes that the feed can return. */
-    Request withSmallestPage() {
-      return new Request(principal, partition, afterCsn, 1, deadlineMillis, token, responder);
+    int getMaxBytes() {
+      return Math.clamp((long) limit * COMPRESSED_BYTES_PER_CHANGE, 1, 1 << 20);
     }
   }
 
@@ -66,7 +64,6 @@ public final class ChangeReads {
       int limit,
       long waitMillis,
       Responder<ChangePage> responder) {
-    int maxBytes = Math.clamp((long) limit * COMPRESSED_BYTES_PER_CHANGE, 1, 1 << 20);
     long deadlineMillis = clock.getMonotonicMillis() + waitMillis;
     reads.read(
         context.token().advanceCsn(afterCsn),
@@ -83,12 +80,12 @@ public final class ChangeReads {
                           context.caller().principal(),
                           partition,
                           afterCsn,
-                          maxBytes,
+                          limit,
                           deadlineMillis,
                           token,
                           responder),
                       afterCsn,
-                      new ChangePageBuilder(afterCsn));
+                      new ChangePageBuilder(afterCsn, limit));
         });
   }
 
@@ -102,11 +99,11 @@ public final class ChangeReads {
     feed.readChanges(
         request.partition(),
         csn,
-        request.maxBytes(),
+        request.getMaxBytes(),
         range ->
             readers.execute(
                 () -> {
-                  ChangePage page = range == null ? null : decodePage(csn, range, builder);
+                  ChangePage page = range == null ? null : decodePage(range, builder);
                   loop.execute(() -> handlePage(request, builder, range, page));
                 }));
   }
@@ -121,14 +118,12 @@ public final class ChangeReads {
     }
   }
 
-  private @Nullable ChangePage decodePage(long csn, ChangeRange range, ChangePageBuilder builder) {
-    for (byte[] chunk : range.getChunks()) {
-      builder.addRows(EffectChunks.decode(chunk), csn);
-    }
-    return builder.isTooLarge()
-        ? null
-        : reads.<@Nullable ChangePage>readLatestView(
-            view -> builder.buildPage(view, range.getToCsn()));
+  private @Nullable ChangePage decodePage(ChangeRange range, ChangePageBuilder builder) {
+    return reads.<@Nullable ChangePage>readLatestView(
+        view -> {
+          ChangePage fullPage = builder.addChunks(range.getChunks(), range.getToCsn(), view);
+          return fullPage != null || builder.isTooLarge() ? fullPage : builder.buildPage(view);
+        });
   }
 
   private void handlePage(
@@ -140,19 +135,16 @@ public final class ChangeReads {
     while (runningReadCount < MAX_RUNNING_READS && !waitingReads.isEmpty()) {
       waitingReads.remove().run();
     }
-    if (builder.isTooLarge() && request.maxBytes() > 1) {
-      long afterCsn = request.afterCsn();
-      readAfter(request.withSmallestPage(), afterCsn, new ChangePageBuilder(afterCsn));
-    } else if (range == null || builder.isTooLarge()) {
+    if (range == null || builder.isTooLarge()) {
       readFromState(request);
     } else if (page == null) {
       loop.schedule(1, () -> readAfter(request, range.getToCsn(), builder));
     } else if (page.changes().isEmpty()
-        && (page.toCsn() < request.token().csn()
-            || clock.getMonotonicMillis() < request.deadlineMillis())) {
-      boolean behind =
-          range.getSizeBytes() >= request.maxBytes() || page.toCsn() < request.token().csn();
-      loop.schedule(behind ? 1 : POLL_MILLIS, () -> readAfter(request, page.toCsn(), builder));
+        && (range.getSizeBytes() >= request.getMaxBytes()
+            || page.toCsn() < request.token().csn())) {
+      loop.schedule(1, () -> readAfter(request, page.toCsn(), builder));
+    } else if (page.changes().isEmpty() && clock.getMonotonicMillis() < request.deadlineMillis()) {
+      loop.schedule(POLL_MILLIS, () -> readAfter(request, page.toCsn(), builder));
     } else {
       request.responder().respond(page, request.token().advanceCsn(page.toCsn()));
     }
@@ -166,7 +158,8 @@ public final class ChangeReads {
         request.responder(),
         (view, token, mayWait) -> {
           ChangePage page =
-              CommittedReads.listChangesFromState(view, request.partition(), request.afterCsn());
+              CommittedReads.listChangesFromState(
+                  view, request.partition(), request.afterCsn(), request.limit());
           Refusal expired = CommittedReads.createChangesExpired(request.afterCsn());
           return page == null ? Answer.createRefusal(expired) : Answer.createResponse(page, token);
         });

@@ -1,6 +1,7 @@
 package io.oxbow.server.exceptions;
 
 import io.oxbow.engine.Caller;
+import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ContestedRecords;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -27,8 +29,8 @@ import java.util.stream.Stream;
 /**
  * Finds the writes that overturned the predictions of exceptions. Committing records nothing for
  * this: the commit group searches its write log when an exception is first shown. An exception
- * whose search fails or is slow is shown without competitors, and searched again later. Main loop
- * only.
+ * whose search fails or is slow is shown without competitors, and searched again later. The main
+ * loop calls it, and one worker owns its state.
  */
 public final class CompetitorFinder {
   private static final long TIMEOUT_MILLIS = 1_500;
@@ -36,23 +38,38 @@ public final class CompetitorFinder {
 
   private final NodeService service;
   private final EventLoop loop;
+  private final Executor worker;
   private final ContestedRecords contestedRecords = new ContestedRecords();
 
   /** A window lies in the committed past, so its changes are final. */
   private final SequencedMap<ChangeWindow, List<SiteChange>> changesByWindow =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
-  public CompetitorFinder(NodeService service, EventLoop loop) {
+  public CompetitorFinder(NodeService service, EventLoop loop, Executor worker) {
+    this.worker = worker;
     this.service = service;
     this.loop = loop;
   }
 
-  /** Calls {@code onComplete} once, with the competitors of {@code entries} by their CSN. */
+  /**
+   * Calls {@code onComplete} once on the main loop, with the competitors of {@code entries} by
+   * their CSN.
+   */
   public void findCompetitors(
       Caller caller,
       List<ExceptionEntry> entries,
       Consumer<Map<Long, List<CompetingWrite>>> onComplete) {
-    List<List<ChangeWindow>> windows = entries.stream().map(this::listWindows).toList();
+    Catalog catalog = service.getCatalog();
+    worker.execute(() -> searchWindows(caller, catalog, entries, onComplete));
+  }
+
+  private void searchWindows(
+      Caller caller,
+      Catalog catalog,
+      List<ExceptionEntry> entries,
+      Consumer<Map<Long, List<CompetingWrite>>> onComplete) {
+    List<List<ChangeWindow>> windows =
+        entries.stream().map(entry -> listWindows(catalog, entry)).toList();
     List<ChangeWindow> missing =
         windows.stream()
             .flatMap(List::stream)
@@ -64,29 +81,35 @@ public final class CompetitorFinder {
     Runnable completion =
         () -> {
           if (!isComplete.getAndSet(true)) {
-            onComplete.accept(collectCompetitors(entries, windows));
+            Map<Long, List<CompetingWrite>> competitors = collectCompetitors(entries, windows);
+            loop.execute(() -> onComplete.accept(competitors));
           }
         };
     if (missing.isEmpty()) {
       completion.run();
       return;
     }
-    loop.schedule(TIMEOUT_MILLIS, completion);
-    service.listSiteChanges(
-        new RequestContext(caller, SessionToken.EMPTY),
-        missing,
-        Responders.create(
-            (changes, _) -> {
-              cacheChanges(missing, changes);
-              completion.run();
-            },
-            _ -> completion.run()));
+    loop.execute(
+        () -> {
+          loop.schedule(TIMEOUT_MILLIS, () -> worker.execute(completion));
+          service.listSiteChanges(
+              new RequestContext(caller, SessionToken.EMPTY),
+              missing,
+              Responders.create(
+                  (changes, _) ->
+                      worker.execute(
+                          () -> {
+                            cacheChanges(missing, changes);
+                            completion.run();
+                          }),
+                  _ -> worker.execute(completion)));
+        });
   }
 
   /**
    * A write that was predicted to fail has lost nothing, and a reason may name the winner itself.
    */
-  private List<ChangeWindow> listWindows(ExceptionEntry entry) {
+  private List<ChangeWindow> listWindows(Catalog catalog, ExceptionEntry entry) {
     Write write = entry.write();
     Verdict verdict = entry.verdict();
     if (!entry.isReadable()
@@ -104,7 +127,7 @@ public final class CompetitorFinder {
       }
       Stream.ofNullable(ContestedRecords.findKey(partition, key)).forEach(keys::add);
     }
-    keys.addAll(contestedRecords.listKeys(service.getCatalog(), write));
+    keys.addAll(contestedRecords.listKeys(catalog, write));
     return keys.stream()
         .map(key -> new ChangeWindow(key, write.getAcceptedCsn(), verdict.csn()))
         .toList();

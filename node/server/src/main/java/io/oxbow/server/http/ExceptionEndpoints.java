@@ -40,15 +40,24 @@ final class ExceptionEndpoints {
     void writeTo(ExceptionJson json, boolean isTentative) throws IOException;
   }
 
+  /** About the JSON of an entry, without its write. */
+  private static final int ENTRY_BYTES = 800;
+
   private final ApiContext api;
+  private final PageEncoder encoder;
   private final ExceptionRequests requests;
   private final CompetitorFinder competitorFinder;
   private final RecentChanges recentChanges = new RecentChanges();
 
-  ExceptionEndpoints(ApiContext api) {
+  ExceptionEndpoints(ApiContext api, PageEncoder encoder) {
+    this.encoder = encoder;
     this.api = api;
     requests = new ExceptionRequests(api);
-    competitorFinder = new CompetitorFinder(api.service(), api.threads().getMainLoop());
+    competitorFinder =
+        new CompetitorFinder(
+            api.service(),
+            api.threads().getMainLoop(),
+            api.threads().createWorkerPool("competitor-finder", 1));
     OpenExceptionGauge.start(api, requests);
   }
 
@@ -79,14 +88,17 @@ final class ExceptionEndpoints {
 
   /** Sends {@code body}, which shows {@code entries}, once their competitors are known. */
   private void sendEntries(Exchange exchange, List<ExceptionEntry> entries, ResponseBody body) {
+    long byteCount =
+        entries.stream().mapToLong(entry -> ENTRY_BYTES + entry.write().getLength()).sum();
     competitorFinder.findCompetitors(
         exchange.getCaller(),
         entries,
         competitors ->
             exchange.runStep(
                 () ->
-                    exchange.sendJson(
-                        HttpResponseStatus.OK,
+                    encoder.sendPage(
+                        exchange,
+                        byteCount,
                         json ->
                             body.writeTo(
                                 new ExceptionJson(json, api.self().site(), competitors)))));

@@ -431,7 +431,8 @@ final class Exchange {
     return identity == null ? "" : identity.caller().principal();
   }
 
-  private ByteBuf encodeJson(JsonBody body) {
+  /** Any thread may call it. */
+  ByteBuf encodeJson(JsonBody body) {
     ByteBuf buffer = connection.getSocket().alloc().ioBuffer();
     appendJson(buffer, body);
     return buffer;

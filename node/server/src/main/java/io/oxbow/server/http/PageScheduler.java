@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * Reads and encodes pages in turn between principals. That work runs on the main loop, so a pause
+ * Starts the reads of pages in turn between principals. That work runs on the main loop, so a pause
  * follows each costly step, in which writes and links are served. The response budget bounds the
  * queue. Owned by the main loop.
  */

@@ -20,14 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests that read records. */
 final class RecordEndpoints {
-  /** A page up to this size is encoded at once. */
-  private static final int MAX_SMALL_PAGE_BYTES = 64 << 10;
-
   private final HttpContext server;
   private final NodeService service;
   private final PageScheduler pages;
+  private final PageEncoder encoder;
 
-  RecordEndpoints(HttpContext server, PageScheduler pages) {
+  RecordEndpoints(HttpContext server, PageScheduler pages, PageEncoder encoder) {
+    this.encoder = encoder;
     this.server = server;
     this.pages = pages;
     this.service = server.api().service();
@@ -103,21 +102,8 @@ final class RecordEndpoints {
         page -> sendPage(exchange, page.changes(), json -> writeChangePage(json, page)));
   }
 
-  /** A large page waits for its turn to be encoded, and counts against the budget meanwhile. */
   private void sendPage(Exchange exchange, List<RecordResult> records, JsonBody body) {
-    long byteCount = 0;
-    for (RecordResult record : records) {
-      byteCount +=
-          record.key().getEncoded().length + (record.value() == null ? 0 : record.value().length);
-    }
-    Runnable sendResponse = () -> exchange.sendJson(HttpResponseStatus.OK, body);
-    if (byteCount <= MAX_SMALL_PAGE_BYTES) {
-      sendResponse.run();
-    } else if (exchange.tryReserveResponse(byteCount)) {
-      pages.schedulePage(exchange.getCaller().principal(), sendResponse);
-    } else {
-      exchange.refuseForResponseBudget();
-    }
+    encoder.sendPage(exchange, PageEncoder.countBytes(records), body);
   }
 
   /** Returns the record that the path's parameters name. */

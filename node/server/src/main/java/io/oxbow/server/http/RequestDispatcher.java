@@ -40,12 +40,15 @@ final class RequestDispatcher {
     budgets = context.budgets();
     counters = context.counters();
     pages = new PageScheduler(api.threads().getMainLoop(), System::nanoTime);
+    PageEncoder encoder =
+        new PageEncoder(
+            api.threads().getMainLoop(), api.threads().createWorkerPool("page-encoder", 1));
     writes = new WriteEndpoints(api, new KnownCredentials(api, authenticator));
     sessions = new SessionEndpoints(api, authenticator);
-    records = new RecordEndpoints(context, pages);
+    records = new RecordEndpoints(context, pages, encoder);
     writeLog = new LogEndpoint(api, authenticator);
-    watches = new WatchEndpoint(api, authenticator);
-    exceptions = new ExceptionEndpoints(api);
+    watches = new WatchEndpoint(api, authenticator, encoder);
+    exceptions = new ExceptionEndpoints(api, encoder);
     operators = new OperatorEndpoints(api, authenticator);
     staticFiles = new StaticFiles(api);
   }

@@ -1,8 +1,6 @@
 package io.oxbow.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.service.ReadView;
@@ -20,8 +18,10 @@ import java.io.IOException;
 final class WatchEndpoint {
   private final ApiContext api;
   private final Authenticator authenticator;
+  private final PageEncoder encoder;
 
-  WatchEndpoint(ApiContext api, Authenticator authenticator) {
+  WatchEndpoint(ApiContext api, Authenticator authenticator, PageEncoder encoder) {
+    this.encoder = encoder;
     this.api = api;
     this.authenticator = authenticator;
   }
@@ -35,7 +35,9 @@ final class WatchEndpoint {
     } else {
       exchange.<WatchPage>callService(
           responder -> requestPage(exchange.getContext(), request, responder),
-          page -> exchange.sendJson(HttpResponseStatus.OK, json -> writePage(json, page)));
+          page ->
+              encoder.sendPage(
+                  exchange, PageEncoder.countBytes(page.records()), json -> writePage(json, page)));
     }
   }
 
@@ -68,7 +70,12 @@ final class WatchEndpoint {
                   request.view(),
                   page.cursor(),
                   EventStream.HEARTBEAT_INTERVAL_MILLIS);
-          stream.sendPage(encodeEvents(exchange, page), () -> streamPage(exchange, stream, next));
+          String token = exchange.encodeToken();
+          encoder.encodePage(
+              exchange,
+              PageEncoder.countBytes(page.records()),
+              json -> writeEvents(json, page, token),
+              events -> stream.sendPage(events, () -> streamPage(exchange, stream, next)));
         },
         stream::sendError);
   }
@@ -93,12 +100,6 @@ final class WatchEndpoint {
   }
 
   /** One generator writes all events, because creating one costs more than a small record. */
-  private static ByteBuf encodeEvents(Exchange exchange, WatchPage page) {
-    ByteBuf events = exchange.getConnection().getSocket().alloc().ioBuffer();
-    Exchange.appendJson(events, json -> writeEvents(json, page, exchange.encodeToken()));
-    return events;
-  }
-
   private static void writeEvents(JsonGenerator json, WatchPage page, String token)
       throws IOException {
     json.setRootValueSeparator(null);

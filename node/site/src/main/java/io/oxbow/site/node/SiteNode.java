@@ -1,5 +1,7 @@
 package io.oxbow.site.node;
 
+import io.oxbow.site.request.PageReader;
+
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
@@ -118,7 +120,8 @@ public final class SiteNode implements NodeService {
             new QueryClient(parts.queries),
             parts.peerReads,
             parts.longPolls,
-            new TokenResolutions());
+            new TokenResolutions(),
+            new PageReader(environment));
     acceptanceQueue = new AcceptanceQueue(replica, support, this::handleEntry);
     exceptionReads = new ExceptionReads(support);
     deviceBlockReads = new DeviceBlockReads(view, identity.siteName());

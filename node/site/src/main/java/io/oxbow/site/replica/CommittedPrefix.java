@@ -21,6 +21,8 @@ import io.oxbow.service.CommittedReads;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,11 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
 
   /** Some of the runs that the last frames brought. */
   private final Map<SessionKey, VerdictRun> recentRuns;
+
+  /** The owner, until it closes the prefix, and each reader on another thread. */
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+  private final AtomicBoolean isClosed = new AtomicBoolean();
 
   private CommittedPrefix(
       StateView state,
@@ -244,6 +251,20 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
 
   @Override
   public void close() {
-    state.close();
+    if (!isClosed.getAndSet(true)) {
+      releaseState();
+    }
+  }
+
+  /** Keeps the state of an open prefix readable until {@link #releaseState}. */
+  public StateView retainState() {
+    referenceCount.incrementAndGet();
+    return state;
+  }
+
+  public void releaseState() {
+    if (referenceCount.decrementAndGet() == 0) {
+      state.close();
+    }
   }
 }

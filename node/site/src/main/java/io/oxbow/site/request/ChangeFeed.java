@@ -3,8 +3,8 @@ package io.oxbow.site.request;
 import com.google.protobuf.ByteString;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.replication.state.EffectChunks;
+import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Frame;
-import io.oxbow.runtime.Clock;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.ChangePageBuilder;
 import io.oxbow.service.CommittedReads;
@@ -13,7 +13,9 @@ import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
 import io.oxbow.site.replica.CommittedPrefix;
 import io.oxbow.site.replica.PublishedView;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one request for a partition's committed changes, from the frames in the commit log. */
@@ -23,6 +25,11 @@ public final class ChangeFeed {
 
   private static final int FRAME_OVERHEAD_BYTES = 256;
 
+  /** Chunks up to this size are decoded on the loop. */
+  private static final int MAX_SMALL_CHUNK_BYTES = 4 << 10;
+
+  private static final long BUSY_RETRY_MILLIS = 5;
+
   private final RequestSupport support;
   private final PublishedView published;
   private final RequestContext context;
@@ -31,7 +38,10 @@ public final class ChangeFeed {
   private final int limit;
   private final Responder<ChangePage> responder;
 
-  private long examinedCsn;
+  private final ChangePageBuilder builder;
+
+  private long deadlineMillis;
+  private Responder<?> scheduler;
 
   public ChangeFeed(
       RequestSupport support,
@@ -47,34 +57,15 @@ public final class ChangeFeed {
     this.afterCsn = afterCsn;
     this.limit = limit;
     this.responder = responder;
-    this.examinedCsn = afterCsn;
+    builder = new ChangePageBuilder(afterCsn, limit);
+    scheduler = responder;
   }
 
   /** One commit can end the wait of many requests, so {@code scheduler} runs their reads. */
   public void start(long waitMillis, Responder<?> scheduler) {
-    Clock clock = support.environment().getClock();
-    long deadlineMillis = clock.getMonotonicMillis() + waitMillis;
-    Runnable read =
-        () -> {
-          Refusal refusal = scheduler.findPageRefusal();
-          if (refusal != null) {
-            responder.refuse(refusal);
-          } else if (!tryRespond()) {
-            start(deadlineMillis - clock.getMonotonicMillis(), scheduler);
-          }
-        };
-    support
-        .waiters()
-        .awaitCommits(
-            waitMillis,
-            () -> {
-              if (examinedCsn >= published.getPrefix().getCsn()) {
-                return tryRespond();
-              }
-              scheduler.schedulePageRead(read);
-              return true;
-            },
-            () -> respond(new ChangePage(afterCsn, examinedCsn, List.of())));
+    this.scheduler = scheduler;
+    deadlineMillis = support.environment().getClock().getMonotonicMillis() + waitMillis;
+    awaitChanges();
   }
 
   static Refusal createPartitionNotHeld(String partition) {
@@ -85,65 +76,121 @@ public final class ChangeFeed {
         0);
   }
 
-  private boolean tryRespond() {
+  private void awaitChanges() {
+    support
+        .waiters()
+        .awaitCommits(
+            Math.max(0, deadlineMillis - support.environment().getClock().getMonotonicMillis()),
+            () -> {
+              if (builder.getCsn() >= published.getPrefix().getCsn()) {
+                return refuseUnlessReadable();
+              }
+              scheduler.schedulePageRead(this::readChanges);
+              return true;
+            },
+            () -> respond(new ChangePage(afterCsn, builder.getCsn(), List.of())));
+  }
+
+  /** Returns whether it has refused the request. */
+  private boolean refuseUnlessReadable() {
     CommittedPrefix prefix = published.getPrefix();
     String site = support.identity().siteName();
     if (!CommittedReads.canRead(prefix.getCatalog(), site, partition)) {
       responder.refuse(Refusal.createReadForbidden(site, partition));
     } else if (!prefix.holdsPartition(partition)) {
       responder.refuse(createPartitionNotHeld(partition));
-    } else if (examinedCsn >= prefix.getCsn()) {
-      return false;
     } else {
-      ChangePage page = readFromLog(prefix);
-      if (page == null) {
-        page = CommittedReads.listChangesFromState(prefix.getState(), partition, afterCsn);
-      } else if (page.changes().isEmpty() && examinedCsn >= prefix.getCsn()) {
-        return false;
-      }
-      if (page == null) {
-        responder.refuse(CommittedReads.createChangesExpired(afterCsn));
-      } else {
-        respond(page);
-      }
+      return false;
     }
     return true;
   }
 
-  /** Returns null if the log lacks the frames, or they form too large a page. */
-  private @Nullable ChangePage readFromLog(CommittedPrefix prefix) {
-    if (examinedCsn < published.getLogStartCsn()) {
-      return null;
-    }
-    ChangePageBuilder builder = new ChangePageBuilder(afterCsn);
-    ChangePage page = null;
-    for (long bytes = 0; page == null && examinedCsn < prefix.getCsn(); ) {
-      Frame frame = published.readFrameAfter(examinedCsn);
-      if (frame == null) {
-        return builder.buildPage(prefix.getState(), examinedCsn);
-      }
-      addRows(frame, builder);
-      if (builder.isTooLarge()) {
-        return null;
-      }
-      bytes += frame.getSerializedSize() + FRAME_OVERHEAD_BYTES;
-      if (examinedCsn >= prefix.getCsn()
-          || bytes >= MAX_EXAMINED_BYTES
-          || builder.getChangeCount() >= limit
-          || builder.getSizeBytes() >= CommittedReads.MAX_PAGE_BYTES) {
-        page = builder.buildPage(prefix.getState(), examinedCsn);
+  private void readChanges() {
+    Refusal refusal = scheduler.findPageRefusal();
+    if (refusal != null) {
+      responder.refuse(refusal);
+    } else if (!refuseUnlessReadable()) {
+      if (support.pageReader().isBusy()) {
+        scheduleRead(BUSY_RETRY_MILLIS);
+      } else if (builder.getCsn() >= published.getCsn()) {
+        awaitChanges();
+      } else {
+        readFromLog();
       }
     }
-    return page;
   }
 
-  private void addRows(Frame frame, ChangePageBuilder builder) {
-    for (ByteString chunk : frame.getChunksList()) {
-      if (EffectChunks.readPartition(chunk).equals(partition)) {
-        builder.addRows(EffectChunks.decode(chunk), examinedCsn);
-      }
+  private void scheduleRead(long delayMillis) {
+    support
+        .environment()
+        .getMainLoop()
+        .schedule(delayMillis, () -> scheduler.schedulePageRead(this::readChanges));
+  }
+
+  private void readFromLog() {
+    CommittedPrefix prefix = published.getPrefix();
+    List<ByteString> chunks = new ArrayList<>();
+    long csn = builder.getCsn();
+    Frame frame;
+    for (long bytes = 0;
+        bytes < MAX_EXAMINED_BYTES && (frame = published.readFrameAfter(csn)) != null; ) {
+      frame.getChunksList().stream()
+          .filter(chunk -> EffectChunks.readPartition(chunk).equals(partition))
+          .forEach(chunks::add);
+      bytes += frame.getSerializedSize() + FRAME_OVERHEAD_BYTES;
+      csn = frame.getToCsn();
     }
-    examinedCsn = frame.getToCsn();
+    if (csn == builder.getCsn()) {
+      readFromState();
+      return;
+    }
+    long toCsn = csn;
+    boolean isAtEnd = toCsn >= prefix.getCsn();
+    Function<StateView, @Nullable ChangePage> decode =
+        state -> {
+          ChangePage fullPage =
+              builder.addChunks(
+                  chunks.stream().map(ByteString::toByteArray).toList(), toCsn, state);
+          return fullPage != null || builder.isTooLarge() ? fullPage : builder.buildPage(state);
+        };
+    if (chunks.stream().mapToLong(ByteString::size).sum() <= MAX_SMALL_CHUNK_BYTES) {
+      handlePage(decode.apply(prefix.getState()), isAtEnd);
+    } else {
+      support
+          .pageReader()
+          .<@Nullable ChangePage>readPage(prefix, decode, page -> handlePage(page, isAtEnd));
+    }
+  }
+
+  /** Without a page, the builder is too large, or needs the rows that follow. */
+  private void handlePage(@Nullable ChangePage page, boolean isAtEnd) {
+    if (builder.isTooLarge() || (page == null && isAtEnd)) {
+      readFromState();
+    } else if (page == null) {
+      scheduleRead(0);
+    } else if (page.changes().isEmpty() && isAtEnd) {
+      awaitChanges();
+    } else {
+      respond(page);
+    }
+  }
+
+  private void readFromState() {
+    if (refuseUnlessReadable()) {
+      return;
+    }
+    support
+        .pageReader()
+        .<@Nullable ChangePage>readPage(
+            published.getPrefix(),
+            state -> CommittedReads.listChangesFromState(state, partition, afterCsn, limit),
+            page -> {
+              if (page == null) {
+                responder.refuse(CommittedReads.createChangesExpired(afterCsn));
+              } else {
+                respond(page);
+              }
+            });
   }
 
   private void respond(ChangePage page) {

@@ -9,6 +9,7 @@ import io.oxbow.replay.TentativeValue;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.service.CommittedReads;
+import io.oxbow.service.DetachedScan;
 import io.oxbow.service.DryRun;
 import io.oxbow.service.ReadService;
 import io.oxbow.service.ReadView;
@@ -20,10 +21,13 @@ import io.oxbow.service.Responder;
 import io.oxbow.service.Responders;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionToken;
+import io.oxbow.site.replica.CommittedPrefix;
 import io.oxbow.site.replica.PublishedView;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +37,12 @@ public final class RecordReads {
 
   /** A peer's write normally arrives well within this fraction of the wait. */
   private static final int FORWARDING_DELAY_DIVISOR = 10;
+
+  /** A page of this size takes less time than two thread switches. */
+  private static final int MAX_SMALL_PAGE_RECORDS = 100;
+
+  /** The size of a page that the worker cannot take. */
+  private static final int MAX_LOOP_PAGE_RECORDS = 1000;
 
   private final RequestSupport support;
   private final Metrics.Counter forwardedReads;
@@ -70,16 +80,24 @@ public final class RecordReads {
 
   public void scanRecords(
       RequestContext context, ScanRequest request, Responder<RecordPage> responder) {
-    serveRead(
+    this.<PendingPage>serveRead(
         context,
         request.partition(),
         /* key= */ null,
         request.view(),
         () -> checkScan(request),
-        () -> scanLocally(request),
+        () -> startScan(request),
         () -> support.commitGroup().scanRecords(context, request, responder),
-        (peer, peerResponder) -> peer.scanRecords(context, request, peerResponder),
-        responder);
+        (peer, peerResponder) ->
+            peer.scanRecords(
+                context,
+                request,
+                Responders.create(
+                    (page, token) -> peerResponder.respond(new PendingPage(page), token),
+                    peerResponder::refuse)),
+        Responders.create(
+            (pending, token) -> pending.awaitPage(page -> responder.respond(page, token)),
+            responder::refuse));
   }
 
   /** {@code predict} runs a write after the published tail. */
@@ -141,6 +159,31 @@ public final class RecordReads {
         responder);
   }
 
+  /** Reads a small page at once, and a large one on the worker, from the view as it is now. */
+  private PendingPage startScan(ScanRequest request) {
+    RecordPage smallPage = scanLocally(request.withMaxLimit(MAX_SMALL_PAGE_RECORDS));
+    if (smallPage.next() == null || request.limit() <= MAX_SMALL_PAGE_RECORDS) {
+      return new PendingPage(smallPage);
+    }
+    CommittedPrefix prefix = published.getPrefix();
+    DetachedScan scan =
+        support.pageReader().isBusy()
+            ? null
+            : DetachedScan.create(
+                prefix.getState(),
+                request,
+                request.view() == ReadView.TENTATIVE
+                    ? this::openOverlay
+                    : _ -> Collections.emptyIterator(),
+                this::findOverlayRow);
+    if (scan == null) {
+      return new PendingPage(scanLocally(request.withMaxLimit(MAX_LOOP_PAGE_RECORDS)));
+    }
+    PendingPage pending = new PendingPage(null);
+    support.pageReader().readPage(prefix, scan::readPage, pending::setPage);
+    return pending;
+  }
+
   RecordPage scanLocally(ScanRequest request) {
     return request.view() == ReadView.TENTATIVE
         ? CommittedReads.scanRecords(
@@ -183,15 +226,14 @@ public final class RecordReads {
   }
 
   RecordResult readRecord(RecordKey key, ReadView view) {
-    TentativeValue tentative =
-        view == ReadView.TENTATIVE ? published.findTentativeValue(key) : null;
-    if (tentative == null) {
-      return CommittedReads.getRecord(published.getPrefix().getState(), key);
-    }
-    RecordResult committed = CommittedReads.getRow(published.getPrefix().getState(), key);
-    return CommittedReads.completeRecord(
-        this::readTentativeRow,
-        new RecordResult(key, tentative.value(), committed.version(), true, committed.csn()));
+    Effect tentative = view == ReadView.TENTATIVE ? findOverlayRow(key) : null;
+    return CommittedReads.getRecord(
+        published.getPrefix().getState(), key, tentative, this::readTentativeRow);
+  }
+
+  private @Nullable Effect findOverlayRow(RecordKey key) {
+    TentativeValue tentative = published.findTentativeValue(key);
+    return tentative == null ? null : new Effect(key, 0, tentative.value());
   }
 
   /**
@@ -229,6 +271,28 @@ public final class RecordReads {
         return new Effect(value.key(), 0, value.value());
       }
     };
+  }
+
+  /** A page that the worker may still be reading when its view has become durable. */
+  private static final class PendingPage {
+    private @Nullable RecordPage page;
+    private Consumer<RecordPage> onPage = _ -> {};
+
+    PendingPage(@Nullable RecordPage page) {
+      this.page = page;
+    }
+
+    void setPage(RecordPage readPage) {
+      page = readPage;
+      onPage.accept(readPage);
+    }
+
+    void awaitPage(Consumer<RecordPage> consumer) {
+      onPage = consumer;
+      if (page != null) {
+        consumer.accept(page);
+      }
+    }
   }
 
   /** A read that waits until the view covers its token. */

@@ -39,7 +39,8 @@ public record RequestSupport(
     ReadService commitGroup,
     PeerReads peerReads,
     LongPolls longPolls,
-    TokenResolutions tokenResolutions) {
+    TokenResolutions tokenResolutions,
+    PageReader pageReader) {
 
   /** With an uplink, what the token names is bound to arrive, so a longer wait pays. */
   private static final int CONNECTED_WAIT_FACTOR = 8;

@@ -94,7 +94,7 @@ for (const [index, json] of retryReplies.entries()) {
   const card = cards.nth(index + 2);
   await findButton("Retry", card).click();
   const status = await card.locator(".action-status", { hasText: /^(?!Working)./ }).innerText();
-  assert.ok(status.includes(JSON.stringify(json.result)), status);
+  assert.ok(status.includes(["(quantity 2)", "(dock D2)"][index]!), status);
   assert.equal(status.includes("alternative"), json.outcome === "merged", status);
   assert.equal(status.includes("headquarters"), json.status === "tentative", status);
 }
@@ -103,6 +103,14 @@ await findButton("Show all").click();
 await page.getByText("Page 1 · 2,979 exceptions", { exact: true }).waitFor();
 await cards.nth(1).getByText("Details").click();
 await cards.nth(1).getByText("376104250021234569").waitFor();
+assert.doesNotMatch(await cards.nth(1).innerText(), /[{}"]/);
+await page.screenshot({ path: join(directory, "details.png") });
+
+// A search leaves the open group.
+await page.getByLabel("Search").fill("pallet/P7");
+await page.getByText("Page 1 · 1 exception in 1 group").waitFor();
+await page.getByLabel("Search").fill("");
+await findButton("Show all").click();
 await findButton("All groups").click();
 
 // A resolution at a disconnected site is still there after a reload.

@@ -1,5 +1,6 @@
 // Two supervisors act on one list, of whom one uses the page. It is run like check-fleet-view.ts.
 import assert from "node:assert/strict";
+import { join } from "node:path";
 import type { Locator } from "playwright-core";
 import { Freight, OxbowClient, type ProcedureCall } from "../../src/index.js";
 import {
@@ -14,6 +15,7 @@ import {
 const SKU_PREFIX = 'bolt"3';
 const CHANGED = "Not done: these exceptions have changed since they were shown.";
 const nodeUrl = getNodeUrl("site-002-a");
+const commitUrl = cluster.nodes.find((node) => node.leader)!.url;
 const freight = new Freight("global");
 const skus = [0, 1, 2, 3].map((index) => `${SKU_PREFIX}-${index}`);
 const other = new OxbowClient({ nodeUrls: [nodeUrl], bearerToken: cluster.admin_token });
@@ -33,6 +35,9 @@ await checkUndoOfReopening();
 await checkUndoAfterRetry();
 await checkRetryWithLostReply();
 await checkRepeatedResolutionAndUndo();
+await checkRetryAfterAnotherSupervisor();
+await checkFailoverToPeer();
+await checkPalletThatHasMoved();
 await browser.close();
 process.exit();
 
@@ -112,7 +117,7 @@ async function checkRetryWithLostReply(): Promise<void> {
   await clickButton("Retry", cards.nth(1), "The outcome is unknown");
   assert.deepEqual(statuses, [201, 201]);
   await page.unrouteAll();
-  await clickButton("Retry", cards.nth(1), "it is already resolved");
+  await clickButton("Retry", cards.nth(1), "Done as requested (quantity 1).");
   assert.deepEqual(await listStates(), ["retried", "", "open", "open"]);
 }
 
@@ -127,9 +132,39 @@ async function checkRepeatedResolutionAndUndo(): Promise<void> {
   assert.deepEqual(await listStates(), ["retried", "", "open", "open"]);
 }
 
+async function checkRetryAfterAnotherSupervisor(): Promise<void> {
+  await other.retryException(csns[2]!, "by phone");
+  await clickButton("Retry", cards.nth(2), "Nothing was sent again. Retried by");
+}
+
+async function checkFailoverToPeer(): Promise<void> {
+  const notice = page.getByText(/^site-002-a is not available, so this page shows site-002-[bc]/);
+  await injectFaults("pause site-002-a");
+  await notice.waitFor();
+  await clickButton("Resolve", cards.nth(3), "1 exception resolved");
+  await page.screenshot({ path: join(process.argv[2]!, "failover.png"), fullPage: true });
+  await injectFaults("resume site-002-a");
+  await notice.waitFor({ state: "detached" });
+}
+
+async function checkPalletThatHasMoved(): Promise<void> {
+  const pallet_id = "actions-moved";
+  const createMove = (from: string, to: string) => freight.movePallet({ pallet_id, from, to });
+  await sendCalls(nodeUrl, [freight.createPallet({ pallet_id, location: "A" })], 60_000);
+  await injectFaults("cut site-002");
+  await sendCalls(nodeUrl, [createMove("A", "X")], 0);
+  await sendCalls(commitUrl, [createMove("A", "B")], 60_000);
+  await injectFaults("heal site-002");
+  await sendCalls(nodeUrl, [{ procedure: "noop", args: {} }], 60_000);
+  await sendCalls(commitUrl, [createMove("B", "C")], 60_000);
+  await page.getByLabel("Search").fill(pallet_id);
+  const text = await cards.filter({ hasText: pallet_id }).innerText();
+  assert.match(text, /was at B, not at A.*may have moved since/s);
+  await page.screenshot({ path: join(process.argv[2]!, "moved.png"), fullPage: true });
+}
+
 /** Returns the CSNs of one lost reservation for each SKU, whose stock has arrived since. */
 async function createExceptions(): Promise<number[]> {
-  const commitUrl = cluster.nodes.find((node) => node.leader)!.url;
   const receive = (sku: string) => freight.receiveStock({ sku, quantity: 1 });
   const reserve = (holder: string) => (sku: string, index: number) =>
     freight.reserveStock({ sku, quantity: 1, reservation_id: `actions-${holder}-${index}` });

@@ -34,6 +34,7 @@ const sitePages = [
 
 await checkHealthyFleet();
 await checkWitnessFaults();
+await checkSmallBacklog();
 await checkSiteFaults();
 await checkMemberFaults();
 await checkSlowHeal();
@@ -62,6 +63,25 @@ async function checkWitnessFaults(): Promise<void> {
   await waitForText(pages, "#problems", "Witnesses that do not count: witness-2.");
   await injectFaults("heal witness-2");
   await waitForText(pages, "#problems", HEALTHY);
+}
+
+/** The statuses are changed, since a real backlog stays in this state for a few seconds only. */
+async function checkSmallBacklog(): Promise<void> {
+  const backlog = {
+    lane: "live",
+    tentative_count: 140,
+    backlog_age_ms: 6000,
+    verdict_wait_ms: 6000,
+  };
+  await desktop.route("**/v1/status", async (route) => {
+    const response = await route.fetch();
+    const json = await response.json();
+    Object.assign(json.details.sites[0] ?? {}, backlog);
+    await route.fulfill({ response, json });
+  });
+  await waitForText([desktop], "#problems .warning", "Has a backlog: site-001.");
+  assert.ok(!(await desktop.innerText("#problems")).includes(HEALTHY));
+  await desktop.unrouteAll({ behavior: "wait" });
 }
 
 async function checkSiteFaults(): Promise<void> {
@@ -94,6 +114,12 @@ async function checkMemberFaults(): Promise<void> {
   await injectFaults(`cut ${second}`, `restart ${leader}`);
   await waitForTile("Quorum margin", "No quorum");
   await waitForMember(leader, "Waiting for a fourth member");
+  await waitForText(
+    pages,
+    "#problems .bad",
+    "No quorum: 5 of 5 members answer, and 3 must reach each other",
+  );
+  await waitForTile("Quorum margin", "No quorum5 of 5 members answer");
   await waitForTile("Sites connected", "0 of 2");
   await waitForText(sitePages, ".tile", "Commit groupUnavailable");
   await waitForText(sitePages, ".notice", "the commit group has no quorum");

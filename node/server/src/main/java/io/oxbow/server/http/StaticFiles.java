@@ -45,11 +45,10 @@ final class StaticFiles {
       throw createNotFoundException();
     }
     String contentType = Objects.requireNonNull(CONTENT_TYPES_BY_EXTENSION.get(matcher.group(1)));
-    // The fleet view reads the status of every member.
-    String members =
-        api.self().isCommitNode() ? " " + String.join(" ", api.getCommitUrls().values()) : "";
+    // The fleet view reads every member, and a site's view fails over to the site's other nodes.
+    Map<String, String> urls = api.self().isCommitNode() ? api.getCommitUrls() : api.getSiteUrls();
     exchange.setResponseHeader(
-        HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY + members);
+        HttpHeaderNames.CONTENT_SECURITY_POLICY, (CONTENT_SECURITY_POLICY + " " + String.join(" ", urls.values())).strip());
     exchange.setResponseHeader("x-content-type-options", "nosniff");
     exchange.sendBytes(contentType, getContent("dashboard/" + name));
   }

@@ -82,3 +82,16 @@ export function formatBytes(byteCount) {
   const exponent = Math.min(units.length - 1, Math.floor(Math.log10(Math.max(1, byteCount)) / 3));
   return `${(byteCount / 1000 ** exponent).toFixed(exponent === 0 ? 0 : 1)} ${units[exponent]}`;
 }
+
+/** Returns a JSON value in words, such as "quantity 2, dock D2". */
+export function formatValue(value) {
+  if (value === null) return "none";
+  if (JSON.isRawJSON(value)) return value.rawJSON;
+  if (Array.isArray(value)) return value.map(formatValue).join("; ");
+  if (typeof value !== "object") return String(value);
+  return Object.entries(value).map(([name, field]) => `${formatFieldName(name)} ${formatValue(field)}`).join(", ");
+}
+
+export function formatFieldName(name) {
+  return name.replaceAll("_", " ");
+}

@@ -1,6 +1,6 @@
 // The buttons that resolve, reopen and retry exceptions.
-import { createElement } from "./elements.js";
-import { formatExceptionCount } from "./exception-card.js";
+import { createElement, formatValue } from "./elements.js";
+import { describeResolution, formatExceptionCount } from "./exception-card.js";
 
 const VERDICT_WAIT_MILLIS = 500;
 
@@ -52,6 +52,8 @@ export class ActionBar {
   /** The `changed` batches that Undo reverts. */
   #batches = [];
   #isRetried = false;
+  /** It stays while a retry's outcome is unknown, so that the next click gets that outcome. */
+  #retryId = createRequestId();
 
   /**
    * `context` is {callApi, canChange, getNote, clearNote, onChange, parent}, where `parent` is the bar whose selection includes this one's.
@@ -133,17 +135,33 @@ export class ActionBar {
     return "Undone.";
   }
 
-  async #retryWrite({ csn, digest }) {
+  /** Returns the resolution of `entry` in words, or null if it is open. */
+  async #findResolution({ csn, replica_set: site }) {
+    const { exceptions } = await this.#context.callApi(formatPath("", { site, state: "resolved", after: csn - 1, through: csn }));
+    return exceptions.length === 0 ? null : describeResolution(exceptions[0]);
+  }
+
+  async #retryWrite(entry) {
+    const { csn, digest } = entry;
     const note = this.#context.getNote();
-    const write = await this.#sendAction(`/${csn}/retry`, {}, { note, retry_id: createRequestId() });
-    if (write.reason) throw createFailure(`${write.reason.code === "exception_not_open" ? "not retried" : "rejected again"}: ${write.reason.message}`);
+    const write = await this.#sendAction(`/${csn}/retry`, {}, { note, retry_id: this.#retryId }).catch((error) => {
+      if (error.code !== "failed_precondition") throw error;
+      return { reason: { code: "exception_not_open", message: error.message } };
+    });
+    if (write.reason) {
+      this.#retryId = createRequestId();
+      const resolution = await this.#findResolution(entry);
+      if (resolution === null) throw createFailure(`${write.reason.code === "exception_not_open" ? "not retried" : "rejected again"}: ${write.reason.message}`);
+      this.#isRetried = true;
+      return `Nothing was sent again. ${resolution}`;
+    }
     this.#isRetried = true;
     this.#context.clearNote(note);
     // A deferred retry resolves its exception only once it has run.
     if (write.outcome === "deferred") return "Sent again. It is listed again if headquarters rejects it.";
     this.#toggleEntries(parseDigest(digest));
     const outcome = write.outcome === "merged" ? "Done with an alternative" : "Done as requested";
-    const result = write.result == null ? "" : `: ${JSON.stringify(write.result)}`;
+    const result = write.result == null ? "" : ` (${formatValue(write.result)})`;
     return `${outcome}${result}.${write.status === "tentative" ? " It is listed again if headquarters decides otherwise." : ""}`;
   }
 }

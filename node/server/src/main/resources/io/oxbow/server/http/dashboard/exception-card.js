@@ -1,5 +1,5 @@
 // One exception, or one group of them, in plain words. All times are in UTC, like those in verdicts.
-import { createBadge, createElement, formatCount } from "./elements.js";
+import { createBadge, createElement, formatCount, formatFieldName, formatValue } from "./elements.js";
 
 const OUTCOMES = {
   applied: { tone: "neutral", label: "Done" },
@@ -15,7 +15,7 @@ export function formatExceptionCount(count) {
   return `${formatCount(count)} ${count === 1 ? "exception" : "exceptions"}`;
 }
 
-function describeResolution({ resolution, tentative }) {
+export function describeResolution({ resolution, tentative }) {
   const verb = resolution.retry_session ? "Retried" : "Resolved";
   const note = resolution.note && `: ${resolution.note}`;
   return `${verb} by ${resolution.principal}, ${formatTime(resolution.resolved_at)}${tentative ? " (not yet at headquarters)" : ""}${note}`;
@@ -27,17 +27,27 @@ function createFacts(entry, count) {
     ["Goods", explanation.goods.join(", ")],
     ["Scanner was told", explanation.told],
     ["What happened", explanation.happened],
+    ["As of", entry.verdict.reason && "The moment when headquarters decided. The goods may have moved since."],
     ["Also affected", count > 1 && `${formatCount(count - 1)} later ${count === 2 ? "write" : "writes"} with the same cause`],
     ["Resolution", entry.resolution && describeResolution(entry)],
   ];
+  return createFactList(facts);
+}
+
+function createFactList(facts) {
   const createFact = ([label, text]) => [createElement("dt", {}, label), createElement("dd", {}, text)];
   return createElement("dl", {}, ...facts.filter(([, text]) => text).flatMap(createFact));
 }
 
 function createArguments(entry) {
   const { csn, session, sequence, code, args } = entry;
-  const text = JSON.stringify({ csn, session, sequence, code, args }, null, 2);
-  return createElement("details", {}, createElement("summary", {}, "Details"), createElement("pre", {}, text));
+  const facts = [
+    ...Object.entries(args ?? {}).map(([name, value]) => [formatFieldName(name), formatValue(value)]),
+    ["Code", code],
+    ["Write", `${sequence} of session ${session}`],
+    ["CSN", String(csn)],
+  ];
+  return createElement("details", {}, createElement("summary", {}, "Details"), createFactList(facts));
 }
 
 /** `entry` is the first of `count` exceptions. */

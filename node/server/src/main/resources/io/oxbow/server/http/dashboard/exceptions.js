@@ -50,6 +50,8 @@ export class ExceptionList {
     this.#canChange = canChange;
     this.#siteField.hidden = true;
     this.#search.addEventListener("input", () => {
+      // A search covers all groups.
+      this.#groupId = undefined;
       clearTimeout(this.#searchTimer);
       this.#searchTimer = setTimeout(() => this.#openPage([0]), SEARCH_DELAY_MILLIS);
     });

@@ -19,9 +19,9 @@ function formatWait(millis) {
   return millis < 1000 ? `${millis} ms` : formatDuration(millis);
 }
 
-function createMarginTile({ hasLeader, margin, healthyCount, voterCount }) {
+function createMarginTile({ hasLeader, margin, healthyCount, answeringCount, voterCount }) {
   const value = !hasLeader ? "No quorum" : margin < 0 ? "Unknown" : String(margin);
-  return ["Quorum margin", value, `${healthyCount} of ${voterCount} members healthy`];
+  return ["Quorum margin", value, hasLeader ? `${healthyCount} of ${voterCount} members healthy` : `${answeringCount} of ${voterCount} members answer`];
 }
 
 function createBacklogTile(sites, connectedSites) {
@@ -95,7 +95,9 @@ export class FleetView {
       ...listVersionProblems(group, sites),
     ];
     if (problems.length === 0) {
-      problems.push({ tone: "good", text: "All members and all sites are healthy." });
+      const pendingCount = sumBacklogs(sites);
+      const pending = pendingCount > 0 ? ` Writes on their way to a verdict: ${formatCount(pendingCount)}.` : "";
+      problems.push({ tone: "good", text: `All members and all sites are healthy.${pending}` });
     }
     updateChildren(this.#problems, ...problems.map(({ tone, text }) => createNotice(tone, text)));
   }

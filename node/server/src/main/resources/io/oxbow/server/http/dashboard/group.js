@@ -94,7 +94,7 @@ export function assessGroup(polledMembers) {
   const voterCount = voters.length || members.length;
   const healthyCount = members.filter(({ state }) => state.isHealthyVoter).length;
   const margin = healthyCount - (Math.floor(voterCount / 2) + 1);
-  return { members, source, hasLeader, voterCount, healthyCount, margin };
+  return { members, source, hasLeader, voterCount, healthyCount, answeringCount: statuses.length, margin };
 }
 
 function findMemberState({ name, status, error }, groupTerm, hasLeader) {
@@ -110,11 +110,13 @@ function findMemberState({ name, status, error }, groupTerm, hasLeader) {
 }
 
 /** Returns the group's problems as {tone, text}. */
-export function listGroupProblems({ members, hasLeader, voterCount, healthyCount, margin }) {
+export function listGroupProblems({ members, hasLeader, voterCount, healthyCount, answeringCount, margin }) {
   const problems = [];
   const count = `${healthyCount} of ${voterCount} members are healthy`;
   if (!hasLeader) {
-    problems.push({ tone: "bad", text: `No quorum: ${count}. Sites stay writable, and their verdicts wait.` });
+    const quorum = `${Math.floor(voterCount / 2) + 1} must reach each other and elect a leader`;
+    const text = `No quorum: ${answeringCount} of ${voterCount} members answer, and ${quorum}. Sites stay writable, and their verdicts wait.`;
+    problems.push({ tone: "bad", text });
   } else if (margin < 0) {
     problems.push({ tone: "bad", text: `This browser cannot confirm a quorum: ${count}.` });
   } else if (margin === 0) {

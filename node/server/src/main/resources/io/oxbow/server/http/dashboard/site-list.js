@@ -13,6 +13,14 @@ import {
 /** A connected site whose oldest pending write is older than this is not healthy. */
 export const MAX_VERDICT_WAIT_MILLIS = 10_000;
 
+/** Writes that are merely in flight are fewer and younger than this. */
+const MIN_BACKLOG_COUNT = 500;
+const MIN_BACKLOG_AGE_MILLIS = 3000;
+
+function hasBacklog({ tentative_count: count, backlog_age_ms: ageMillis }) {
+  return count >= MIN_BACKLOG_COUNT || (count > 0 && ageMillis >= MIN_BACKLOG_AGE_MILLIS);
+}
+
 const countReadyNodes = (site) => site.nodes.filter((node) => node.ready).length;
 
 /** A site has the first state that matches, and the table lists the sites in this order. */
@@ -23,6 +31,7 @@ const SITE_STATES = [
   { label: "Draining backlog", tone: "warning", matches: (site) => site.lane === "backlog" && site.tentative_count > 0 },
   { label: "Verdicts delayed", tone: "warning", matches: (site) => site.verdict_wait_ms > MAX_VERDICT_WAIT_MILLIS },
   { label: "Node down", tone: "warning", matches: (site) => countReadyNodes(site) < site.nodes.length },
+  { label: "Has a backlog", tone: "warning", matches: hasBacklog },
   { label: "Healthy", tone: "good", matches: () => true },
 ];
 

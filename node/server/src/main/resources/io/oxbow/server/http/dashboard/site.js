@@ -1,4 +1,5 @@
 // A site node's view: its uplink and backlog, and the supervisor's list of exceptions.
+// It goes on through another node of the site when its own fails.
 import {
   createBadge,
   createElement,
@@ -11,6 +12,9 @@ import {
 } from "./elements.js";
 import { ExceptionList } from "./exceptions.js";
 import { MAX_VERDICT_WAIT_MILLIS } from "./site-list.js";
+
+/** How long the page's own node may stay silent before its peers are asked too. */
+const FAILOVER_TIMEOUT_MILLIS = 1000;
 
 function listNotices({ ready, details }, waitMillis) {
   const notices = [];
@@ -44,21 +48,27 @@ export class SiteView {
   #summary = createElement("div", {});
   #callApi;
   #exceptions;
+  #ownName;
+  /** The status of the node that the page reads. */
+  #status;
 
-  constructor(container, callApi, _status, canChange) {
+  constructor(container, callApi, status, canChange) {
+    this.#ownName = status.name;
+    this.#status = status;
     this.#callApi = callApi;
-    this.#exceptions = new ExceptionList(callApi, canChange);
+    this.#exceptions = new ExceptionList((path, ...request) => callApi(this.#getBaseUrl(this.#status.name) + path, ...request), canChange);
     container.replaceChildren(this.#summary, this.#exceptions.element);
   }
 
   async refreshView() {
-    const status = await this.#callApi("/v1/status");
+    const status = (this.#status = await this.#fetchStatus());
     const { details } = status;
     const waitMillis = details.oldest_accept_time_millis ? Date.now() - details.oldest_accept_time_millis : undefined;
     const self = { name: status.name, alive: true, ready: status.ready, software_version: details.software_version };
     const nodeBadges = [self, ...details.peers].map((node) => createNodeBadge(node, details.site_urls));
     updateChildren(
       this.#summary,
+      status.name === this.#ownName ? null : createNotice("warning", `${this.#ownName} is not available, so this page shows ${status.name}.`),
       ...listNotices(status, waitMillis),
       createTiles([
         ["Commit group", details.site_connected ? "Connected" : "Unavailable"],
@@ -73,5 +83,25 @@ export class SiteView {
       ),
     );
     await this.#exceptions.refreshPage();
+  }
+
+  /** The page's origin may be a proxy or an alias, which the browser is known to reach. */
+  #getBaseUrl(name) {
+    return name === this.#ownName ? "" : this.#status.details.site_urls[name];
+  }
+
+  /** Returns the status of the page's own node if that is ready, else of a ready peer, else of any node. */
+  async #fetchStatus() {
+    const fetchNodeStatus = (name) => this.#callApi(`${this.#getBaseUrl(name)}/v1/status`);
+    const requireReady = async (request) => ((await request).ready ? request : Promise.reject(new Error("not ready")));
+    const ownRequest = fetchNodeStatus(this.#ownName);
+    const timeout = new Promise((resolve) => setTimeout(resolve, FAILOVER_TIMEOUT_MILLIS));
+    const ownStatus = await Promise.race([requireReady(ownRequest).catch(() => undefined), timeout]);
+    if (ownStatus) return ownStatus;
+    const peerRequests = Object.keys(this.#status.details.site_urls).filter((name) => name !== this.#ownName).map(fetchNodeStatus);
+    const requests = [ownRequest, ...peerRequests];
+    return Promise.any(requests.map(requireReady))
+      .catch(() => ownRequest)
+      .catch((error) => Promise.any(peerRequests).catch(() => Promise.reject(error)));
   }
 }

@@ -29,6 +29,7 @@ async function signIn(url: string): Promise<void> {
 
 async function checkLayout(width: number): Promise<void> {
   await page.setViewportSize({ width, height: 800 });
+  await cards.first().getByText("Details").click();
   await cards.first().scrollIntoViewIfNeeded();
   await page.screenshot({ path: join(directory, `exceptions-${width}.png`) });
   for (const element of await cards.first().locator("dd, button").all()) {
@@ -37,6 +38,7 @@ async function checkLayout(width: number): Promise<void> {
   }
   const pageWidth = await page.evaluate(() => document.documentElement.scrollWidth);
   assert.ok(pageWidth <= width, `the page has ${pageWidth} px at a width of ${width} px`);
+  await cards.first().getByText("Details").click();
 }
 
 async function checkDoubleClickAndUndo(): Promise<void> {

@@ -23,6 +23,7 @@ import io.oxbow.service.SiteChange;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -119,6 +120,23 @@ final class ExceptionApiTest extends FleetTestBase {
     assertThat(first.at("/groups/0/count").asInt()).isEqualTo(3);
     assertThat(second.at("/groups/0/first/csn").asInt()).isEqualTo(2);
     assertThat(second.path("has_more").asBoolean()).isFalse();
+  }
+
+  @Test
+  void pageOfSeveralPartsHasEachEntryOnceAndItsCursor() throws Exception {
+    for (int sequence = 5; sequence <= 1500; sequence++) {
+      addShortage(sequence, "stock/A");
+    }
+
+    for (int limit : List.of(500, 501, 1000, 1499, 1500, 10_000)) {
+      JsonNode page = fetchJson(supervisor, "?limit=" + limit);
+      int count = Math.min(limit, 1500);
+      assertThat(page.path("exceptions"))
+          .extracting(entry -> entry.path("csn").asInt())
+          .isEqualTo(IntStream.rangeClosed(1, count).boxed().toList());
+      assertThat(page.path("next").asInt()).isEqualTo(count);
+      assertThat(page.path("has_more").asBoolean()).isEqualTo(count < 1500);
+    }
   }
 
   @Test

@@ -19,12 +19,14 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the writes that overturned the predictions of exceptions. Committing records nothing for
@@ -33,7 +35,9 @@ import java.util.stream.Stream;
  * loop calls it, and one worker owns its state.
  */
 public final class CompetitorFinder {
-  private static final long TIMEOUT_MILLIS = 1_500;
+  /** How long one response waits for searches. */
+  public static final long TIMEOUT_MILLIS = 1_500;
+
   private static final int MAX_CACHED_WINDOW_COUNT = 20_000;
 
   private final NodeService service;
@@ -58,15 +62,17 @@ public final class CompetitorFinder {
   public void findCompetitors(
       Caller caller,
       List<ExceptionEntry> entries,
+      long timeoutMillis,
       Consumer<Map<Long, List<CompetingWrite>>> onComplete) {
     Catalog catalog = service.getCatalog();
-    worker.execute(() -> searchWindows(caller, catalog, entries, onComplete));
+    worker.execute(() -> searchWindows(caller, catalog, entries, timeoutMillis, onComplete));
   }
 
   private void searchWindows(
       Caller caller,
       Catalog catalog,
       List<ExceptionEntry> entries,
+      long timeoutMillis,
       Consumer<Map<Long, List<CompetingWrite>>> onComplete) {
     List<List<ChangeWindow>> windows =
         entries.stream().map(entry -> listWindows(catalog, entry)).toList();
@@ -77,21 +83,22 @@ public final class CompetitorFinder {
             .distinct()
             .limit(ChangeWindow.MAX_COUNT)
             .toList();
-    AtomicBoolean isComplete = new AtomicBoolean();
+    // Emptied by its first run, so that the timer does not keep the entries in memory.
+    AtomicReference<@Nullable Runnable> pendingCompletion =
+        new AtomicReference<>(
+            () -> {
+              Map<Long, List<CompetingWrite>> competitors = collectCompetitors(entries, windows);
+              loop.execute(() -> onComplete.accept(competitors));
+            });
     Runnable completion =
-        () -> {
-          if (!isComplete.getAndSet(true)) {
-            Map<Long, List<CompetingWrite>> competitors = collectCompetitors(entries, windows);
-            loop.execute(() -> onComplete.accept(competitors));
-          }
-        };
-    if (missing.isEmpty()) {
+        () -> Optional.ofNullable(pendingCompletion.getAndSet(null)).ifPresent(Runnable::run);
+    if (missing.isEmpty() || timeoutMillis <= 0) {
       completion.run();
       return;
     }
     loop.execute(
         () -> {
-          loop.schedule(TIMEOUT_MILLIS, () -> worker.execute(completion));
+          loop.schedule(timeoutMillis, () -> worker.execute(completion));
           service.listSiteChanges(
               new RequestContext(caller, SessionToken.EMPTY),
               missing,

@@ -13,7 +13,7 @@ import java.util.TreeMap;
  * several sets' lists, and its items stay in one page, since the cursor is a CSN.
  */
 public final class CsnPage<T> {
-  private static final int MAX_PAGE_BYTES = 4 << 20;
+  public static final int MAX_PAGE_BYTES = 4 << 20;
 
   private record Item<T>(T value, int sizeBytes) {}
 
@@ -47,6 +47,10 @@ public final class CsnPage<T> {
 
   public List<T> getItems() {
     return itemsByCsn.values().stream().flatMap(List::stream).map(Item::value).toList();
+  }
+
+  public long getByteCount() {
+    return byteCount;
   }
 
   public long getNextCursor(long afterCsn) {

@@ -9,7 +9,6 @@ import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionScan;
 import io.oxbow.server.exceptions.CompetitorFinder;
-import io.oxbow.server.exceptions.CsnPage;
 import io.oxbow.server.exceptions.ExceptionCriteria;
 import io.oxbow.server.exceptions.ExceptionEntry;
 import io.oxbow.server.exceptions.ExceptionQuery;
@@ -32,16 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists exceptions, and resolves, reopens and retries them by ordinary writes. */
 final class ExceptionEndpoints {
-  private interface ResponseBody {
-    void writeTo(ExceptionJson json) throws IOException;
-  }
-
   private interface ChangeBody {
     void writeTo(ExceptionJson json, boolean isTentative) throws IOException;
   }
-
-  /** About the JSON of an entry, without its write. */
-  private static final int ENTRY_BYTES = 800;
 
   private final ApiContext api;
   private final PageEncoder encoder;
@@ -62,46 +54,31 @@ final class ExceptionEndpoints {
   }
 
   void listExceptions(Exchange exchange) {
-    long after = exchange.getQuery().getAfter();
-    CsnPage<ExceptionEntry> page = new CsnPage<>(exchange.getQuery().getLimit());
-    runScan(
-        exchange,
-        parseListQuery(exchange).createScan(after, entry -> page.addItem(entry.listed(), entry)),
-        () -> sendEntries(exchange, page.getItems(), json -> json.writePage(page, after)));
+    new ExceptionPageRead(api, encoder, competitorFinder, exchange, parseListQuery(exchange))
+        .readPart(exchange.getQuery().getAfter());
   }
 
   void listGroups(Exchange exchange) {
     long after = exchange.getQuery().getAfter();
     ExceptionSummary summary =
         new ExceptionSummary(parseListQuery(exchange), after, exchange.getQuery().getLimit());
-    runScan(
-        exchange,
-        summary.createScan(),
-        () ->
-            sendEntries(
-                exchange,
-                summary.getPage().getItems().stream()
-                    .map(ExceptionSummary.Group::getFirst)
-                    .toList(),
-                json -> json.writeSummary(summary, after)));
+    runScan(exchange, summary.createScan(), () -> sendSummary(exchange, summary, after));
   }
 
-  /** Sends {@code body}, which shows {@code entries}, once their competitors are known. */
-  private void sendEntries(Exchange exchange, List<ExceptionEntry> entries, ResponseBody body) {
-    long byteCount =
-        entries.stream().mapToLong(entry -> ENTRY_BYTES + entry.write().getLength()).sum();
+  private void sendSummary(Exchange exchange, ExceptionSummary summary, long afterCsn) {
+    List<ExceptionEntry> entries =
+        summary.getPage().getItems().stream().map(ExceptionSummary.Group::getFirst).toList();
     competitorFinder.findCompetitors(
         exchange.getCaller(),
         entries,
+        CompetitorFinder.TIMEOUT_MILLIS,
         competitors ->
-            exchange.runStep(
-                () ->
-                    encoder.sendPage(
-                        exchange,
-                        byteCount,
-                        json ->
-                            body.writeTo(
-                                new ExceptionJson(json, api.self().site(), competitors)))));
+            encoder.sendPage(
+                exchange,
+                ExceptionJson.estimateBytes(entries),
+                json ->
+                    new ExceptionJson(json, api.self().site(), competitors)
+                        .writeSummary(summary, afterCsn)));
   }
 
   void resolveExceptions(Exchange exchange) {

@@ -21,15 +21,17 @@ import org.jspecify.annotations.Nullable;
 /** Writes the responses of {@link ExceptionEndpoints} at a node of {@code nodeSite}. */
 record ExceptionJson(
     JsonGenerator json, String nodeSite, Map<Long, List<CompetingWrite>> competitorsByCsn) {
-  void writePage(CsnPage<ExceptionEntry> page, long afterCsn) throws IOException {
-    json.writeStartObject();
-    json.writeArrayFieldStart("exceptions");
-    for (ExceptionEntry entry : page.getItems()) {
+  /** About the JSON of an entry, without its write. */
+  private static final int ENTRY_BYTES = 800;
+
+  static long estimateBytes(List<ExceptionEntry> entries) {
+    return entries.stream().mapToLong(entry -> ENTRY_BYTES + entry.write().getLength()).sum();
+  }
+
+  void writeEntries(List<ExceptionEntry> entries) throws IOException {
+    for (ExceptionEntry entry : entries) {
       writeEntry(entry);
     }
-    json.writeEndArray();
-    writeCursorFields(page, afterCsn);
-    json.writeEndObject();
   }
 
   void writeSummary(ExceptionSummary summary, long afterCsn) throws IOException {

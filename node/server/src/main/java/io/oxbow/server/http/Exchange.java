@@ -3,6 +3,7 @@ package io.oxbow.server.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -68,6 +69,10 @@ final class Exchange {
   private JsonBody problemFields = _ -> {};
   private @Nullable Runnable onFinish;
   private boolean isFinished;
+
+  /** The encoded parts of a page that has not been sent. */
+  private @Nullable CompositeByteBuf parts;
+
   private FairBudget.@Nullable Lease pageReservation;
 
   /** Null if the request's token is unreadable. A response then has none to overwrite it with. */
@@ -328,6 +333,23 @@ final class Exchange {
     sendResponse(status, HttpHeaderValues.APPLICATION_JSON, encodeJson(body));
   }
 
+  void addPart(ByteBuf part) {
+    if (parts == null) {
+      parts = connection.getSocket().alloc().compositeBuffer(Integer.MAX_VALUE);
+    }
+    parts.addComponent(/* increaseWriterIndex= */ true, part);
+  }
+
+  long getPartBytes() {
+    return parts == null ? 0 : parts.readableBytes();
+  }
+
+  void sendJsonParts() {
+    ByteBuf content = Objects.requireNonNull(parts);
+    parts = null;
+    sendResponse(HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, content);
+  }
+
   void sendProblem(Refusal refusal) {
     sendProblem(refusal, _ -> {});
   }
@@ -419,6 +441,9 @@ final class Exchange {
   void finish() {
     if (!isFinished) {
       isFinished = true;
+      if (parts != null) {
+        parts.release();
+      }
       connection.finishExchange(request);
       if (onFinish != null) {
         onFinish.run();

@@ -1,8 +1,6 @@
 package io.oxbow.server.http;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.RoundRobinQueue;
@@ -17,6 +15,9 @@ import java.util.function.Consumer;
 final class PageEncoder {
   /** A page up to this size is encoded at once. */
   private static final int MAX_SMALL_PAGE_BYTES = 16 << 10;
+
+  /** A larger page counts against the response budget while it waits. */
+  private static final int MAX_UNRESERVED_BYTES = 64 << 10;
 
   private final EventLoop mainLoop;
   private final Executor worker;
@@ -37,19 +38,26 @@ final class PageEncoder {
     return byteCount;
   }
 
-  /** Answers with {@code body}. Its {@code byteCount} counts against the budget while it waits. */
+  /** Answers with {@code body}, which takes about {@code byteCount} bytes. */
   void sendPage(Exchange exchange, long byteCount, JsonBody body) {
-    if (byteCount > HttpBudgets.SMALL_MESSAGE_BYTES && !exchange.tryReserveResponse(byteCount)) {
+    appendPart(exchange, byteCount, body, exchange::sendJsonParts);
+  }
+
+  /** Adds {@code body} to the response, or refuses the request if that exceeds the budget. */
+  void appendPart(Exchange exchange, long byteCount, JsonBody body, Runnable onAppended) {
+    long totalBytes = exchange.getPartBytes() + byteCount;
+    if (totalBytes > MAX_UNRESERVED_BYTES && !exchange.tryReserveResponse(totalBytes)) {
       exchange.refuseForResponseBudget();
-    } else {
-      encodePage(
-          exchange,
-          byteCount,
-          body,
-          content ->
-              exchange.sendResponse(
-                  HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, content));
+      return;
     }
+    encodePage(
+        exchange,
+        byteCount,
+        body,
+        part -> {
+          exchange.addPart(part);
+          onAppended.run();
+        });
   }
 
   /** Calls {@code onEncoded} on the main loop, possibly before returning. */

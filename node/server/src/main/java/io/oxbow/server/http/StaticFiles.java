@@ -48,7 +48,8 @@ final class StaticFiles {
     // The fleet view reads every member, and a site's view fails over to the site's other nodes.
     Map<String, String> urls = api.self().isCommitNode() ? api.getCommitUrls() : api.getSiteUrls();
     exchange.setResponseHeader(
-        HttpHeaderNames.CONTENT_SECURITY_POLICY, (CONTENT_SECURITY_POLICY + " " + String.join(" ", urls.values())).strip());
+        HttpHeaderNames.CONTENT_SECURITY_POLICY,
+        (CONTENT_SECURITY_POLICY + " " + String.join(" ", urls.values())).strip());
     exchange.setResponseHeader("x-content-type-options", "nosniff");
     exchange.sendBytes(contentType, getContent("dashboard/" + name));
   }

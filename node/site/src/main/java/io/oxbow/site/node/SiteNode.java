@@ -1,7 +1,5 @@
 package io.oxbow.site.node;
 
-import io.oxbow.site.request.PageReader;
-
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
@@ -52,6 +50,7 @@ import io.oxbow.site.request.BindingConflicts;
 import io.oxbow.site.request.ChangeFeed;
 import io.oxbow.site.request.DeviceBlockReads;
 import io.oxbow.site.request.ExceptionReads;
+import io.oxbow.site.request.PageReader;
 import io.oxbow.site.request.RecentAppends;
 import io.oxbow.site.request.RecordReads;
 import io.oxbow.site.request.RequestSupport;

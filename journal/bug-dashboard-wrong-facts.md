@@ -21,3 +21,15 @@
 **Why the checks missed them.** They had one supervisor at a time and lost no reply. The slow drain was checked only in its first half.
 
 Two browser checks had been relaxed, and are as strict as at first again. `check-fleet-view.ts` has its link of 256 kbit/s and its bounds back. `check-dashboard.ts` again requires that a button does not move at all, which needed a fix: a page scrolls by whole pixels, so the list now makes up the fraction itself.
+
+## A second review, by a pilot user (a model)
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| "Healthy" beside a backlog | Only the backlog lane or a wait of 10 s counted | 500 pending writes, or one of 3 s, are a backlog. The healthy banner counts the rest | `check-fleet-view.ts` |
+| "0 of 5" while two members answered | Without a leader no member is healthy | Without a quorum, the page counts the members that answer | The same |
+| A site's page stopped with its node | It knew one URL, and its content security policy allowed no other | It asks the site's other nodes after 1 s | `check-exception-actions.ts` |
+| A second click on Retry said "Failed" after the first had worked | Each click had a new `retry_id` | The id stays until its outcome is known. Another supervisor's retry is shown as such | The same |
+| A pallet "is at" a location that it had left | A reason describes the moment of its verdict | `move_pallet` says "was at", and the card says when a reason held. Changing the tense of any procedure's text would also change users' values | The same |
+| A search stayed inside the open group | The group remained a filter | Typing leaves the group | `check-dashboard.ts` |
+| Raw JSON | A retry's result and the details were not formatted | Both are in words | The same |

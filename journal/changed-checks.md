@@ -114,3 +114,4 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 | `ImportedPalletTest` | A location of 1.5 gives `invalid_record`, not `evaluation_error` | The rule tests any type with `is_name` |
 | `ExpiryRightsTest`'s order of an unknown partition | It is imported with `allow_unknown_partition` | The rule rejects it otherwise |
 | The freight pack's `UpgradeTest` | It finalizes the upgrade before it registers the pack, and requires each registration to commit | The pack has program format 6 |
+| `check-dashboard.ts`, `check-exception-actions.ts` | A retry's result is expected in words, and a retry after a lost reply shows its outcome. The layout check opens the details | The page showed JSON, and a failure for a retry that had worked |

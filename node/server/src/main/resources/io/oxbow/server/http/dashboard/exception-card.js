@@ -27,7 +27,7 @@ function createFacts(entry, count) {
     ["Goods", explanation.goods.join(", ")],
     ["Scanner was told", explanation.told],
     ["What happened", explanation.happened],
-    ["As of", entry.verdict.reason && "The moment when headquarters decided. The goods may have moved since."],
+    ["As of", entry.verdict.reason?.details?.key && "The moment when headquarters decided. The goods may have moved since."],
     ["Also affected", count > 1 && `${formatCount(count - 1)} later ${count === 2 ? "write" : "writes"} with the same cause`],
     ["Resolution", entry.resolution && describeResolution(entry)],
   ];

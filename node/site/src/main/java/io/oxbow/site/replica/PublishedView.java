@@ -145,11 +145,6 @@ public final class PublishedView {
     return replica.getView().isRebasing();
   }
 
-  /** Returns the lowest CSN from which the retained frames continue. */
-  public long getLogStartCsn() {
-    return replica.getCommitLog().getStartCsn();
-  }
-
   /** Returns the published frame that continues from {@code csn}, or null if none is retained. */
   public @Nullable Frame readFrameAfter(long csn) {
     return csn < getCsn() ? replica.getCommitLog().readFrameAfter(csn) : null;

@@ -134,12 +134,34 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Writes expired before they were archived. Take a new backup.
+      - alert: OxbowBackupFailing
+        expr: max(oxbow_commit_backup_failing) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Scheduled backups fail. The leader's status has the error.
+      - alert: OxbowBackupOverdue
+        expr: max(oxbow_commit_backup_overdue) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The newest backup is older than twice its interval, so the witnesses fill up.
+      - alert: OxbowVerdictsDiffer
+        expr: increase(oxbow_commit_verdict_digest_mismatches_total[1h]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: A commit node has given other verdicts than the leader. Its log has the CSNs.
+      - alert: OxbowGapUnconfirmed
+        expr: max(oxbow_commit_unconfirmed_gap_nodes) > 0
+        labels: {severity: page}
+        annotations:
+          summary: A site holds commits that a restore has lost. Run `oxbow admin gap-report`.
       - alert: OxbowRecoveryWindowExceeded
         expr: oxbow_site_dropped_write_csn > scalar(max(oxbow_commit_archived_csn) > 0)
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} has dropped writes that are not archived, so a recovery would be incomplete."
+          summary: "{{ $labels.instance }} has dropped writes that are not archived, so it could not resubmit them after a gap."
       - alert: OxbowExceptionsUnresolved
         expr: max by (site) (oxbow_open_exceptions{site!="hq"}) > 0
         for: 8h

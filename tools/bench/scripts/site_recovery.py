@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times the recovery of two sites' writes after all commit disks are lost, and checks the stock.
+"""Times the resubmission of two sites' writes after all commit disks are lost, and checks the stock.
 
 The script uses only the CLI and HTTP.
 """
@@ -27,16 +27,14 @@ def commit_receipts(cluster: Cluster, batch_index: int) -> None:
     run_batch(cluster.nodes[f"{site}-a"], f"batch-{batch_index}", calls)
 
 
-def restore_group(cluster: Cluster, backup: str) -> str:
-    """Returns the id of the restored history."""
+def restore_group(cluster: Cluster, backup: str) -> None:
     cluster.run_command("fault", "kill", "hq")
     cluster.run_command("fault", "wipe", "hq")
     options = ["--topology", f"{cluster.directory}/topology.json", "--data", cluster.directory, "--node", "hq-1"]
-    restore = json.loads(subprocess.check_output([cluster.command, "admin", "restore", backup, *options, "--json"]))
+    subprocess.check_output([cluster.command, "admin", "restore", backup, "--accept-gap", *options, "--json"])
     cluster.run_command("fault", "restart", "hq")
     while not all(node.get("ready") for node in cluster.fetch_status()["nodes"]):
         time.sleep(1)
-    return restore["history_id"]
 
 
 def main() -> None:
@@ -49,9 +47,9 @@ def main() -> None:
         cluster.run_command("admin", "backup", backup, "--node", "hq-2")
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(lambda index: commit_receipts(cluster, index), range(arguments.batches)))
-        history_id = restore_group(cluster, backup)
+        restore_group(cluster, backup)
         start = time.monotonic()
-        report = json.loads(cluster.run_command("admin", "recover", history_id, "--json"))
+        report = json.loads(cluster.run_command("admin", "confirm-gap", "--json"))
         seconds = time.monotonic() - start
         stock = sum(
             record["value"]["available"]
@@ -65,12 +63,9 @@ def main() -> None:
             for name, node in cluster.nodes.items()
             if name.startswith("site-")
             for line in node.fetch_text("/metrics").splitlines()
-            if line.startswith("oxbow_site_reported_bytes")
+            if line.startswith("oxbow_site_resubmitted_bytes")
         )
-        print(
-            f"{report['recovered_writes']} writes in {seconds:.1f} s; {report['reported_copies']} copies,"
-            f" {report_bytes / stock:.1f} report bytes for each write"
-        )
+        print(f"{stock} writes in {seconds:.1f} s; {report_bytes / stock:.1f} resubmitted bytes for each write")
 
 
 if __name__ == "__main__":

@@ -4,10 +4,12 @@ import io.oxbow.engine.value.ValueNode;
 import java.util.Map;
 import java.util.function.Function;
 
-/** The built-in procedure that lets the sites follow a restored history, without a recovery. */
+/** The built-in procedure of {@code admin authorize-history} in release 0.6.0, for its commands. */
 final class AuthorizeHistory extends BuiltInProcedure {
+  static final String NAME = "authorize_history";
+
   AuthorizeHistory() {
-    super("authorize_history", Role.ADMIN, "{\"history_id\": \"name\"}");
+    super(NAME, Role.ADMIN, "{\"history_id\": \"name\"}");
   }
 
   @Override

@@ -93,6 +93,7 @@ abstract class BuiltInProcedure {
           List.of(
               new AuthorizeHistory(),
               new RecoverHistory(),
+              new GapConfirmation.ConfirmGap(),
               new RecordProcedures.Noop(),
               new PutRecords(),
               new OverrideOwner(),

@@ -3,16 +3,14 @@ package io.oxbow.engine;
 import io.oxbow.engine.value.ValueNode;
 import java.util.Map;
 
-/**
- * The built-in procedure that starts the recovery of a restored history from the sites, or changes
- * its timeout. The commit group authorizes the history once it has replayed the sites' reports.
- */
+/** The built-in procedure of {@code admin recover} in release 0.6.0, for its commands. */
 final class RecoverHistory extends BuiltInProcedure {
+  static final String NAME = "recover_history";
+
   private static final long MAX_TIMEOUT_SECONDS = 30 * 86_400;
 
   RecoverHistory() {
-    super(
-        "recover_history", Role.ADMIN, "{\"history_id\": \"name\", \"timeout_seconds\": \"int\"}");
+    super(NAME, Role.ADMIN, "{\"history_id\": \"name\", \"timeout_seconds\": \"int\"}");
   }
 
   @Override

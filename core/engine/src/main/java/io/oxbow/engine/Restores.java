@@ -3,9 +3,7 @@ package io.oxbow.engine;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The restores that led to a history. Immutable and thread-safe. */
@@ -32,28 +30,8 @@ public final class Restores {
     return recordsByStartCsn.isEmpty() ? null : recordsByStartCsn.lastEntry().getValue();
   }
 
-  /** Returns the last restore that has a recovery, or null if none has. */
-  public @Nullable RestoreRecord findLatestRecovered() {
-    return recordsByStartCsn.descendingMap().values().stream()
-        .filter(RestoreRecord::isRecovered)
-        .findFirst()
-        .orElse(null);
-  }
-
   public List<RestoreRecord> listRecords() {
     return List.copyOf(recordsByStartCsn.values());
-  }
-
-  /** Returns the generations that name another history in {@code others}. */
-  public Set<Integer> listReusedGenerations(Restores others) {
-    Set<Integer> generations = new TreeSet<>();
-    for (RestoreRecord other : others.listRecords()) {
-      RestoreRecord own = recordsByStartCsn.get(other.getStartCsn());
-      if (own != null && own.historyId() != other.historyId()) {
-        generations.add(own.generation());
-      }
-    }
-    return generations;
   }
 
   /**
@@ -66,18 +44,32 @@ public final class Restores {
 
   /**
    * Like {@link #containsCsn}, for a node that follows {@code historyId}. It is also false for a
-   * generation that this history lacks, and for another founding. A founded history records no id,
-   * so for a CSN of generation 0 without any restore the caller compares the ids itself.
+   * generation that this history lacks, and for another founding. A node takes the id of a later
+   * generation before it reaches that. A founded history records no id, so for a CSN of generation
+   * 0 without any restore the caller compares the ids itself.
    */
   public boolean containsPosition(long historyId, long csn) {
     int generation = Histories.getGeneration(csn);
-    RestoreRecord start = recordsByStartCsn.get(Histories.getStartCsn(generation));
+    long startCsn = Histories.getStartCsn(generation);
     RestoreRecord latest = findLatest();
     boolean isAncestor =
         generation == 0
             ? latest == null || Histories.haveCommonAncestor(historyId, latest.historyId())
-            : start != null && start.historyId() == historyId;
+            : recordsByStartCsn.containsKey(startCsn)
+                && recordsByStartCsn.tailMap(startCsn).values().stream()
+                    .anyMatch(record -> record.historyId() == historyId);
     return isAncestor && containsCsn(csn);
+  }
+
+  /**
+   * Returns whether a site node at this position may continue in the latest history as it is. A
+   * restore without a start record is no part of the log, so no frame leads across it.
+   */
+  public boolean continuesPosition(long historyId, long csn) {
+    return !awaitsAuthorization()
+        && containsPosition(historyId, csn)
+        && recordsByStartCsn.tailMap(csn, false).values().stream()
+            .noneMatch(record -> record.kind() == RestoreRecord.Kind.LEGACY);
   }
 
   /** Returns whether the history contains {@code csn}, and every restore since then is exact. */
@@ -101,25 +93,43 @@ public final class Restores {
   }
 
   /**
-   * Returns whether a site node at {@code csn} must report before it follows the history. That also
-   * holds for a node that missed the recovery of an earlier restore.
+   * Returns whether a call of {@code procedure} may commit before the sites have resubmitted what a
+   * gap lost. A retirement may not, since it would reject the site's writes.
    */
-  public boolean needsReport(long csn) {
-    RestoreRecord latest = findLatest();
-    RestoreRecord first = findFirstAfter(csn);
-    return (latest != null && latest.isRecovered()) || (first != null && first.isRecovered());
+  public static boolean mayPrecedeResubmission(@Nullable String procedure) {
+    BuiltInProcedure builtIn = procedure == null ? null : BuiltInProcedure.find(procedure);
+    return builtIn != null
+        && builtIn.changesCatalog()
+        && !(builtIn instanceof TopologyProcedures.RemoveSite);
   }
 
   /**
-   * Returns whether a call of the built-in {@code procedure} may commit ahead of the recovered
-   * writes: a catalog change, which {@link RecoveredExecutor} hides from those that preceded it. It
-   * cannot bring back the entries of an index.
+   * Returns these restores as they apply to a node whose generation {@code generation} has the id
+   * {@code historyId}. If an earlier restore here used that number too, all of the node's CSNs in
+   * it are lost. Returns null if no restore here is later than the node's.
    */
-  public static boolean mayPrecedeRecovery(String procedure) {
-    BuiltInProcedure builtIn = BuiltInProcedure.find(procedure);
-    return builtIn != null
-        && builtIn.changesCatalog()
-        && !(builtIn instanceof IndexProcedures.DropIndex);
+  public @Nullable Restores selectForNode(int generation, long historyId) {
+    long startCsn = Histories.getStartCsn(generation);
+    RestoreRecord same = recordsByStartCsn.get(startCsn);
+    RestoreRecord next = findFirstAfter(startCsn);
+    if (generation == 0 || (same == null ? next != null : same.historyId() == historyId)) {
+      return this;
+    }
+    if (same == null || next == null) {
+      return null;
+    }
+    NavigableMap<Long, RestoreRecord> records = new TreeMap<>(recordsByStartCsn);
+    records.remove(startCsn);
+    records.put(
+        next.getStartCsn(),
+        new RestoreRecord(
+            next.generation(),
+            next.historyId(),
+            same.forkCsn(),
+            next.authorized(),
+            next.recoveryTimeoutSeconds(),
+            next.kind()));
+    return new Restores(records);
   }
 
   /** Returns whether the last restore still waits for its authorization. */

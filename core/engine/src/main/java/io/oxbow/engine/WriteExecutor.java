@@ -15,6 +15,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +92,47 @@ public final class WriteExecutor {
     return cutoff == null
         ? executeWithRights(catalog, write, site, reader)
         : executeAfterChange(catalog, write, site, reader, cutoff);
+  }
+
+  /**
+   * Runs a write whose commit a gap has lost. It passed the checks of its caller, its version and
+   * its site then, so no revocation, closing or retirement that an admin has repeated since rejects
+   * it.
+   *
+   * @param usedPartitions those of the lost verdict, which are the evidence of a right that was
+   *     both granted and removed in the gap; null if they are unknown
+   */
+  public Execution executeCommitted(
+      Catalog catalog, Write write, @Nullable List<String> usedPartitions, RecordReader reader) {
+    SiteRecord site = catalog.getAcceptingOrRetiredSite(write);
+    if (site == null) {
+      return execute(catalog, write, reader);
+    }
+    SiteRecord rights = site.withRightsRemovedAfter(0);
+    Execution execution = executeWithRights(catalog, write, rights, reader);
+    if (!execution.isForbidden()) {
+      return execution;
+    }
+    Set<String> partitions = new TreeSet<>(rights.writablePartitions().getNames());
+    partitions.addAll(
+        Objects.requireNonNullElse(
+            usedPartitions != null
+                ? usedPartitions
+                : ArgumentPartitions.listPartitions(catalog, write),
+            List.of()));
+    partitions.removeIf(partition -> partition.startsWith("_"));
+    Execution granted =
+        executeWithRights(
+            catalog, write, rights.withWritablePartitions(new PartitionSet(partitions)), reader);
+    return granted.getOutcome() == Outcome.CONFLICT
+        ? granted
+        : granted.withCause(
+            ExceptionCause.create(
+                "right_removed",
+                "the write ran again, because it had committed with a right that site '"
+                    + site.name()
+                    + "' lacks in the restored catalog",
+                Map.of("accepted_csn", write.getAcceptedCsn())));
   }
 
   /**

@@ -99,6 +99,9 @@ public final class WriteValidator {
     if (isReserved(name)) {
       throw createForbidden("procedure '" + name + "' is reserved for nodes");
     }
+    if (name.equals(AuthorizeHistory.NAME) || name.equals(RecoverHistory.NAME)) {
+      throw createForbidden("procedure '" + name + "' was replaced by `oxbow admin confirm-gap`");
+    }
     BuiltInProcedure builtIn = BuiltInProcedure.find(name);
     if (builtIn != null && request.version() == WriteRequest.LATEST_VERSION) {
       checkRole(caller, builtIn.getRequiredRole());

@@ -23,13 +23,15 @@ final class RestoresTest {
     assertThat(restores.containsPosition(FOUNDED_ID, 101)).isFalse();
     assertThat(restores.containsPosition(FIRST_ID, FIRST_CSN + 5)).isTrue();
     assertThat(restores.containsPosition(FIRST_ID, FIRST_CSN + 6)).isFalse();
+    assertThat(restores.containsPosition(THIRD_ID, FIRST_CSN + 5)).isTrue();
     assertThat(restores.containsPosition(THIRD_ID, Histories.getStartCsn(3) + 9)).isTrue();
   }
 
   @Test
   void containsNoOtherFoundingHistoryOrGeneration() {
     assertThat(restores.containsPosition(0x8_0000_0001L, 1)).isFalse();
-    assertThat(restores.containsPosition(THIRD_ID, FIRST_CSN)).isFalse();
+    assertThat(restores.containsPosition(0x7_0000_0009L, FIRST_CSN)).isFalse();
+    assertThat(restores.containsPosition(FIRST_ID, Histories.getStartCsn(3))).isFalse();
     assertThat(restores.containsPosition(0x7_0000_0003L, Histories.getStartCsn(2))).isFalse();
     assertThat(restores.containsPosition(0x7_0000_0005L, Histories.getStartCsn(4))).isFalse();
   }

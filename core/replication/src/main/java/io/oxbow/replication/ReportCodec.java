@@ -1,6 +1,5 @@
 package io.oxbow.replication;
 
-import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -9,11 +8,13 @@ import io.oxbow.engine.Execution;
 import io.oxbow.engine.IndexRecord;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecoveredExecutor;
+import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.wire.CatalogChange;
+import io.oxbow.replication.wire.KnownRestore;
 import io.oxbow.replication.wire.RecoveryNote;
 import io.oxbow.replication.wire.ReportChunk;
 import io.oxbow.replication.wire.ReportedWrite;
@@ -22,21 +23,12 @@ import io.oxbow.replication.wire.ReportedWrites;
 import io.oxbow.runtime.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes the writes that a site node reports after a restore. Any thread may use it. */
+/** Encodes single verdicts, and decodes the reports that release 0.6.0 logged. Thread-safe. */
 public final class ReportCodec {
   /** A chunk ends soon after 256 KiB, but never inside a write or its verdict. */
   private static final int MAX_RAW_BYTES = 16 << 20;
 
   private ReportCodec() {}
-
-  public static ReportChunk.Builder compressWrites(ReportedWrites writes) {
-    byte[] raw = writes.toByteArray();
-    byte[] output = new byte[(int) Zstd.compressBound(raw.length)];
-    int length = Blocks.CODEC.compressBytes(raw, raw.length, output, 0, output.length);
-    return ReportChunk.newBuilder()
-        .setPayload(ByteString.copyFrom(output, 0, length))
-        .setRawBytes(raw.length);
-  }
 
   /** Throws {@link MalformedDataException} unless every write and verdict is well-formed. */
   public static ReportedWrites decompressWrites(ReportChunk chunk) {
@@ -52,7 +44,9 @@ public final class ReportCodec {
       writes.getCatalogChangesList().forEach(ReportCodec::checkIndexRecord);
       writes
           .getCatalogChangesList()
-          .forEach(change -> KnownRestores.fromWire(change.getKnownRestores()));
+          .forEach(
+              change ->
+                  change.getKnownRestores().getRestoresList().forEach(ReportCodec::checkRestore));
       writes.getScheduledRunsList().forEach(ReportCodec::checkScheduledRun);
       writes
           .getSessionEndsList()
@@ -92,6 +86,16 @@ public final class ReportCodec {
     return encoded.isEmpty()
         ? null
         : VerdictRun.decode(sequence, encoded.toByteArray()).findVerdict(sequence);
+  }
+
+  private static void checkRestore(KnownRestore restore) {
+    byte[] record = restore.getRecord().toByteArray();
+    Values.validate(record);
+    try {
+      var _ = RestoreRecord.decode(record);
+    } catch (RuntimeException e) {
+      throw new MalformedDataException("a known restore has an invalid record", e);
+    }
   }
 
   private static void checkPosition(RecoveryNote position) {
@@ -136,14 +140,14 @@ public final class ReportCodec {
     checkVerdict(write, reported.getListedVerdict());
   }
 
-  private static void checkCause(Write write, byte[] cause) {
+  static void checkCause(Write write, byte[] cause) {
     Values.validate(cause);
     if (!Execution.isReason(cause)) {
       throw new MalformedDataException("reported write " + write + " has an invalid cause");
     }
   }
 
-  private static void checkVerdict(Write write, ByteString encoded) {
+  static void checkVerdict(Write write, ByteString encoded) {
     Verdict verdict = decodeVerdict(write.getSequence(), encoded);
     if (verdict == null) {
       return;

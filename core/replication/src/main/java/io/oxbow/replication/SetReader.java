@@ -9,12 +9,10 @@ import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
 import io.oxbow.replication.state.StateView;
-import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a replica set's verdicts and committed vector from one view. */
@@ -36,14 +34,6 @@ public record SetReader(StateView state, SetRecords records) {
   /** Returns the committed vector of every origin that the set has ever had. */
   public VersionVector readCommittedVector() {
     return readVector(records.getOriginPrefix());
-  }
-
-  /**
-   * Returns the committed vector at the fork point of {@code generation}. It is empty if release
-   * 0.3.0 or earlier made that restore.
-   */
-  public VersionVector readForkVector(int generation) {
-    return readVector(records.createForkOriginPrefix(generation));
   }
 
   /** Returns the records that keep the committed vector as the fork vector of {@code restore}. */
@@ -73,16 +63,6 @@ public record SetReader(StateView state, SetRecords records) {
         records.createKeptWritesKey(restore.generation()),
         restore.getStartCsn(),
         value.toByteArray());
-  }
-
-  /** Returns the copy hashes in that record, or null if release 0.4.0 or earlier restored. */
-  @Nullable List<Long> readKeptWriteHashes(int generation) {
-    byte[] value = state.readValue(records.createKeptWritesKey(generation));
-    if (value == null) {
-      return null;
-    }
-    ByteReader input = new ByteReader(value);
-    return LongStream.generate(input::readLong).limit(input.readVarint()).boxed().toList();
   }
 
   private VersionVector readVector(RecordKey prefix) {

@@ -4,14 +4,15 @@ import com.google.protobuf.ByteString;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.Write;
 import io.oxbow.runtime.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The verdicts that a recovery could not derive from a replica set's copy of the write: rejections
- * that the copy did not predict, and commits of a copy that predicted a rejection. One is stored
- * when no exception of the set shows it any longer, as {@code 'u' session 0x00 sequence
+ * The verdicts that a resubmission could not derive from a replica set's copy of the write:
+ * rejections that the copy did not predict, and commits of a copy that predicted a rejection. One
+ * is stored when no exception of the set shows it any longer, as {@code 'u' session 0x00 sequence
  * contentHash} in the set's partition. It never expires, since a site retains writes by size and
  * not by age.
  */
@@ -34,12 +35,21 @@ public record UnpredictedVerdicts(String replicaSet) {
   }
 
   public RecordKey createKey(Write write) {
+    return createKey(write, write.getContentHash());
+  }
+
+  /** Returns the key for a copy that was rejected as unverifiable, while another may have run. */
+  public RecordKey createCopyKey(Write copy) {
+    return createKey(copy, RecoveredExecutor.computeCopyHash(copy));
+  }
+
+  private RecordKey createKey(Write write, long hash) {
     ByteWriter key = new ByteWriter(64);
     key.writeByte(KEY_TAG);
     key.writeRaw(write.getSessionKey().getEncoded());
     key.writeByte(0);
     key.writeLong(write.getSequence());
-    key.writeLong(write.getContentHash());
+    key.writeLong(hash);
     return RecordKey.of(Catalog.getSetPartition(replicaSet), key.toByteArray());
   }
 }

@@ -65,6 +65,14 @@ public record Verdict(
     return known == null || other.csn < known.csn ? other : known;
   }
 
+  /** Returns the rejection of a write whose id another one had used at {@code firstCsn}. */
+  public static Execution createReuseRejection(long sequence, long firstCsn) {
+    return Execution.createConflict(
+        "sequence_reused",
+        "sequence " + sequence + " already belongs to a write with different content",
+        Map.of("csn", firstCsn));
+  }
+
   /** Returns the value that replaces one which the reader has no right to see. */
   public static byte[] encodeWithheld() {
     return Values.fromJava(WITHHELD);

@@ -70,7 +70,7 @@ public final class BackupDirectory {
   }
 
   /** Returns the path of a new backup. Names sort by CSN, and then by time. */
-  static Path createPath(Path directory, long csn, long timeMillis) {
+  public static Path createPath(Path directory, long csn, long timeMillis) {
     String time =
         DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmssSSS'Z'", Locale.ROOT)
             .format(Instant.ofEpochMilli(timeMillis).atOffset(ZoneOffset.UTC));
@@ -100,6 +100,15 @@ public final class BackupDirectory {
       }
     } finally {
       deleteTree(incomplete);
+    }
+  }
+
+  static void checkFreeSpace(Path directory, long stateBytes) throws IOException {
+    long freeBytes = Files.getFileStore(directory).getUsableSpace();
+    if (freeBytes < stateBytes + stateBytes / 10) {
+      throw new UnusableDirectoryException(
+          "backup_directory %s has %d free bytes, expected 10%% more than the state's %d"
+              .formatted(directory, freeBytes, stateBytes));
     }
   }
 

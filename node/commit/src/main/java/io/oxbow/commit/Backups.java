@@ -143,6 +143,11 @@ public final class Backups {
     disk.syncDirectory("");
   }
 
+  /** Returns whether a restore onto {@code disk} failed or was interrupted. */
+  public static boolean isRestoreIncomplete(Disk disk) {
+    return disk.exists(INCOMPLETE_RESTORE_FILE);
+  }
+
   /** Returns whether a restore into {@code dataDirectory} failed or was interrupted. */
   public static boolean holdsIncompleteRestore(Path dataDirectory) {
     return Files.exists(dataDirectory.resolve(INCOMPLETE_RESTORE_FILE));

@@ -2,6 +2,7 @@ package io.oxbow.commit;
 
 import io.oxbow.commit.admission.Admission;
 import io.oxbow.commit.admission.IndexBuilder;
+import io.oxbow.commit.admission.VerdictDigestWriter;
 import io.oxbow.commit.admission.VerdictExpiry;
 import io.oxbow.commit.archive.Archiver;
 import io.oxbow.commit.execution.CommandResult;
@@ -9,8 +10,6 @@ import io.oxbow.commit.execution.ExecutionPipeline;
 import io.oxbow.commit.feed.FeedLog;
 import io.oxbow.commit.feed.FeedServer;
 import io.oxbow.commit.hints.HintExchange;
-import io.oxbow.commit.recovery.RecoveryReads;
-import io.oxbow.commit.recovery.RecoveryServer;
 import io.oxbow.commit.requests.CallScheduler;
 import io.oxbow.commit.requests.ChangeReads;
 import io.oxbow.commit.requests.CommitReads;
@@ -18,6 +17,8 @@ import io.oxbow.commit.requests.CommitWrites;
 import io.oxbow.commit.requests.LogReads;
 import io.oxbow.commit.requests.ViewReads;
 import io.oxbow.commit.requests.WriteForwarder;
+import io.oxbow.commit.resubmission.GapReport;
+import io.oxbow.commit.resubmission.ResubmissionServer;
 import io.oxbow.commit.revert.RevertCommands;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
@@ -92,8 +93,9 @@ public final class CommitNode implements NodeService {
   private final LogReads logReads;
   private final @Nullable Archiver archiver;
   private final AdminCommands adminCommands;
-  private final RecoveryReads recoveryReads;
+  private final GapReport gapReport;
   private final SealMonitor seals;
+  private final BackupSchedule backups;
 
   /** Opens a member of a fleet without witnesses. */
   public CommitNode(
@@ -191,8 +193,7 @@ public final class CommitNode implements NodeService {
     ViewReads viewReads =
         new ViewReads(environment, readers, settings.requests(), state, log, readiness);
     reads = new CommitReads(viewReads);
-    writes =
-        new CommitWrites(environment, state, reads, forwarder, readiness, admission::hasAllReports);
+    writes = new CommitWrites(environment, state, reads, forwarder, readiness);
     changes = new ChangeReads(environment, readers, viewReads, feed);
     logReads = new LogReads(environment, viewReads, state);
     archiver = Archiver.start(environment, nodeName, state, log, admission::isLeader);
@@ -204,10 +205,22 @@ public final class CommitNode implements NodeService {
             new RevertCommands.Components(disk, state, reads, forwarder, new RevertBases(state)));
     adminCommands = new AdminCommands(environment, disk, pipeline, reads, log, reverts);
     new VerdictExpiry(environment, settings.retention(), state, readers, admission).start();
+    backups =
+        new BackupSchedule(
+            environment,
+            settings.backup(),
+            new BackupSchedule.Components(
+                disk, state, pipeline, log, () -> admission.isLeader() && readiness.isReady()));
+    new VerdictDigestWriter(
+            environment.getMainLoop(),
+            admission,
+            () -> !witnessNames.get().isEmpty(),
+            pipeline::takeVerdictDigest)
+        .scheduleDigest();
     new IndexBuilder(environment, state, readers, admission).start();
-    recoveryReads = new RecoveryReads(environment.getMainLoop(), state, readers, reads, admission);
-    RecoveryServer recovery =
-        RecoveryServer.startServer(environment, settings.link(), state, readers, admission);
+    gapReport = new GapReport(environment.getMainLoop(), state, readers, reads, admission);
+    ResubmissionServer resubmissions =
+        ResubmissionServer.startServer(environment, settings.link(), state, readers, admission);
     feed.start(settings.link());
     seals = new SealMonitor(environment.getMainLoop(), readers, state);
     seals.scheduleRefresh();
@@ -217,8 +230,7 @@ public final class CommitNode implements NodeService {
                 state,
                 readers,
                 forwarder,
-                () -> admission.isLeader() && !recovery.hasPendingReplay(),
-                recovery::listDelayedCallOwners,
+                () -> admission.isLeader() && !resubmissions.awaitsResubmission(),
                 log::getQuorumWallClockMillis,
                 seals::getEndedRoundCount))
         .start();
@@ -247,10 +259,15 @@ public final class CommitNode implements NodeService {
     return Backups.restoreBackup(backupDirectory, null, disk, members, randomBits, generation);
   }
 
+  /** Has this member write the scheduled backups while it leads and {@code directory} is set. */
+  public void startBackupSchedule(Supplier<@Nullable Path> directory) {
+    backups.scheduleTick(directory);
+  }
+
   /** Runs {@code backup}, {@code replace-member} or {@code override-restart-rule}. */
   public void runAdminCommand(
       String command, Map<String, Object> arguments, Responder<Map<String, Object>> responder) {
-    if (!recoveryReads.tryCommand(command, arguments, responder)) {
+    if (!gapReport.tryCommand(command, arguments, responder)) {
       adminCommands.runCommand(command, arguments, responder);
     }
   }
@@ -389,6 +406,7 @@ public final class CommitNode implements NodeService {
     details.put("log_bytes", feedLog.getSizeBytes());
     details.put("log_retention_bytes", feedLog.getRetentionBytes());
     details.put("log_covered_hours", feedLog.getCoveredMillis() / 3.6e6);
+    backups.describe(details);
     if (archiver != null) {
       details.put("archived_csn", archiver.getArchivedCsn());
     }

@@ -1,6 +1,7 @@
 package io.oxbow.commit;
 
 import io.oxbow.commit.settings.AdmissionSettings;
+import io.oxbow.commit.settings.BackupSettings;
 import io.oxbow.commit.settings.FeedSettings;
 import io.oxbow.commit.settings.LogSettings;
 import io.oxbow.commit.settings.PipelineSettings;
@@ -24,7 +25,8 @@ public record CommitSettings(
     RequestSettings requests,
     ConsensusSettings consensus,
     MessageLink.Timeouts link,
-    DigestSettings digest) {
+    DigestSettings digest,
+    BackupSettings backup) {
 
   public static final CommitSettings DEFAULTS =
       new CommitSettings(
@@ -38,17 +40,18 @@ public record CommitSettings(
           RequestSettings.DEFAULTS,
           ConsensusSettings.DEFAULTS,
           MessageLink.Timeouts.DEFAULT,
-          DigestSettings.DEFAULTS);
+          DigestSettings.DEFAULTS,
+          BackupSettings.DEFAULTS);
 
   public CommitSettings withPipeline(PipelineSettings pipeline) {
     return new CommitSettings(
         log, writeLog, admission, pipeline, feed, snapshot, retention, requests, consensus, link,
-        digest);
+        digest, backup);
   }
 
   public CommitSettings withLog(LogSettings log) {
     return new CommitSettings(
         log, writeLog, admission, pipeline, feed, snapshot, retention, requests, consensus, link,
-        digest);
+        digest, backup);
   }
 }

@@ -2,13 +2,9 @@ package io.oxbow.commit;
 
 import io.oxbow.commit.execution.CommandReplayer;
 import io.oxbow.commit.log.Command;
-import io.oxbow.commit.state.CommitState;
-import io.oxbow.commit.state.RecoveryRecords;
 import io.oxbow.commit.state.StoredPosition;
 import io.oxbow.consensus.RaftGroup;
-import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.StartRecord;
-import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.storage.DamagedDataException;
@@ -29,11 +25,8 @@ public record PendingRestore(long historyId, long forkCsn, int generation, List<
   private static final String FILE = "pending-restore";
   private static final int FORMAT_VERSION = 1;
 
-  /** False while the recovery from the sites needs its fork vectors. */
-  private static final boolean USES_START_RECORD = false;
-
   /** Returns null if {@code disk} has no pending restore. */
-  static @Nullable PendingRestore read(Disk disk) {
+  public static @Nullable PendingRestore read(Disk disk) {
     byte[] stored;
     try {
       stored = disk.readSmallFile(FILE, FORMAT_VERSION);
@@ -63,27 +56,26 @@ public record PendingRestore(long historyId, long forkCsn, int generation, List<
     disk.replaceSmallFile(FILE, FORMAT_VERSION, output.toByteArray());
   }
 
-  /** Moves the state to the start of {@code chosenGeneration}, and founds the group. */
-  void startHistory(Disk disk, int chosenGeneration) {
-    new PendingRestore(historyId, forkCsn, chosenGeneration, members).write(disk);
+  PendingRestore recordGeneration(Disk disk, int chosenGeneration) {
+    PendingRestore chosen = new PendingRestore(historyId, forkCsn, chosenGeneration, members);
+    chosen.write(disk);
+    return chosen;
+  }
+
+  public Command createStart() {
+    return Command.createStart(
+        new StartRecord(generation, historyId, forkCsn, /* isExact= */ false));
+  }
+
+  /** Moves the state to the start of the generation, and founds the group unless that is done. */
+  public void startHistory(Disk disk) {
+    StoredPosition position = StoredPosition.read(disk);
+    long startIndex = position.index() + (position.historyId() == historyId ? 0 : 1);
+    if (position.historyId() != historyId) {
+      CommandReplayer.startGeneration(disk, createStart(), startIndex);
+    }
     if (!RaftGroup.hasGroup(disk)) {
-      if (USES_START_RECORD) {
-        StoredPosition position = StoredPosition.read(disk);
-        if (position.historyId() != historyId) {
-          StartRecord record =
-              new StartRecord(chosenGeneration, historyId, forkCsn, /* isExact= */ false);
-          CommandReplayer.startGeneration(disk, Command.createStart(record), position.index() + 1);
-        }
-      } else {
-        try (CommittedStore store =
-            CommitState.openStore(disk, CommitSettings.DEFAULTS.pipeline())) {
-          CommitState.applyRestore(
-              store,
-              new RestoreRecord(chosenGeneration, historyId, forkCsn, /* authorized= */ false));
-          new RecoveryRecords(chosenGeneration).adoptUnassignedWrites(store);
-        }
-      }
-      RaftGroup.create(disk, members, historyId, StoredPosition.read(disk).index());
+      RaftGroup.create(disk, members, historyId, startIndex);
     }
     disk.delete(FILE);
     disk.syncDirectory("");

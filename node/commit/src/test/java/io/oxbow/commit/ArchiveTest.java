@@ -6,12 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.api.LogFilter;
 import io.oxbow.commit.archive.ArchiveReplay;
-import io.oxbow.commit.archive.UndoneCsns;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.Histories;
-import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
@@ -25,14 +23,12 @@ import io.oxbow.service.LogPage;
 import io.oxbow.service.LogRequest;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
-import io.oxbow.service.WriteStatus;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.testkit.SimulatedDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -88,15 +84,14 @@ final class ArchiveTest {
     assertThat(readVerdicts()).usingRecursiveComparison().isEqualTo(keptVerdicts);
     assertThat(readStock()).isEqualTo(50 - 50 / 7);
 
-    group.runAdminWrite(
-        "authorize_history", Map.of("history_id", Long.toHexString(restore.historyId())));
+    group.confirmGap();
     group.runAdminWrite(
         "receive_stock", Map.of("partition", "global", "sku", "A", "quantity", 1000));
     waitUntilArchived();
     List<Effect> expected = listAllRecords();
-    // The authorization, the receipt, and the step with which a leader starts to serve reports.
+    // The confirmation, the authorization and the receipt.
     assertThat(restoreGroup(backup, 0, 2).forkCsn()).isEqualTo(Histories.getStartCsn(1) + 3);
-    assertThat(listReplayedRecords(2)).isEqualTo(expected);
+    assertThat(listReplayedRecords(1)).isEqualTo(expected);
     assertThat(readStock()).isEqualTo(1050 - 50 / 7);
   }
 
@@ -164,7 +159,7 @@ final class ArchiveTest {
     assertThat(group.simulation.getCounterTotal("commit_archive_gaps")).isEqualTo(1);
     assertThatThrownBy(() -> restoreGroup(earlyBackup, 0, 1))
         .hasMessageContaining("no intact record after CSN " + gapCsn)
-        .hasMessageContaining("use a later backup, or --to-csn " + gapCsn);
+        .hasMessageContaining("use a later backup, or --archive-end " + gapCsn);
     restoreGroup(lateBackup, 0, 1);
     assertThat(readStock()).isEqualTo(expectedStock);
   }
@@ -196,50 +191,6 @@ final class ArchiveTest {
   }
 
   @Test
-  void undoOfACsnWithoutACommittedWriteIsAnError() throws IOException {
-    startGroup(10);
-    Path backup = writeBackup("backup", null);
-    addReceipts(group, site, 41, 20);
-    waitUntilArchived();
-    List<Verdict> verdicts = readVerdicts().subList(40, 60);
-    long rejectedCsn =
-        verdicts.stream()
-            .filter(verdict -> verdict.outcome() == Outcome.CONFLICT)
-            .findFirst()
-            .orElseThrow()
-            .csn();
-
-    Map.of(
-            "1",
-            "does not descend from this backup",
-            "10000",
-            "CSN 10000 is not in the archive's latest generation",
-            verdicts.getFirst().csn() + ",10000",
-            "no committed write at CSNs 10000 to 10000",
-            Long.toString(rejectedCsn),
-            "no committed write at CSNs " + rejectedCsn,
-            "7-x",
-            "neither CSN nor FIRST-LAST",
-            "9-8",
-            "empty or overlaps",
-            "5,3-9",
-            "empty or overlaps")
-        .forEach(
-            (ranges, message) ->
-                assertThatThrownBy(
-                        () ->
-                            Backups.restoreBackup(
-                                backup,
-                                ArchiveReplay.createUndo(
-                                    archive, UndoneCsns.parse(List.of(ranges.split(",")))),
-                                new SimulatedDisk(1),
-                                TestGroup.MEMBERS,
-                                0x61,
-                                1))
-                    .hasMessageContaining(message));
-  }
-
-  @Test
   void restoreReachesTheRecordsOfAMemberWhoseEndFileIsMissing() throws IOException {
     startGroup(11);
     Path backup = writeBackup("backup", null);
@@ -259,28 +210,30 @@ final class ArchiveTest {
   }
 
   @Test
-  void interruptedUndoIsRepeatedAndNotReplayedInto() throws IOException {
+  void generationThatDropsArchivedCommitsIsReplayedIntoOnlyOnceItIsAuthorized() throws IOException {
     startGroup(12);
     Path backup = writeBackup("backup", null);
-    long mistakeCsn = receiveStock(1000);
-    receiveStock(5);
+    long expectedStock = readStock();
+    long droppedCsn = receiveStock(1000);
     waitUntilArchived();
-    long expectedStock = readStock() - 1000;
-    ArchiveReplay undo =
-        ArchiveReplay.createUndo(archive, UndoneCsns.parse(List.of(Long.toString(mistakeCsn))));
-    startRecovery(restoreGroup(backup, undo, 1), 3600);
+    restoreGroup(backup, droppedCsn - 1, 1);
+    group.submit(
+        "hq-2",
+        TestGroup.ADMIN,
+        List.of(
+            WriteRequest.createCall(
+                "revocation",
+                1,
+                "revoke",
+                Map.of("principal", "ana", "all_pending_writes", false))));
     waitUntilArchived();
 
     assertThatThrownBy(() -> restoreGroup(backup, 0, 2))
         .hasMessageContaining("generation 1 was never authorized");
-    startRecovery(restoreGroup(backup, undo, 2), 0);
-    group.waitUntil(
-        () -> !group.getMember("hq-2").getCatalog().getRestores().awaitsAuthorization());
-    assertThat(readStock()).isEqualTo(expectedStock);
 
+    restoreGroup(backup, droppedCsn - 1, 2);
+    group.confirmGap();
     waitUntilArchived();
-    assertThatThrownBy(() -> restoreGroup(backup, undo, 3))
-        .hasMessageContaining("is not in the archive's latest generation");
     restoreGroup(backup, 0, 3);
     assertThat(readStock()).isEqualTo(expectedStock);
   }
@@ -292,11 +245,8 @@ final class ArchiveTest {
     Path backup = writeBackup("backup", null);
     long mistakeCsn = receiveStock(1000);
     waitUntilArchived();
-    ArchiveReplay undo =
-        ArchiveReplay.createUndo(archive, UndoneCsns.parse(List.of(Long.toString(mistakeCsn))));
-    startRecovery(restoreGroup(backup, undo, 1), 0);
-    group.waitUntil(
-        () -> !group.getMember("hq-2").getCatalog().getRestores().awaitsAuthorization());
+    restoreGroup(backup, mistakeCsn - 1, 1);
+    group.confirmGap();
     waitUntilArchived();
     List<Path> prunedFiles;
     try (Stream<Path> paths = Files.walk(archive)) {
@@ -323,18 +273,6 @@ final class ArchiveTest {
         .runAdminWrite(
             "receive_stock", Map.of("partition", "global", "sku", "A", "quantity", quantity))
         .csn();
-  }
-
-  private void startRecovery(PendingRestore restore, long timeoutSeconds) {
-    String historyId = HexFormat.of().toHexDigits(restore.historyId());
-    WriteRequest request =
-        WriteRequest.createCall(
-            historyId,
-            1,
-            "recover_history",
-            Map.of("history_id", historyId, "timeout_seconds", timeoutSeconds));
-    assertThat(group.submit("hq-2", TestGroup.ADMIN, List.of(request)).value())
-        .hasOnlyElementsOfType(WriteStatus.class);
   }
 
   @Test
@@ -421,7 +359,7 @@ final class ArchiveTest {
     PendingRestore restore =
         Backups.restoreBackup(
             backup, replay, disk, TestGroup.MEMBERS, 0x60 + generation, generation);
-    restore.startHistory(disk, generation);
+    restore.startHistory(disk);
     TestGroup.MEMBERS.forEach(group::startMember);
     group.waitUntilReady();
     return restore;

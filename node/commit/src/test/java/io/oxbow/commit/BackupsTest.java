@@ -10,6 +10,9 @@ import io.oxbow.storage.KeyValueStore;
 import io.oxbow.storage.LocalDisk;
 import io.oxbow.storage.StoreBatch;
 import io.oxbow.storage.StoreOptions;
+import io.oxbow.storage.UnusableDirectoryException;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,5 +39,30 @@ final class BackupsTest {
           .isInstanceOf(DamagedDataException.class);
       assertThat(directory.resolve("backup/manifest")).doesNotExist();
     }
+  }
+
+  @Test
+  void copyThatDiffersFromItsSourceFailsTheVerification(@TempDir Path directory)
+      throws IOException {
+    Path backup = directory.resolve("backup");
+    try (Disk source = LocalDisk.open(directory.resolve("data"));
+        KeyValueStore store = source.openStore("state", StoreOptions.forSiteNode())) {
+      var _ = store.createCheckpoint("checkpoint");
+      var _ = Backups.writeBackup(source, "checkpoint", backup, null);
+    }
+    Backups.verifyFiles(backup);
+    Files.writeString(backup.resolve("files/CURRENT"), "MANIFEST-999999\n");
+
+    assertThatThrownBy(() -> Backups.verifyFiles(backup))
+        .isInstanceOf(UnusableDirectoryException.class)
+        .hasMessageContaining("CURRENT does not match the manifest");
+  }
+
+  @Test
+  void directoryMustHaveRoomForTheState(@TempDir Path directory) throws IOException {
+    BackupDirectory.checkFreeSpace(directory, 1);
+
+    assertThatThrownBy(() -> BackupDirectory.checkFreeSpace(directory, Long.MAX_VALUE / 2))
+        .hasMessageContaining("free bytes");
   }
 }

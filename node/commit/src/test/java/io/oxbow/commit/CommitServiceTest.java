@@ -233,17 +233,17 @@ final class CommitServiceTest {
       node.kill();
       node.getDisk().wipe();
       CommitNode.restoreGroup(node.getDisk(), directory, TestGroup.MEMBERS, 0x52, 1)
-          .startHistory(node.getDisk(), 1);
+          .startHistory(node.getDisk());
     }
     TestGroup.MEMBERS.forEach(group::startMember);
     group.waitUntilReady();
     site.addEntry(createReceipt(site, 2, 100));
-    group.runAdminWrite("authorize_history", Map.of("history_id", "52"));
+    group.confirmGap();
     group.waitUntil(() -> site.snapshotTarget != null);
 
     assertThat(site.snapshotTarget.getHistoryId()).isEqualTo(0x52);
     RecordResult stock = readStock(follower, NO_TOKEN, ReadView.LATEST).value();
-    assertThat(stock.csn()).isEqualTo((1L << 45) + 1);
+    assertThat(stock.csn()).isEqualTo((1L << 45) + 2);
     assertThat(group.getMember(follower).getCatalog().getRestores().findLatest().forkCsn())
         .isEqualTo(backup.value().get("csn"));
     assertThat(Values.toJavaMap(stock.value())).containsEntry("available", 3L);

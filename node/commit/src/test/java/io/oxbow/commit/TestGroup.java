@@ -3,6 +3,7 @@ package io.oxbow.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.Caller;
+import io.oxbow.engine.GapConfirmation;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.WriteRequest;
@@ -38,6 +39,7 @@ final class TestGroup {
   final Simulation simulation;
   private final TestSettings settings;
   private final Map<String, CommitNode> nodes = new LinkedHashMap<>();
+  private String adminSession = "setup";
   private long adminSequence;
 
   /** A response or a refusal. */
@@ -123,8 +125,20 @@ final class TestGroup {
         Map.of("site", name, "subscriptions", partitions, "writable_partitions", partitions));
   }
 
+  /** Starts a new session, since a restore may have lost the end of the previous one. */
+  void confirmGap() {
+    adminSession = "setup-" + simulation.getNowMillis();
+    adminSequence = 0;
+    runAdminWrite(GapConfirmation.PROCEDURE, Map.of("wait_seconds", 0));
+    waitUntil(
+        () ->
+            MEMBERS.stream()
+                .noneMatch(
+                    name -> getMember(name).getCatalog().getRestores().awaitsAuthorization()));
+  }
+
   WriteStatus runAdminWrite(String procedure, Map<String, ?> args) {
-    WriteRequest request = WriteRequest.createCall("setup", ++adminSequence, procedure, args);
+    WriteRequest request = WriteRequest.createCall(adminSession, ++adminSequence, procedure, args);
     WriteStatus status = (WriteStatus) submit("hq-2", ADMIN, List.of(request)).value().getFirst();
     assertThat(status.outcome()).isEqualTo(Outcome.APPLIED);
     return status;

@@ -1,6 +1,7 @@
 package io.oxbow.commit;
 
 import io.oxbow.commit.settings.AdmissionSettings;
+import io.oxbow.commit.settings.BackupSettings;
 import io.oxbow.commit.settings.FeedSettings;
 import io.oxbow.commit.settings.LogSettings;
 import io.oxbow.commit.settings.PipelineSettings;
@@ -61,7 +62,8 @@ final class TestSettings {
         RequestSettings.DEFAULTS,
         consensus,
         MessageLink.Timeouts.DEFAULT,
-        DigestSettings.DEFAULTS);
+        DigestSettings.DEFAULTS,
+        BackupSettings.DEFAULTS);
   }
 
   /** Makes the Raft log so short that a member that was down needs a checkpoint. */

@@ -39,6 +39,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -150,21 +151,9 @@ public final class NodeServer {
    */
   public void start(RoleFactory roleFactory) {
     boolean hasClusterLabel = DirectoryLabel.CLUSTER.checkOwner(disk, lastTopology.clusterId());
-    SocketNetwork network =
-        new SocketNetwork(
-            new SocketNetwork.Options(
-                self,
-                topology,
-                tls,
-                proxyAddress,
-                this::getCatalog,
-                settings.transport(),
-                addresses),
-            threads,
-            metrics);
+    SocketNetwork network = createNetwork();
     Environment environment = new ProcessEnvironment(threads, network, metrics);
-    InetSocketAddress linkAddress =
-        new InetSocketAddress(httpAddress.getAddress(), self.nodePort());
+    InetSocketAddress linkAddress = getLinkAddress();
     CompletableFuture<Void> preparation =
         callOnMainLoop(() -> roleFactory.prepareRole(environment, disk, self, topology.get()));
     if (!preparation.isDone()) {
@@ -210,6 +199,20 @@ public final class NodeServer {
     scheduleReload(threads.createWorkerPool("reload", 1), prefetcher);
   }
 
+  /**
+   * Starts {@code task} on the main loop in place of a role, with this node's identity and disk.
+   */
+  <T> CompletableFuture<T> startTask(
+      boolean acceptsLinks, BiFunction<Environment, Disk, CompletableFuture<T>> task) {
+    SocketNetwork network = createNetwork();
+    if (acceptsLinks) {
+      listeners.add(network.bind(getLinkAddress()));
+    }
+    Environment environment = new ProcessEnvironment(threads, network, metrics);
+    return CompletableFuture.completedFuture(disk)
+        .thenComposeAsync(_ -> task.apply(environment, disk), threads.getMainLoop());
+  }
+
   /** Answers the writes in progress, stops all threads, and releases the data directory. */
   public void stop() throws InterruptedException {
     for (Channel listener : listeners) {
@@ -234,6 +237,18 @@ public final class NodeServer {
       }
       disk.close();
     }
+  }
+
+  private SocketNetwork createNetwork() {
+    return new SocketNetwork(
+        new SocketNetwork.Options(
+            self, topology, tls, proxyAddress, this::getCatalog, settings.transport(), addresses),
+        threads,
+        metrics);
+  }
+
+  private InetSocketAddress getLinkAddress() {
+    return new InetSocketAddress(httpAddress.getAddress(), self.nodePort());
   }
 
   private Topology readTopology() {

@@ -2,7 +2,7 @@ package io.oxbow.server;
 
 import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.CommitSettings;
-import io.oxbow.commit.GenerationClaimant;
+import io.oxbow.commit.restore.GapStart;
 import io.oxbow.runtime.Environment;
 import io.oxbow.server.config.SettingsBinder;
 import io.oxbow.server.config.Topology;
@@ -19,7 +19,6 @@ import io.oxbow.witness.WitnessSettings;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /** Creates the role that the topology gives a node. */
 record Roles(
@@ -38,11 +37,7 @@ record Roles(
   public CompletableFuture<Void> prepareRole(
       Environment environment, Disk disk, Topology.Node self, Topology topology) {
     return self.isCommitNode()
-        ? GenerationClaimant.completeRestore(
-            environment,
-            disk,
-            topology.sites().stream()
-                .collect(Collectors.toMap(Topology.Site::name, Topology.Site::replicaSet)))
+        ? GapStart.completeRestore(environment, disk, RestoreTasks.describeFleet(topology))
         : CompletableFuture.completedFuture(null);
   }
 
@@ -73,6 +68,7 @@ record Roles(
               commitSettings,
               callerVerifier);
       new RevocationSender(environment, node, witnessNames).scheduleRefresh();
+      node.startBackupSchedule(() -> topology.get().backupDirectory());
       return new NodeServer.RunningRole(node, node::runAdminCommand);
     }
     HeapLimiter.start();

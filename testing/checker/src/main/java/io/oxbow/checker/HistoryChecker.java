@@ -119,7 +119,7 @@ public final class HistoryChecker implements Consumer<HistoryEvent>, AutoCloseab
       case HistoryEvent.Restore restore -> restoreCheck.addRestore(restore);
       case HistoryEvent.LateWrite write -> restoreCheck.addLateWrite(write);
       case HistoryEvent.ListedWrite write -> restoreCheck.addListedWrite(write);
-      case HistoryEvent.AbandonedWrite write -> restoreCheck.addAbandonedWrite(write);
+
       case HistoryEvent.Resend resend -> {
         goodsCheck.addResend(resend);
         commitOrderCheck.addResend(resend);

@@ -1,15 +1,12 @@
 package io.oxbow.checker;
 
-import io.oxbow.checker.history.HistoryEvent.AbandonedWrite;
 import io.oxbow.checker.history.HistoryEvent.LateWrite;
 import io.oxbow.checker.history.HistoryEvent.ListedWrite;
 import io.oxbow.checker.history.HistoryEvent.Restore;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class RestoreCheck {
   private final CheckResult result;
   private final List<Restore> restores = new ArrayList<>();
-  private final Map<WriteId, Set<Long>> reportCsnsByLateWrite = new HashMap<>();
-  private final Set<AbandonedWrite> abandonedWrites = new HashSet<>();
+  private final Set<LateWrite> lateWrites = new HashSet<>();
   private final Set<ListedWrite> listedWrites = new HashSet<>();
 
   RestoreCheck(CheckResult result) {
@@ -33,18 +29,7 @@ final class RestoreCheck {
   }
 
   void addLateWrite(LateWrite write) {
-    reportCsnsByLateWrite
-        .computeIfAbsent(new WriteId(write.session(), write.sequence()), _ -> new HashSet<>())
-        .add(write.reportCsn());
-  }
-
-  void addAbandonedWrite(AbandonedWrite write) {
-    abandonedWrites.add(write);
-  }
-
-  boolean isAbandoned(String session, long sequence) {
-    return !abandonedWrites.isEmpty()
-        && abandonedWrites.contains(new AbandonedWrite(session, sequence));
+    lateWrites.add(write);
   }
 
   void addListedWrite(ListedWrite write) {
@@ -61,13 +46,9 @@ final class RestoreCheck {
     return restores.stream().anyMatch(restore -> restore.startCsn() < csn);
   }
 
-  /**
-   * Returns the reports after which the write ran late, in any history; empty for most writes. A
-   * session's writes with equal results were known to the group together, so they keep their order.
-   */
-  Set<Long> getLateReportCsns(Verdict verdict) {
-    return reportCsnsByLateWrite.getOrDefault(
-        new WriteId(verdict.session(), verdict.sequence()), Set.of());
+  boolean isListedAsLate(Verdict verdict) {
+    return !lateWrites.isEmpty()
+        && lateWrites.contains(new LateWrite(verdict.session(), verdict.sequence()));
   }
 
   /** Returns whether {@code surviving} repeats the rejection {@code lost} without an execution. */
@@ -79,9 +60,7 @@ final class RestoreCheck {
   }
 
   void checkRecovery(Verdict lost, @Nullable Verdict surviving) {
-    if (isAbandoned(lost.session(), lost.sequence())) {
-      return;
-    }
+
     if (surviving == null) {
       result.addViolation(
           Check.ACKNOWLEDGED_WRITE_SURVIVES, "no recovery ran the write of " + lost);

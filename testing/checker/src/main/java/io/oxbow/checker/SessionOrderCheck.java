@@ -16,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,7 +167,7 @@ final class SessionOrderCheck implements AutoCloseable {
     private @Nullable Verdict openVerdict;
     private @Nullable EncodedEvent encodedVerdict;
     private final List<Verdict> lostVerdicts = new ArrayList<>();
-    private final Map<Set<Long>, Long> lastLateCsns = new HashMap<>();
+
     private long lastSequence;
     private long lastCsn;
 
@@ -231,15 +230,12 @@ final class SessionOrderCheck implements AutoCloseable {
       }
     }
 
-    /** A late write is ordered only among the late writes of the same reports. */
     private void checkOrder(Verdict verdict) {
-      long previousCsn = lastCsn;
-      Set<Long> reportCsns = restoreCheck.getLateReportCsns(verdict);
-      if (reportCsns.isEmpty()) {
-        lastCsn = verdict.csn();
-      } else {
-        previousCsn = Objects.requireNonNullElse(lastLateCsns.put(reportCsns, verdict.csn()), 0L);
+      if (restoreCheck.isListedAsLate(verdict)) {
+        return;
       }
+      long previousCsn = lastCsn;
+      lastCsn = verdict.csn();
       if (verdict.csn() <= previousCsn) {
         result.addViolation(
             Check.SESSION_GUARANTEES, verdict + " precedes its predecessor at CSN " + previousCsn);
@@ -276,10 +272,7 @@ final class SessionOrderCheck implements AutoCloseable {
       Write write = (Write) openWrite.event();
       predictionCheck.finishWrite(write);
       boolean isSkipped = linkCheck.isSkipped(session.name, write.sequence());
-      if (openVerdict == null
-          && !isSkipped
-          && write.sequence() <= session.acknowledgedSequence
-          && !restoreCheck.isAbandoned(session.name, write.sequence())) {
+      if (openVerdict == null && !isSkipped && write.sequence() <= session.acknowledgedSequence) {
         result.addViolation(Check.EXACTLY_ONE_VERDICT, "no verdict for acknowledged " + write);
       }
       if (write.sequence() <= session.lastExclusiveReadSequence + 1) {

@@ -69,11 +69,11 @@ final class RestoreCheckTest {
 
   @ParameterizedTest
   @CsvSource({"ann, 0", "bob, 1"})
-  void onlyALateReportRunsAWriteAfterItsSuccessor(String lateSession, int violationCount) {
+  void onlyAListedWriteMayRunAfterItsSuccessor(String lateSession, int violationCount) {
     Operation noop = new Operation("noop", Map.of());
     assertThat(
             checkEvents(
-                new HistoryEvent.LateWrite(lateSession, 1, START_CSN),
+                new HistoryEvent.LateWrite(lateSession, 1),
                 new HistoryEvent.Write("ann", 2, noop, List.of(), false),
                 new Verdict(
                     "ann", 2, START_CSN + 1, true, RecordedOutcome.APPLIED, Map.of(), false),
@@ -81,33 +81,6 @@ final class RestoreCheckTest {
                 createVerdict("bob", START_CSN + 3, 2)))
         .hasSize(violationCount)
         .allMatch(message -> message.contains("precedes its predecessor"));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, 1", "2, 0"})
-  void lateWritesOfOneReportKeepTheirOrder(long firstReportOffset, int violationCount) {
-    Operation noop = new Operation("noop", Map.of());
-    assertThat(
-            checkEvents(
-                new HistoryEvent.LateWrite("ann", 1, START_CSN + firstReportOffset),
-                new HistoryEvent.LateWrite("ann", 2, START_CSN + 1),
-                new HistoryEvent.Write("ann", 2, noop, List.of(), false),
-                new Verdict(
-                    "ann", 2, START_CSN + 1, true, RecordedOutcome.APPLIED, Map.of(), false),
-                createVerdict("ann", START_CSN + 2, 1),
-                createVerdict("bob", START_CSN + 3, 2)))
-        .hasSize(violationCount)
-        .allMatch(message -> message.contains("precedes its predecessor"));
-  }
-
-  @Test
-  void abandonedWriteNeedsNoVerdict() {
-    assertThat(
-            checkEvents(
-                createVerdict("ann", START_CSN + 1, 1),
-                new HistoryEvent.Acknowledgement("bob", 1),
-                new HistoryEvent.AbandonedWrite("bob", 1)))
-        .isEmpty();
   }
 
   private List<String> checkEvents(HistoryEvent... addedEvents) {

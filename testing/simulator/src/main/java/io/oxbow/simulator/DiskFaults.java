@@ -29,6 +29,9 @@ final class DiskFaults {
 
   private final Set<String> damagedNodes = new HashSet<>();
 
+  /** A disk of theirs from before a restore would belong to another group. */
+  private final Set<String> restoredNodes = new HashSet<>();
+
   /** For each site that has lost a disk, whether it may lose another. */
   private final Map<String, BooleanSupplier> recoveryConditions = new HashMap<>();
 
@@ -45,7 +48,7 @@ final class DiskFaults {
         random.nextInt(8000),
         () -> {
           // Restoring a damaged copy would be two faults counted as one.
-          if (!damagedNodes.contains(node.getName())) {
+          if (!damagedNodes.contains(node.getName()) && !restoredNodes.contains(node.getName())) {
             backups.put(node.getName(), node.getDisk().copy());
           }
         });
@@ -61,6 +64,13 @@ final class DiskFaults {
       recoveryConditions.put(site, hasRecovered);
     }
     return isAvailable;
+  }
+
+  /** Forgets the earlier contents of a member's disk, whose group is being restored. */
+  void recordRestore(SimulatedNode node) {
+    restoredNodes.add(node.getName());
+    backups.remove(node.getName());
+    node.setFailureHandler(cause -> handleFailure(node, cause));
   }
 
   void emptyDisk(SimulatedNode node) {

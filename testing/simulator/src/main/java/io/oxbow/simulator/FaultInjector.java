@@ -95,6 +95,10 @@ final class FaultInjector implements Participant {
     }
   }
 
+  DiskFaults getDiskFaults() {
+    return diskFaults;
+  }
+
   /** Ends every fault. A node that stops afterwards on damaged data is still repaired. */
   @Override
   public void stop() {

@@ -2,6 +2,7 @@ package io.oxbow.simulator;
 
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.AdmissionSettings;
+import io.oxbow.commit.settings.BackupSettings;
 import io.oxbow.commit.settings.FeedSettings;
 import io.oxbow.commit.settings.LogSettings;
 import io.oxbow.commit.settings.PipelineSettings;
@@ -85,7 +86,9 @@ final class RandomSettings {
         defaults.requests(),
         drawConsensusSettings(),
         defaults.link(),
-        drawDigestSettings());
+        drawDigestSettings(),
+        new BackupSettings(
+            drawLimit(1500, defaults.backup().intervalMillis()), random.nextInt(1, 4)));
   }
 
   private RetentionSettings drawRetentionSettings() {

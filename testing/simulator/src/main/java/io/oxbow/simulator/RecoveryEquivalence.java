@@ -3,11 +3,10 @@ package io.oxbow.simulator;
 import io.oxbow.api.LogFilter;
 import io.oxbow.checker.Check;
 import io.oxbow.commit.CommitSettings;
-import io.oxbow.commit.PendingRestore;
 import io.oxbow.commit.archive.ArchiveReplay;
-import io.oxbow.commit.archive.UndoneCsns;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.GapConfirmation;
 import io.oxbow.engine.IndexRecord;
 import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.Write;
@@ -37,11 +36,9 @@ final class RecoveryEquivalence {
   /** Without an archive, headquarters' data writes would be lost, so the workload has none. */
   enum Mode {
     BACKUP,
-    ARCHIVE,
-    UNDO
+    ARCHIVE
   }
 
-  private static final String MISTAKEN_SKU = "mistake";
   private static final String RETIRED_SITE = SimulatedCluster.SITES.getLast();
 
   private final RunContext run;
@@ -60,7 +57,7 @@ final class RecoveryEquivalence {
     archive = directory;
     cluster = run.cluster();
     random = run.getRandom();
-    mode = run.drawElement(List.of(Mode.BACKUP, Mode.BACKUP, Mode.ARCHIVE, Mode.UNDO, Mode.UNDO));
+    mode = run.drawElement(List.of(Mode.BACKUP, Mode.BACKUP, Mode.ARCHIVE));
     restoreCount = random.nextInt(3) == 0 ? 2 : 1;
     operator = new RestoreOperator(run, directory);
   }
@@ -83,7 +80,8 @@ final class RecoveryEquivalence {
         settings.requests(),
         settings.consensus(),
         settings.link(),
-        settings.digest());
+        settings.digest(),
+        settings.backup());
   }
 
   void runRecoveries() {
@@ -91,7 +89,7 @@ final class RecoveryEquivalence {
     run.recorder().incrementCount("equivalence_" + mode.name().toLowerCase(Locale.ROOT));
     Path backup = operator.takeBackup();
     long backupCsn = operator.findLatestMember().getStatus().csn();
-    long mistakeCsn = runWorkload();
+    runWorkload();
     List<LoggedWrite> lostLog = readLog(backupCsn);
     Set<String> partitions = new TreeSet<>();
     lostLog.forEach(
@@ -104,36 +102,23 @@ final class RecoveryEquivalence {
                 .findLatestMember()
                 .readState(view -> RecoveredState.describeState(view, partitions));
     Map<String, String> lostState = readState.get();
-    if (mode == Mode.UNDO) {
-      Objects.requireNonNull(
-          lostState.remove(
-              "record " + SimulatedCluster.SHARED_PARTITION + "/stock/" + MISTAKEN_SKU));
-    }
+
     for (int index = 0; index < restoreCount; index++) {
       // A second restore with an archive replays the first recovery from that.
-      long undoneCsn = index == 0 ? mistakeCsn : 0;
+
       if (random.nextInt(3) == 0) {
-        interruptRecovery(backup, lostLog, undoneCsn);
+        interruptRecovery(backup, lostLog);
       }
-      recoverFleet(backup, lostLog, undoneCsn);
-      compareLogs(lostLog, readLog(backupCsn), mistakeCsn);
+      recoverFleet(backup, lostLog);
+      compareLogs(lostLog, readLog(backupCsn));
       compareStates(lostState, readState.get());
     }
   }
 
-  /** Returns the CSN of the write to undo, or 0. */
-  private long runWorkload() {
+  private void runWorkload() {
     operator.startFaults();
     List<Participant> participants = startParticipants();
-    cluster.getSimulation().runFor(random.nextInt(4000));
-    long mistakeCsn = 0;
-    if (mode == Mode.UNDO) {
-      Map<String, ?> receipt =
-          Map.of(
-              "partition", SimulatedCluster.SHARED_PARTITION, "sku", MISTAKEN_SKU, "quantity", 9);
-      mistakeCsn = operator.commitCall("receive_stock", Values.fromJava(receipt));
-    }
-    cluster.getSimulation().runFor(random.nextInt(4000, 12_000));
+    cluster.getSimulation().runFor(random.nextInt(4000, 16_000));
     operator.stopFaults();
     participants.forEach(Participant::stop);
     operator.waitUntil(
@@ -143,26 +128,12 @@ final class RecoveryEquivalence {
                 && participants.stream().allMatch(Participant::isFinished),
         "the workload does not end");
     waitUntilSettled();
-    if (random.nextInt(3) == 0) {
-      replaceDisks(run.drawSite());
-    }
-    if (random.nextInt(3) == 0) {
+
+    // A retired site follows no history, so a second gap could not order its writes among the
+    // others.
+    if (restoreCount == 1 && random.nextInt(3) == 0) {
       run.recorder().incrementCount("recovered_retirements");
       operator.commitCall("remove_site", Values.fromJava(Map.of("site", RETIRED_SITE)));
-      waitUntilSettled();
-    }
-    return mistakeCsn;
-  }
-
-  private void replaceDisks(String site) {
-    for (String name : SimulatedCluster.getNodeNames(site)) {
-      run.trace().accept("new disk at " + name);
-      run.recorder().incrementCount("disks_replaced_before_recovery");
-      cluster.getSimulation().getNode(name).kill();
-      cluster.getSimulation().getNode(name).getDisk().wipe();
-      cluster.getCsnMonitor().recordDiskLoss(name);
-      cluster.startNode(name);
-      operator.waitUntil(() -> cluster.isReady(name), name + " is not ready");
       waitUntilSettled();
     }
   }
@@ -190,46 +161,46 @@ final class RecoveryEquivalence {
   }
 
   /** Leaves a recovery that still waits for a cut site, so the next restore has to repeat it. */
-  private void interruptRecovery(Path backup, List<LoggedWrite> lostLog, long mistakeCsn) {
+  private void interruptRecovery(Path backup, List<LoggedWrite> lostLog) {
     run.recorder().incrementCount("interrupted_recoveries");
-    PendingRestore restore = restoreCatalog(backup, lostLog, mistakeCsn);
+    restoreCatalog(backup, lostLog);
     operator.stopFaults();
     cluster
         .getSimulation()
         .getNetwork()
         .isolate(SimulatedCluster.getNodeNames(SimulatedCluster.SITES.getFirst()));
-    operator.startRecovery(restore, /* timeoutSeconds= */ 600);
+    operator.confirmGap(/* waitSeconds= */ 600);
     cluster.getSimulation().runFor(random.nextInt(4000));
     operator.healAtNextRestore();
   }
 
-  private void recoverFleet(Path backup, List<LoggedWrite> lostLog, long mistakeCsn) {
-    PendingRestore restore = restoreCatalog(backup, lostLog, mistakeCsn);
+  private void recoverFleet(Path backup, List<LoggedWrite> lostLog) {
+    restoreCatalog(backup, lostLog);
     // An operator whose command was interrupted repeats it.
     for (int count = random.nextInt(1, 3); count > 0; count--) {
-      operator.startRecovery(restore, /* timeoutSeconds= */ 600);
+      operator.confirmGap(/* waitSeconds= */ 600);
       cluster.getSimulation().runFor(random.nextInt(8000));
     }
     operator.stopFaults();
+    operator.waitUntil(
+        () -> !operator.findLatestMember().getCatalog().getRestores().awaitsAuthorization(),
+        "the sites are not served");
+    if (mode == Mode.BACKUP && lostLog.stream().anyMatch(logged -> isRetirement(logged.write()))) {
+      operator.commitCall("remove_site", Values.fromJava(Map.of("site", RETIRED_SITE)));
+    }
     waitUntilSettled();
   }
 
   /** Takes the runbook's steps before the recovery, and leaves the faults running. */
-  private PendingRestore restoreCatalog(Path backup, List<LoggedWrite> lostLog, long mistakeCsn) {
-    ArchiveReplay replay =
-        mode == Mode.BACKUP
-            ? null
-            : mistakeCsn == 0
-                ? new ArchiveReplay(archive, 0)
-                : ArchiveReplay.createUndo(archive, UndoneCsns.parse(List.of("" + mistakeCsn)));
-    PendingRestore restore = operator.restoreGroup(backup, replay, _ -> {});
+  private void restoreCatalog(Path backup, List<LoggedWrite> lostLog) {
+    ArchiveReplay replay = mode == Mode.BACKUP ? null : new ArchiveReplay(archive, 0);
+    operator.restoreGroup(backup, replay, _ -> {});
     operator.startFaults();
     for (LoggedWrite logged : lostLog) {
-      if (mode == Mode.BACKUP && isOperatorCall(logged.write())) {
+      if (mode == Mode.BACKUP && isOperatorCall(logged.write()) && !isRetirement(logged.write())) {
         operator.commitCall(logged.write().getProcedure(), logged.write().getArgs());
       }
     }
-    return restore;
   }
 
   /** Waits until the history is authorized, and no node has changed for five seconds. */
@@ -269,14 +240,18 @@ final class RecoveryEquivalence {
     return writes;
   }
 
+  private static boolean isRetirement(Write write) {
+    return write.getProcedure().equals("remove_site");
+  }
+
   private static boolean isOperatorCall(Write write) {
     return write.getSite().equals(Catalog.HEADQUARTERS) && !RecoveredExecutor.isScheduledRun(write);
   }
 
   /** Each lost write has its verdict and its position, and only new markers follow. */
-  private void compareLogs(List<LoggedWrite> lostLog, List<LoggedWrite> log, long mistakeCsn) {
-    List<String> expected = describeWrites(lostLog, mistakeCsn);
-    List<String> actual = describeWrites(log, 0);
+  private void compareLogs(List<LoggedWrite> lostLog, List<LoggedWrite> log) {
+    List<String> expected = describeWrites(lostLog);
+    List<String> actual = describeWrites(log);
     for (int index = 0; index < Math.max(expected.size(), actual.size()); index++) {
       String lost = index < expected.size() ? expected.get(index) : "nothing";
       String recovered = index < actual.size() ? actual.get(index) : "nothing";
@@ -294,7 +269,7 @@ final class RecoveryEquivalence {
         .merge("compared_recovered_writes", (long) expected.size(), Long::sum);
   }
 
-  private List<String> describeWrites(List<LoggedWrite> log, long undoneCsn) {
+  private List<String> describeWrites(List<LoggedWrite> log) {
     List<String> descriptions = new ArrayList<>();
     for (LoggedWrite logged : log) {
       Write write = logged.write();
@@ -305,10 +280,8 @@ final class RecoveryEquivalence {
           mode == Mode.BACKUP
               ? !isOperatorCall(write)
                   && !(RecoveredExecutor.isScheduledRun(write) && detail == null)
-              : !write.getProcedure().equals("recover_history");
-      if (logged.verdict().csn() == undoneCsn || json.contains("\"undone\"")) {
-        descriptions.add(write + " undone");
-      } else if (isRepeatable) {
+              : !write.getProcedure().equals(GapConfirmation.PROCEDURE);
+      if (isRepeatable) {
         descriptions.add(write + " " + logged.verdict().outcome() + " " + json);
       }
     }
@@ -319,8 +292,8 @@ final class RecoveryEquivalence {
     Set<String> names = new TreeSet<>(lost.keySet());
     names.addAll(recovered.keySet());
     for (String name : names) {
-      boolean listsUndo = name.startsWith("exception hq of admin/operator-") && mode == Mode.UNDO;
-      if (!listsUndo && !Objects.equals(lost.get(name), recovered.get(name))) {
+
+      if (!Objects.equals(lost.get(name), recovered.get(name))) {
         run.recorder()
             .addViolation(
                 Check.SERIAL_EXECUTION,

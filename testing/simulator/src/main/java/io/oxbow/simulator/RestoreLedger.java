@@ -6,33 +6,32 @@ import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.Operation;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
-import io.oxbow.engine.RestoreRecord;
+import io.oxbow.engine.Histories;
 import io.oxbow.engine.Restores;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteRequest;
-import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
+import io.oxbow.replication.VerdictRun;
+import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
-import io.oxbow.service.NodeService;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
-import io.oxbow.site.node.SiteNode;
-import io.oxbow.testkit.SimulatedNode;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The writes of a {@link RestoreScenario}. It gives the checker their verdicts in every history,
- * which it reads from the commit group's state.
+ * The writes of a {@link RestoreScenario}. It gives the checker their surviving verdicts, and each
+ * lost one that a site node has held. It reads them from the commit group's state.
  */
 final class RestoreLedger {
   static final Caller CALLER = RunContext.createCaller("writer");
@@ -48,16 +47,28 @@ final class RestoreLedger {
   /** The last time at which each write is known not to have had its first verdict. */
   private final Map<WriteId, Long> undecidedMillis = new HashMap<>();
 
-  /** The site of each acknowledged write that is sent nowhere else, and never again. */
-  private final Map<WriteId, String> finalSites = new HashMap<>();
+  /** Every verdict that a replica set has had at the commit group, in any history. */
+  private final Set<StoredVerdict> storedVerdicts = new LinkedHashSet<>();
 
-  private final Set<WriteId> abandonedIds = new HashSet<>();
+  /** For each replica set and generation, the highest CSN that a node's disk is known to hold. */
+  private final Map<SetGeneration, Long> heldCsns = new HashMap<>();
 
-  /** The writes that no later history may run. */
-  private final Map<WriteId, DiscardedWrite> discardedWrites = new HashMap<>();
+  /** {@code version} is that of the verdict's run, from which a node holds it. */
+  private record StoredVerdict(String replicaSet, long version, WriteStatus status) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof StoredVerdict stored
+          && replicaSet.equals(stored.replicaSet)
+          && status.csn() == stored.status.csn();
+    }
 
-  /** {@code startCsn} is that of the history that gave the write up. */
-  private record DiscardedWrite(String site, long startCsn) {}
+    @Override
+    public int hashCode() {
+      return Objects.hash(replicaSet, status.csn());
+    }
+  }
+
+  private record SetGeneration(String replicaSet, int generation) {}
 
   RestoreLedger(RunContext run) {
     this.run = run;
@@ -99,14 +110,6 @@ final class RestoreLedger {
     }
   }
 
-  void recordFinalSite(WriteId id, String site) {
-    finalSites.put(id, site);
-  }
-
-  boolean isAbandoned(WriteId id) {
-    return abandonedIds.contains(id);
-  }
-
   void recordVerdicts(StateView view) {
     verdictCsns.keySet().forEach(id -> recordVerdict(view, id));
   }
@@ -121,98 +124,51 @@ final class RestoreLedger {
         });
   }
 
-  /**
-   * Call it before the latest of {@code restores} is authorized without a recovery. A write that it
-   * lost may still be pending at a node. If no node has it pending, it must never run again.
-   */
-  void abandonLostWrites(Restores restores) {
-    RestoreRecord latest = restores.findLatest();
-    Set<WriteId> pendingIds = listPendingIds();
-    verdictCsns.forEach(
-        (id, csn) -> {
-          RestoreRecord fork = restores.findFork(csn);
-          if (fork != null && fork.equals(latest)) {
-            run.recorder()
-                .recordEvent(new HistoryEvent.AbandonedWrite(id.session(), id.sequence()));
-            abandonedIds.add(id);
-            String site = finalSites.get(id);
-            if (site != null && !pendingIds.contains(id) && hasReplicaSetReached(site, csn)) {
-              run.recorder().incrementCount("discarded_writes");
-              discardedWrites.put(id, new DiscardedWrite(site, fork.getStartCsn()));
-            }
-          }
-        });
+  /** Records that a node of {@code replicaSet} durably holds the state at {@code csn}. */
+  void recordHeldCsn(String replicaSet, long csn) {
+    heldCsns.merge(new SetGeneration(replicaSet, Histories.getGeneration(csn)), csn, Math::max);
   }
 
-  /** An authorization that the new history lacks binds only the sites that have followed it. */
-  void recordRestore(Restores restores) {
-    discardedWrites
-        .values()
-        .removeIf(
-            write ->
-                restores.listRecords().stream()
-                        .noneMatch(kept -> kept.getStartCsn() == write.startCsn())
-                    && !hasReplicaSetReached(write.site(), write.startCsn()));
-  }
-
-  /** A second copy, or one that a recovery ran, is in a tail although its write has a verdict. */
-  private Set<WriteId> listPendingIds() {
-    Set<WriteId> ids = new HashSet<>();
-    for (SimulatedNode node : run.cluster().getNodes()) {
-      if (run.cluster().findService(node.getName()) instanceof SiteNode service) {
-        service.readPublishedView().entries().stream()
-            .flatMap(entry -> entry.decodeWrites().stream())
-            .forEach(
-                write ->
-                    ids.add(new WriteId(write.getSessionKey().getSession(), write.getSequence())));
+  /** A lost verdict that reached no site cannot be compared by anyone, so it is left out. */
+  void finishHistory(Restores restores) {
+    for (StoredVerdict stored : storedVerdicts) {
+      SetGeneration holder =
+          new SetGeneration(stored.replicaSet(), Histories.getGeneration(stored.version()));
+      if (restores.containsCsn(stored.status().csn())
+          || stored.version() <= heldCsns.getOrDefault(holder, 0L)) {
+        run.recorder().recordVerdict(stored.status(), false);
       }
     }
-    return ids;
-  }
-
-  private boolean hasReplicaSetReached(String site, long csn) {
-    SimulatedCluster cluster = run.cluster();
-    return cluster.getNodes().stream()
-        .filter(node -> cluster.getReplicaSet(node.getSite()).equals(cluster.getReplicaSet(site)))
-        .allMatch(
-            node -> {
-              NodeService service = cluster.findService(node.getName());
-              return service != null && service.getStatus().csn() >= csn;
-            });
   }
 
   private void recordVerdict(StateView view, WriteId id) {
-    Verdict verdict = findVerdict(view, id);
-    if (verdict == null) {
-      if (Long.valueOf(0).equals(verdictCsns.get(id))) {
-        undecidedMillis.put(id, run.getNowMillis());
+    SessionKey session = SessionKey.of(CALLER.principal(), id.session());
+    for (String replicaSet : REPLICA_SETS) {
+      SetRecords set = new SetRecords(replicaSet);
+      Effect record =
+          view.findCeiling(
+              set.createSessionPrefix(session), set.createVerdictRunKey(session, id.sequence()));
+      Verdict verdict =
+          record == null
+              ? null
+              : VerdictRun.decode(SetRecords.getKeyNumber(record.key()), record.getLiveValue())
+                  .findVerdict(id.sequence());
+      if (record != null && verdict != null) {
+        storedVerdicts.add(
+            new StoredVerdict(
+                replicaSet, record.version(), WriteStatus.fromVerdict(id.session(), verdict)));
+        verdictCsns.replace(id, verdict.csn());
+        if (verdict.hasReason("rejected_before_restore")) {
+          checkExpiry(id, "has lost its reason");
+        }
       }
-      return;
     }
-    run.recorder().recordVerdict(WriteStatus.fromVerdict(id.session(), verdict), false);
-    verdictCsns.replace(id, verdict.csn());
-    if (verdict.hasReason("rejected_before_restore")) {
-      checkExpiry(id, "has lost its reason");
-    }
-    if (discardedWrites.containsKey(id)) {
-      run.recorder()
-          .addViolation(
-              Check.AT_MOST_ONCE, id + " was given up, and ran again at CSN " + verdict.csn());
+    if (Long.valueOf(0).equals(verdictCsns.get(id))) {
+      undecidedMillis.put(id, run.getNowMillis());
     }
   }
 
   private static boolean isKept(long csn, Restores restores) {
     return csn != 0 && restores.findFork(csn) == null;
-  }
-
-  private static @Nullable Verdict findVerdict(StateView view, WriteId id) {
-    SessionKey session = SessionKey.of(CALLER.principal(), id.session());
-    Verdict first = null;
-    for (String replicaSet : REPLICA_SETS) {
-      Verdict verdict =
-          new SetReader(view, new SetRecords(replicaSet)).findVerdict(session, id.sequence());
-      first = verdict == null ? first : Verdict.selectEarlier(first, verdict);
-    }
-    return first;
   }
 }

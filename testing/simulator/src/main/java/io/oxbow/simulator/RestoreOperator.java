@@ -4,6 +4,7 @@ import io.oxbow.commit.Backups;
 import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.PendingRestore;
 import io.oxbow.commit.archive.ArchiveReplay;
+import io.oxbow.engine.GapConfirmation;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.Invariants;
@@ -121,33 +122,31 @@ final class RestoreOperator {
     return restore;
   }
 
-  void startRecovery(PendingRestore restore, long timeoutSeconds) {
-    String historyId = Long.toHexString(restore.historyId());
-    commitCall(
-        "recover_history",
-        Values.fromJava(Map.of("history_id", historyId, "timeout_seconds", timeoutSeconds)));
+  void confirmGap(long waitSeconds) {
+    commitCall(GapConfirmation.PROCEDURE, Values.fromJava(Map.of("wait_seconds", waitSeconds)));
   }
 
-  void authorizeHistory(PendingRestore restore) {
-    commitCall(
-        "authorize_history",
-        Values.fromJava(Map.of("history_id", Long.toHexString(restore.historyId()))));
-  }
-
-  /** Removes a site node from the catalog, and stops it once it has uploaded its writes. */
+  /** Removes a site node from the catalog. It keeps running, since it may hold lost writes. */
   void removeSiteNode(String name) {
     run.recorder().incrementCount("site_nodes_removed_before_restore");
     cluster.unregisterNode(name);
-    long csn = putSite(simulation.getNode(name).getSite());
+    putSite(simulation.getNode(name).getSite());
+  }
+
+  /** Stops a removed node once it follows the latest history and has submitted its writes. */
+  void stopRemovedNode(String name) {
+    long csn =
+        Objects.requireNonNull(findLatestMember().getCatalog().getRestores().findLatest())
+            .getStartCsn();
     waitUntil(
         () -> {
           NodeService service = cluster.findService(name);
           return service != null
               && service.getStatus().csn() >= csn
               && service.getStatus().tentativeCount() == 0
-              && Boolean.FALSE.equals(service.getStatus().details().get("has_uncopied_writes"));
+              && Boolean.FALSE.equals(service.getStatus().details().get("has_open_stamps"));
         },
-        "the removed node " + name + " does not upload its writes");
+        "the removed node " + name + " does not submit its writes");
     cluster.removeNode(name);
   }
 

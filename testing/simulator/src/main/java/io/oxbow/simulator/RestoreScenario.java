@@ -1,35 +1,34 @@
 package io.oxbow.simulator;
 
+import io.oxbow.checker.Check;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.commit.CommitNode;
-import io.oxbow.commit.PendingRestore;
-import io.oxbow.commit.state.RecoveryRecords;
-import io.oxbow.engine.Histories;
+import io.oxbow.commit.state.GapRecords;
 import io.oxbow.engine.RestoreRecord;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.WriteId;
+import io.oxbow.engine.Write;
 import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.replication.GapListings;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
-import io.oxbow.replication.wire.ListedWrite;
+import io.oxbow.replication.wire.GapListing;
+import io.oxbow.replication.wire.NodeProgress;
 import io.oxbow.testkit.Simulation;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.Locale;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Destroys the commit group's disks, once or twice, under load and faults, and follows the runbook.
- * Just before each loss it gives the checker every verdict of the group, since a client may have
- * read any. No site loses a disk, so every acknowledged write must survive, unless the operator
- * gives it up.
+ * No site loses a disk, so every acknowledged write must survive, and every verdict that a site
+ * held must stay or be listed.
  */
 final class RestoreScenario implements Participant {
-  /** Below the tick of a recovery, and far below the shortest retention of verdicts. */
+  /** Far below the shortest retention of verdicts. */
   private static final long POLL_INTERVAL_MILLIS = 50;
 
   private final RunContext run;
@@ -41,13 +40,7 @@ final class RestoreScenario implements Participant {
   private final SequentialWriters writers;
   private final List<RestoreReader> readers;
 
-  /** The CSNs at which the group has received a node's report, in any history. */
-  private final NavigableSet<Long> reportCsns = new TreeSet<>(List.of(0L));
-
-  private @Nullable String siteWithRemovedNode;
-
-  /** Whether a recovery was told not to wait for missing nodes. A later one keeps its order. */
-  private boolean isWaitAbandoned;
+  private @Nullable String removedNode;
 
   RestoreScenario(RunContext run, Path directory) {
     this.run = run;
@@ -62,7 +55,7 @@ final class RestoreScenario implements Participant {
     pollGroup();
   }
 
-  /** Runs the simulation until some time after the last recovery has started. */
+  /** Runs the simulation until some time after the last gap has been confirmed. */
   void runRestores() {
     operator.startFaults();
     Path backup = null;
@@ -73,70 +66,73 @@ final class RestoreScenario implements Participant {
       }
       writers.startRoamingSessions();
       simulation.runFor(random.nextInt(run.ledger().hasShortRetention() ? 15_000 : 6000));
-      if (siteWithRemovedNode == null && random.nextInt(4) == 0) {
-        siteWithRemovedNode = run.drawSite();
-        operator.removeSiteNode(run.drawSiteNode(siteWithRemovedNode));
+      if (removedNode == null && random.nextInt(4) == 0) {
+        removedNode = run.drawSiteNode(run.drawSite());
+        operator.removeSiteNode(removedNode);
       }
-      PendingRestore restore =
-          operator.restoreGroup(
-              backup,
-              null,
-              member -> {
-                recordVerdicts(member);
-                writers.endRoamingSessions();
-              });
-      ledger.recordRestore(operator.findLatestMember().getCatalog().getRestores());
+      operator.restoreGroup(
+          backup,
+          null,
+          member -> {
+            recordVerdicts(member);
+            recordHeldCsns();
+            writers.endRoamingSessions();
+          });
       if (random.nextBoolean()) {
         operator.cutSite(run.drawSite());
       }
-      // A removal that is repeated late ends the recovery's wait for that node.
-      boolean repeatsRemovalLate = random.nextBoolean();
-      if (siteWithRemovedNode != null && !repeatsRemovalLate) {
-        operator.putSite(siteWithRemovedNode);
+      if (removedNode != null) {
+        operator.putSite(simulation.getNode(removedNode).getSite());
       }
-      releaseSites(restore);
+      if (run.ledger().hasShortRetention()) {
+        run.recorder().incrementCount("gaps_with_expiring_verdicts");
+      }
+      operator.confirmGap(random.nextLong(6));
       if (count == 1) {
         // Another restore would lose headquarters' writes.
         writers.resumeSessionsAtHeadquarters();
       }
       simulation.runFor(random.nextInt(8000));
-      if (siteWithRemovedNode != null && repeatsRemovalLate) {
-        operator.putSite(siteWithRemovedNode);
-      }
     }
   }
 
-  private void releaseSites(PendingRestore restore) {
-    if (random.nextInt(5) == 0) {
-      ledger.abandonLostWrites(operator.findLatestMember().getCatalog().getRestores());
-      operator.authorizeHistory(restore);
-      return;
+  /** The second highest CSN of a site is on two disks. */
+  private void recordHeldCsns() {
+    for (String site : SimulatedCluster.SITES) {
+      SimulatedCluster.getNodeNames(site).stream()
+          .map(cluster::findService)
+          .filter(Objects::nonNull)
+          .map(service -> service.getStatus().csn())
+          .sorted(Comparator.reverseOrder())
+          .skip(1)
+          .findFirst()
+          .ifPresent(csn -> ledger.recordHeldCsn(cluster.getReplicaSet(site), csn));
     }
-    if (run.ledger().hasShortRetention()) {
-      run.recorder().incrementCount("recoveries_with_expiring_verdicts");
-    }
-    long timeoutSeconds = random.nextLong(6);
-    isWaitAbandoned |= timeoutSeconds == 0;
-    operator.startRecovery(restore, timeoutSeconds);
   }
 
   private void pollGroup() {
-    if (isWaitAbandoned || run.ledger().hasShortRetention()) {
-      operator.pollLatestMember(
-          member ->
-              member.readState(
-                  view -> {
+    operator.pollLatestMember(
+        member ->
+            member.readState(
+                view -> {
+                  if (run.ledger().hasShortRetention()) {
                     ledger.recordNewVerdicts(view, member.getCatalog().getRestores());
-                    return recordReports(view, member.getStatus().csn());
-                  }));
-    }
+                  }
+                  recordOfferedCsns(view);
+                  return true;
+                }));
     run.scheduleTask(POLL_INTERVAL_MILLIS, this::pollGroup);
   }
 
-  private boolean recordReports(StateView view, long csn) {
-    return reportCsns.addAll(
-        new RecoveryRecords(Histories.getGeneration(csn))
-            .readNodeRecords(view).values().stream().map(Effect::version).toList());
+  /** A node may have held more than {@link #recordHeldCsns} saw, and then resubmitted it. */
+  private void recordOfferedCsns(StateView view) {
+    for (Effect record : view.scan(GapRecords.createNodeKey(""), null, Integer.MAX_VALUE)) {
+      NodeProgress node = GapRecords.decodeProgress(record.getLiveValue());
+      if (node.getState() == NodeProgress.State.RESUBMITTED) {
+        String site = simulation.getNode(node.getNodeName()).getSite();
+        ledger.recordHeldCsn(cluster.getReplicaSet(site), node.getOfferedCsn());
+      }
+    }
   }
 
   @Override
@@ -144,6 +140,9 @@ final class RestoreScenario implements Participant {
     operator.stopFaults();
     writers.stop();
     readers.forEach(RestoreReader::stop);
+    if (removedNode != null) {
+      operator.stopRemovedNode(removedNode);
+    }
   }
 
   @Override
@@ -167,68 +166,56 @@ final class RestoreScenario implements Participant {
   public void checkFinalState() {
     CommitNode member = operator.findLatestMember();
     recordVerdicts(member);
+    member.readState(this::recordListings);
+    ledger.finishHistory(member.getCatalog().getRestores());
     for (RestoreRecord restore : member.getCatalog().getRestores().listRecords()) {
       run.recorder()
           .recordEvent(new HistoryEvent.Restore(restore.forkCsn(), restore.getStartCsn()));
     }
   }
 
-  /** Also records the recovery's list, which the operator has saved. */
   private void recordVerdicts(CommitNode member) {
-    long csn = member.getStatus().csn();
-    RecoveryRecords keys = new RecoveryRecords(Histories.getGeneration(csn));
-    List<Effect> listedRecords =
-        member.readState(
-            view -> {
-              ledger.recordVerdicts(view);
-              recordReports(view, csn);
-              recordLateWrites(view);
-              run.recorder()
-                  .getCounts()
-                  .merge(
-                      "late_recovery_rounds",
-                      keys.readTotals(view).getFinishedCsn()
-                              > keys.readTotals(view).getAuthorizedCsn()
-                          ? 1L
-                          : 0L,
-                      Long::sum);
-              run.recorder()
-                  .getCounts()
-                  .merge("recovered_writes", keys.readTotals(view).getExecutedCount(), Long::sum);
-              return view.scan(keys.getListedPrefix(), null, Integer.MAX_VALUE);
-            });
-    for (Effect record : listedRecords) {
-      ListedWrite listed = RecoveryRecords.decodeValue(ListedWrite.parser(), record.value());
-      String session = SessionKey.wrap(listed.getSessionKey().toByteArray()).getSession();
-      run.recorder().recordEvent(new HistoryEvent.ListedWrite(session, listed.getSequence()));
-      run.recorder()
-          .incrementCount(
-              listed.getPreviousVerdict().isEmpty() ? "unknown_verdicts" : "changed_verdicts");
-    }
+    member.readState(
+        view -> {
+          ledger.recordVerdicts(view);
+          recordOfferedCsns(view);
+          return true;
+        });
   }
 
-  private void recordLateWrites(StateView view) {
+  /** Only the last history's lists count, so each gap must carry those of the earlier ones. */
+  private boolean recordListings(StateView view) {
     for (String set : SimulatedCluster.SITES) {
+      for (Effect record : view.scan(new GapListings(set).getPrefix(), null, Integer.MAX_VALUE)) {
+        GapListing listing = GapListings.decodeListing(record.getLiveValue());
+        String session = SetRecords.getKeySession(record.key()).getSession();
+        long sequence = SetRecords.getKeyNumber(record.key());
+        run.recorder().recordEvent(new HistoryEvent.ListedWrite(session, sequence));
+        run.recorder().incrementCount("gap_" + listing.getKind().name().toLowerCase(Locale.ROOT));
+        boolean hasException =
+            view.get(new SetRecords(set).createExceptionKey(listing.getExceptionCsn())) != null;
+        if (listing.getKind() == GapListing.Kind.WRITE_LOST
+            || (listing.getKind() == GapListing.Kind.VERDICT_CHANGED && !hasException)) {
+          run.recorder()
+              .addViolation(
+                  Check.ACKNOWLEDGED_WRITE_SURVIVES,
+                  "%s #%d is listed as %s, with an exception: %s"
+                      .formatted(session, sequence, listing.getKind(), hasException));
+        }
+      }
       for (Effect record :
           view.scan(new SetRecords(set).getExceptionPrefix(), null, Integer.MAX_VALUE)) {
         ExceptionRecord listed = ExceptionRecord.decode(record.getLiveValue());
         if (RecoveredState.listCauseCodes(listed).contains("late_write")) {
-          excuseOrder(listed);
+          Write write = listed.write();
+          run.recorder()
+              .recordEvent(
+                  new HistoryEvent.LateWrite(
+                      write.getSessionKey().getSession(), write.getSequence()));
+          run.recorder().incrementCount("gap_late_writes");
         }
       }
     }
-  }
-
-  /** A write may be late only if the admin gave it up, or the wait for it. */
-  private void excuseOrder(ExceptionRecord late) {
-    String session = late.write().getSessionKey().getSession();
-    boolean isAbandoned = ledger.isAbandoned(new WriteId(session, late.write().getSequence()));
-    if (isWaitAbandoned || isAbandoned) {
-      // A write that was given up returns by itself, from the tail of any node that lagged.
-      long csn = late.verdict().csn();
-      long reportCsn = isAbandoned ? csn : Objects.requireNonNull(reportCsns.floor(csn));
-      run.recorder()
-          .recordEvent(new HistoryEvent.LateWrite(session, late.write().getSequence(), reportCsn));
-    }
+    return true;
   }
 }

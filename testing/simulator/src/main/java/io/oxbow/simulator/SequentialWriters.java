@@ -103,10 +103,7 @@ final class SequentialWriters {
     sendUntilAcknowledged(
         site,
         createRequest(id),
-        () -> {
-          ledger.recordFinalSite(id, site);
-          startWrite(site, new WriteId(id.session(), id.sequence() + 1));
-        });
+        () -> startWrite(site, new WriteId(id.session(), id.sequence() + 1)));
   }
 
   private void startRoamingSession() {

@@ -2,7 +2,8 @@ package io.oxbow.simulator;
 
 import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.CommitSettings;
-import io.oxbow.commit.GenerationClaimant;
+import io.oxbow.commit.restore.GapStart;
+import io.oxbow.commit.restore.RestoreFleet;
 import io.oxbow.engine.Catalog;
 import io.oxbow.runtime.Environment;
 import io.oxbow.service.CallerVerifier;
@@ -18,6 +19,7 @@ import io.oxbow.testkit.Simulation;
 import io.oxbow.witness.WitnessNode;
 import io.oxbow.witness.WitnessSettings;
 import io.oxbow.witness.WitnessStatus;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -67,6 +69,8 @@ final class SimulatedCluster {
   private final Map<String, WitnessNode> witnesses = new LinkedHashMap<>();
   private WitnessSettings witnessSettings = WitnessSettings.DEFAULTS;
   private List<String> witnessNames = List.of();
+  private List<String> reservedNames = List.of();
+  private @Nullable Path backupDirectory;
 
   /** With {@code hasPeerSites}, the last two sites form one replica set. */
   SimulatedCluster(
@@ -211,7 +215,7 @@ final class SimulatedCluster {
   /** Starts the node unless it is running. */
   void startNode(String name) {
     SimulatedNode node = simulation.getNode(name);
-    if (node.isRunning()) {
+    if (node.isRunning() || reservedNames.contains(name)) {
       return;
     }
     services.remove(name);
@@ -228,17 +232,51 @@ final class SimulatedCluster {
       return;
     }
     CompletableFuture<Void> restore =
-        GenerationClaimant.completeRestore(
-            environment,
-            node.getDisk(),
-            SITES.stream().collect(Collectors.toMap(site -> site, this::getReplicaSet)));
+        GapStart.completeRestore(environment, node.getDisk(), describeFleet());
     if (restore.isDone()) {
       services.put(node.getName(), createService(node, environment));
     } else {
       var _ =
-          restore.thenRun(
-              () -> environment.getMainLoop().execute(() -> startService(node, environment)));
+          restore.whenComplete(
+              (_, failure) -> {
+                if (failure == null) {
+                  environment.getMainLoop().execute(() -> startService(node, environment));
+                } else {
+                  environment.stopNode(failure);
+                }
+              });
     }
+  }
+
+  RestoreFleet describeFleet() {
+    return new RestoreFleet(
+        getMemberNames(),
+        witnessNames,
+        SITES.stream().collect(Collectors.toMap(site -> site, this::getReplicaSet)));
+  }
+
+  CommitSettings getCommitSettings() {
+    return limitCache(commitSettings);
+  }
+
+  /** Makes the members that start from now on write their scheduled backups there. */
+  void setBackupDirectory(Path directory) {
+    backupDirectory = directory;
+  }
+
+  /** Leaves the nodes to the caller: {@link #startNode} ignores them until the next call. */
+  void reserveNodes(List<String> names) {
+    reservedNames = names;
+    names.forEach(services::remove);
+  }
+
+  /** Gives the topology new commit nodes with empty disks. The old ones keep running. */
+  void replaceMembers(List<String> names) {
+    removedNames.addAll(memberNames);
+    memberNames.clear();
+    memberNames.addAll(names);
+    names.forEach(name -> simulation.addNode(name, Catalog.HEADQUARTERS));
+    setWanDelays();
   }
 
   /** Returns the node's service, or null while it is down. */
@@ -281,14 +319,19 @@ final class SimulatedCluster {
 
   private NodeService createService(SimulatedNode node, Environment environment) {
     if (node.getSite().equals(Catalog.HEADQUARTERS)) {
-      return new CommitNode(
-          environment,
-          node.getDisk(),
-          node.getName(),
-          this::getMemberNames,
-          this::getWitnessNames,
-          limitCache(commitSettings),
-          CallerVerifier.TRUSTING);
+      CommitNode member =
+          new CommitNode(
+              environment,
+              node.getDisk(),
+              node.getName(),
+              this::getMemberNames,
+              this::getWitnessNames,
+              limitCache(commitSettings),
+              CallerVerifier.TRUSTING);
+      if (backupDirectory != null) {
+        member.startBackupSchedule(() -> backupDirectory);
+      }
+      return member;
     }
     List<SiteIdentity.Peer> peers = new ArrayList<>();
     for (String site : SITES) {

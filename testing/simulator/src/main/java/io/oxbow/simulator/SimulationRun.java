@@ -65,6 +65,7 @@ public final class SimulationRun {
           "commit_inlined_verdict_runs",
           "consensus_damaged_checkpoints",
           "site_salvaged_writes",
+          "site_resubmitted_bytes",
           "digest_matches",
           "consensus_checkpoints_fetched",
           "consensus_incremental_checkpoints",
@@ -171,6 +172,10 @@ public final class SimulationRun {
       if (mismatchCount > 0) {
         recorder.addViolation(Check.IDENTICAL_PREFIX, mismatchCount + " range digests differed");
       }
+      long differingCount = run.simulation.getCounterTotal("commit_verdict_digest_mismatches");
+      if (differingCount > 0) {
+        recorder.addViolation(Check.IDENTICAL_PREFIX, differingCount + " verdict digests differed");
+      }
       // The first election of a run is not a change.
       long electionCount = run.simulation.getCounterTotal("consensus_elections_won");
       recorder.getCounts().put("leader_changes", Math.max(0, electionCount - 1));
@@ -184,6 +189,9 @@ public final class SimulationRun {
 
   private void runPhases() {
     trace.accept(retention.toString());
+    if (scenario == Scenario.FAULTS) {
+      cluster.setBackupDirectory(directory);
+    }
     if (scenario == Scenario.FAULTS && simulation.getSeed() % 8 < 6) {
       addWitnesses();
     }
@@ -263,7 +271,8 @@ public final class SimulationRun {
 
   private List<Participant> createParticipants(Administrator administrator, ViewOracle oracle) {
     List<Participant> participants = new ArrayList<>();
-    participants.add(new FaultInjector(run, administrator));
+    FaultInjector faults = new FaultInjector(run, administrator);
+    participants.add(faults);
     // Of eight fleets, six start with witnesses, one adds them under faults, and one has none.
     if (simulation.getSeed() % 8 == 6) {
       addWitnesses();
@@ -271,7 +280,13 @@ public final class SimulationRun {
     if (!cluster.getWitnessNames().isEmpty()) {
       WitnessAudit witnessAudit = new WitnessAudit(run, isSynchronous);
       participants.add(witnessAudit);
-      participants.add(new WitnessFaults(run, witnessAudit));
+      WitnessFaults witnessFaults = new WitnessFaults(run, witnessAudit);
+      participants.add(witnessFaults);
+      // The progress check of the even seeds needs a group as soon as the faults end.
+      if (simulation.getSeed() % 2 == 1) {
+        participants.add(
+            new GroupLosses(run, faults.getDiskFaults(), witnessFaults, directory, isSynchronous));
+      }
     }
     OperationAudit audit = new OperationAudit(run);
     participants.add(audit);

@@ -13,7 +13,8 @@ import java.util.TreeMap;
 /**
  * Checks {@link Check#WITNESSED_BEFORE_EXECUTION} against the witnesses' own status: a member has
  * executed only entries that two of them have synced, unless it marks their CSNs as unprotected.
- * Verdicts, feeds, reads and backups all come from executed state. It serves one generation.
+ * Verdicts, feeds, reads and backups all come from executed state. An exact restore keeps the
+ * indexes.
  */
 final class WitnessAudit implements Participant {
   private static final int MAX_POLL_INTERVAL_MILLIS = 20;
@@ -107,13 +108,13 @@ final class WitnessAudit implements Participant {
     run.recorder().addViolation(Check.WITNESSED_BEFORE_EXECUTION, message);
   }
 
-  private static boolean isProtected(NodeStatus status) {
+  static boolean isProtected(NodeStatus status) {
     Map<?, ?> protection = getDetails(status, "protection");
     return "protected".equals(protection.get("state"))
         && !protection.containsKey("unprotected_after_csn");
   }
 
-  private static Map<?, ?> getDetails(NodeStatus status, String name) {
+  static Map<?, ?> getDetails(NodeStatus status, String name) {
     return (Map<?, ?>) Objects.requireNonNull(status.details().get(name));
   }
 

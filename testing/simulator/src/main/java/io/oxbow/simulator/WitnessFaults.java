@@ -50,6 +50,8 @@ final class WitnessFaults implements Participant {
   /** Every witness must be intact beyond this entry before another may lose its disk. */
   private long indexAtDiskLoss;
 
+  private boolean isRestoring;
+
   WitnessFaults(RunContext run, WitnessAudit audit) {
     this.run = run;
     this.cluster = run.cluster();
@@ -79,6 +81,15 @@ final class WitnessFaults implements Participant {
   @Override
   public boolean isFinished() {
     return true;
+  }
+
+  boolean haveAllRecovered() {
+    return SimulatedCluster.WITNESSES.stream().allMatch(this::hasRecovered);
+  }
+
+  /** Only a leader detects an old disk, so while the group is lost, disks are only emptied. */
+  void setRestoring(boolean isRestoring) {
+    this.isRestoring = isRestoring;
   }
 
   private void scheduleNextFault() {
@@ -139,7 +150,7 @@ final class WitnessFaults implements Participant {
       case EMPTY_DISK -> loseDisk(node, () -> node.getDisk().wipe());
       case OLD_DISK -> {
         SimulatedDisk old = oldDisks.get(name);
-        if (old != null) {
+        if (old != null && !isRestoring) {
           loseDisk(node, () -> node.getDisk().restoreFrom(old));
         }
       }
@@ -155,7 +166,7 @@ final class WitnessFaults implements Participant {
   }
 
   private void loseDisk(SimulatedNode node, Runnable loss) {
-    if (SimulatedCluster.WITNESSES.stream().allMatch(this::hasRecovered)) {
+    if (haveAllRecovered()) {
       indexAtDiskLoss = audit.recordSyncedIndexes();
       actions.cutPower(node);
       loss.run();

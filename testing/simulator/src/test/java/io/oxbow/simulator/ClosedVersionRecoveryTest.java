@@ -4,7 +4,6 @@ import static io.oxbow.simulator.RecoveryCluster.NODE_A;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.commit.PendingRestore;
 import io.oxbow.engine.WriteRequest;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,8 +43,7 @@ final class ClosedVersionRecoveryTest extends RecoveryTestBase {
 
       runbook.waitForCommonStock();
       assertThat(getVerdict(CALL).isRejected()).isFalse();
-      // The closing starts a seal round, whose markers can be in flight at the restore.
-      assertThat(listWrites()).allMatch(write -> write.startsWith("unknown seal."));
+      assertThat(listWrites()).isEmpty();
       assertThat(listExceptions(NODE_A)).isEmpty();
     }
   }
@@ -81,9 +79,9 @@ final class ClosedVersionRecoveryTest extends RecoveryTestBase {
   }
 
   private void recoverWithClosedVersion(long timeoutSeconds) {
-    PendingRestore restore = restoreGroup();
+    restoreGroup();
     closeVersion();
-    recoverHistory(restore, timeoutSeconds);
+    confirmGap(timeoutSeconds);
   }
 
   private void closeVersion() {

@@ -5,17 +5,13 @@ import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.commit.PendingRestore;
-import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteSubmission;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -39,10 +35,10 @@ final class CutoffExceptionRecoveryTest extends RecoveryTestBase {
 
     for (int count = 0; count < 2; count++) {
       runbook.waitForCommonStock();
-      PendingRestore restore = restoreGroup();
+      restoreGroup();
       revokePrincipal();
       applyChange(change);
-      recoverHistory(restore, 600);
+      confirmGap(600);
 
       assertThat(runbook.waitForCommonStock()).isEqualTo(150);
       assertThat(listExceptions(NODE_A))
@@ -50,33 +46,6 @@ final class CutoffExceptionRecoveryTest extends RecoveryTestBase {
           .map(cause -> String.valueOf(Values.toJavaMap(cause).get("code")))
           .containsExactly("credential_revoked");
     }
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void undoOfARecoveredWriteKeepsTheOtherExceptions(LaterChange change, @TempDir Path archive) {
-    startFleetWithArchive(archive);
-    WriteRequest mistake = createReceipt("mistake", 1, 7);
-    fleet.commitWrite(OTHER_NODE, mistake);
-    // The restore loses this receipt, so its recovery changes the reservation's verdict.
-    fleet.commitWrite("hq-1", createReceipt("hq", 1, 500));
-    runbook.waitForCommonStock();
-    fleet.commitWrite(NODE_A, createReservation("picker", 1, 400));
-    commitAfterRevocation();
-    applyChange(change);
-    runbook.waitForCommonStock();
-    PendingRestore restore = restoreGroup();
-    revokePrincipal();
-    applyChange(change);
-    recoverHistory(restore, 600);
-    assertThat(runbook.waitForCommonStock()).isEqualTo(157);
-
-    recoverHistory(restoreWithUndo(archive, getVerdict(mistake).csn()), 600);
-
-    assertThat(runbook.waitForCommonStock()).isEqualTo(150);
-    assertThat(listExceptions(NODE_A))
-        .map(RecoveredState::listCauseCodes)
-        .containsExactly(List.of("verdict_changed"), List.of("credential_revoked"));
   }
 
   private void commitAfterRevocation() {

@@ -7,7 +7,6 @@ import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static io.oxbow.simulator.RestoreRunbook.THIRD_SITE;
-import static io.oxbow.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.ExceptionProcedures;
@@ -205,10 +204,7 @@ final class ExceptionIdentityTest {
 
     recoverGroup(600);
 
-    List<String> states = listStates();
-    assertThat(states).hasSize(1);
-    expectFailure(
-        "second-recovery-applies-old-resolution", () -> assertThat(states).containsExactly("open"));
+    assertThat(listStates()).containsExactly("open");
   }
 
   @Test
@@ -289,7 +285,7 @@ final class ExceptionIdentityTest {
   }
 
   @Test
-  void lateReportOfARetryResolvesTheEntryThatAnotherSiteGot() {
+  void lateSiteBringsBackItsExceptionAndItsRetry() {
     fleet.cutSite(SITE);
     fleet.cutSite(OTHER_SITE);
     rejectRoamingWrite(NODE_A, OTHER_NODE);
@@ -301,31 +297,15 @@ final class ExceptionIdentityTest {
     healNetwork();
     fleet.cutSite(SITE);
 
-    fleet.commitWrite("hq-1", RestoreRunbook.createRecovery(runbook.restoreGroup(), 3));
+    runbook.restoreGroup();
+    runbook.submitConfirmation(3);
     fleet.simulation.runFor(20_000);
-    assertThat(listEntries()).extracting(ListedException::replicaSet).containsExactly(OTHER_SITE);
+
+    assertThat(listEntries()).isEmpty();
     healNetwork();
 
     assertThat(listStates()).containsExactly("retried: arrived");
     assertThat(runbook.waitForCommonStock()).isEqualTo(40);
-  }
-
-  @Test
-  void reopeningSparesAnUnseenResolutionAndCanBeUndone() {
-    List<ListedException> entries = createExceptions(2);
-    commitChange(ExceptionProcedures.RESOLVE, entries, true);
-    List<ListedException> resolved = listEntries();
-    List<Long> csns = entries.stream().map(ListedException::getCsn).toList();
-    commitChange(ExceptionProcedures.REOPEN, entries.subList(1, 2), true);
-    commitCall(ExceptionProcedures.RESOLVE, Map.of("csns", csns, "note", "unseen"));
-
-    List<String> digests =
-        resolved.stream().map(each -> ExceptionProcedures.formatDigest(each.resolution())).toList();
-    commitCall(ExceptionProcedures.REOPEN, Map.of("csns", csns, "resolution_digests", digests));
-    assertThat(listStates()).containsExactly("open", "resolved: unseen");
-    commitCall(ExceptionProcedures.RESOLVE, Map.of("csns", csns, "restore", true));
-
-    assertThat(listEntries().getFirst().resolution()).isEqualTo(resolved.getFirst().resolution());
   }
 
   /** Lists transfers of 10 that lose to another site, and then restocks to 50. */
@@ -403,11 +383,11 @@ final class ExceptionIdentityTest {
 
   private void recoverGroup(long timeoutSeconds) {
     runbook.waitForCommonStock();
-    fleet.commitWrite(
-        "hq-1", RestoreRunbook.createRecovery(runbook.restoreGroup(), timeoutSeconds));
+    runbook.restoreGroup();
+    runbook.submitConfirmation(timeoutSeconds);
     fleet.simulation.runFor(500);
     fleet.waitUntil(
-        () -> runbook.runCommand("recovery-status", Map.of()).get("authorized").equals(true));
+        () -> runbook.runCommand("gap-status", Map.of()).get("serves_sites").equals(true));
     runbook.waitForCommonStock();
   }
 

@@ -8,7 +8,6 @@ import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitSettings;
-import io.oxbow.commit.PendingRestore;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
@@ -17,7 +16,6 @@ import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteSubmission;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,11 +85,11 @@ final class ExpiredCommitRecoveryTest extends RecoveryTestBase {
     fleet.simulation.runFor(10_000);
     List<String> retiredNodes = SimulatedCluster.getNodeNames(OTHER_SITE);
     fleet.killNodes(retiredNodes);
-    PendingRestore restore = restoreGroup();
+    restoreGroup();
+    confirmGap(3);
     commitCall("hq-1", "remove_site", Map.of("site", OTHER_SITE));
     retiredNodes.forEach(fleet.cluster::startNode);
-
-    recoverHistory(restore, 600);
+    fleet.waitUntil(() -> countResubmittedNodes() == 9);
 
     assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(150);
     assertThat(listExceptions("hq-1")).isEmpty();
@@ -105,11 +103,11 @@ final class ExpiredCommitRecoveryTest extends RecoveryTestBase {
     expireReceipt(NODE_A);
     registerNote("2");
     runbook.waitForCommonStock();
-    PendingRestore restore = restoreGroup();
+    restoreGroup();
     registerNote("1");
     registerNote("2");
 
-    recoverHistory(restore, 600);
+    confirmGap(600);
 
     runbook.waitForCommonStock();
     assertThat(listWrites()).contains("unknown a 1");
@@ -128,12 +126,12 @@ final class ExpiredCommitRecoveryTest extends RecoveryTestBase {
     network.healAll();
     expireReceipt(NODE_A);
     assertThat(runbook.waitForCommonStock()).isEqualTo(99);
-    PendingRestore restore = restoreGroup();
+    restoreGroup();
     registerDefinition(LOAN_DEFINITION.formatted("1"));
     registerDefinition(RULE_DEFINITION);
     supersedeLoanVersion();
 
-    recoverHistory(restore, 600);
+    confirmGap(600);
 
     assertThat(runbook.waitForCommonStock()).isEqualTo(99);
     assertThat(listWrites()).contains("unknown a 1");
@@ -177,9 +175,7 @@ final class ExpiredCommitRecoveryTest extends RecoveryTestBase {
 
     recoverWithRevocation();
 
-    long stock = runbook.waitForCommonStock();
-    ExpectedFailure.expectFailure(
-        "recovery-runs-unverifiable-copy", () -> assertThat(stock).isEqualTo(100));
+    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
   }
 
   private void expireExceptions(String node) {
@@ -236,8 +232,8 @@ final class ExpiredCommitRecoveryTest extends RecoveryTestBase {
   }
 
   private void recoverWithRevocation() {
-    PendingRestore restore = restoreGroup();
+    restoreGroup();
     revokePrincipal();
-    recoverHistory(restore, 600);
+    confirmGap(600);
   }
 }

@@ -56,6 +56,7 @@ class ExpiredVerdictsTest {
         defaults.requests(),
         defaults.consensus(),
         defaults.link(),
-        defaults.digest());
+        defaults.digest(),
+        defaults.backup());
   }
 }

@@ -1,12 +1,9 @@
 package io.oxbow.simulator;
 
 import static io.oxbow.simulator.RecoveryCluster.NODE_A;
-import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
-import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.commit.PendingRestore;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import java.nio.file.Path;
@@ -15,12 +12,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scheduler does not run a call ahead of the writes that a recovery holds. */
 final class HeldScheduledCallTest extends RecoveryTestBase {
-  private static final String THIRD_NODE = RestoreRunbook.THIRD_SITE + "-a";
   private static final long OFFER_LIFETIME_MILLIS = 30_000;
   private static final String KEY = "\"partition\": \"partition\", \"key\": \"'offer/' + id\"";
 
@@ -43,78 +37,6 @@ final class HeldScheduledCallTest extends RecoveryTestBase {
           """);
 
   @TempDir private Path laterBackup;
-
-  /** The offer's site is the held one, or only shares a partition with it. */
-  @ParameterizedTest
-  @ValueSource(strings = {NODE_A, THIRD_NODE, "hq-1"})
-  void callThatHadRunFollowsTheHeldWrites(String offerNode) {
-    backUpOffer(offerNode);
-    WriteRequest check = commitCheckOfRoamingSession();
-    fleet.simulation.runFor(OFFER_LIFETIME_MILLIS);
-
-    recoverWithHeldSite();
-    network.healAll();
-    runbook.waitForCommonStock();
-
-    assertThat(getVerdict(check).isRejected()).isFalse();
-    assertThat(listWrites()).isEmpty();
-    assertThat(hasOffer()).isFalse();
-  }
-
-  @Test
-  void callOfAHeldSiteThatBecomesDueFollowsItsWrites() {
-    backUpOffer(NODE_A);
-    WriteRequest check = commitCheckOfRoamingSession();
-
-    recoverWithHeldSite();
-    network.healAll();
-    runbook.waitForCommonStock();
-    fleet.simulation.runFor(2000);
-
-    assertThat(getVerdict(check).isRejected()).isFalse();
-    assertThat(hasOffer()).isFalse();
-  }
-
-  /** The site follows the history. Its new write waits at the leader for a missing report. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void callOfASiteWithADelayedUploadFollowsItsWrites(boolean changesLeader) {
-    backUpOffer(NODE_A, 4 * OFFER_LIFETIME_MILLIS);
-    fleet.commitWrite(OTHER_NODE, createReceipt("roaming", 1, 1));
-    runbook.waitForCommonStock();
-    fleet.cutSite(OTHER_SITE);
-    PendingRestore restore = restoreGroup();
-    fleet.simulation.runFor(10_000);
-    WriteRequest check = createCheck("roaming", 2);
-    fleet.submitWrite(NODE_A, check, 0);
-    recoverHistory(restore, 3);
-    fleet.simulation.runFor(10_000);
-    assertThat(hasOffer(1)).isTrue();
-    fleet.simulation.runFor(4 * OFFER_LIFETIME_MILLIS);
-    if (changesLeader) {
-      List<String> leaders =
-          RestoreRunbook.MEMBERS.stream().filter(name -> fleet.getStatus(name).leader()).toList();
-      fleet.killNodes(leaders);
-      fleet.simulation.runFor(20_000);
-      fleet.startNodes(leaders);
-    }
-
-    network.healAll();
-    fleet.simulation.runFor(60_000);
-
-    assertThat(fleet.commitWrite(NODE_A, check).isRejected()).isFalse();
-    assertThat(hasOffer(2)).isFalse();
-  }
-
-  @Test
-  void callOfASiteThatFollowsRunsAlthoughAnotherIsHeld() {
-    backUpOffer(THIRD_NODE);
-    var _ = commitCheckOfRoamingSession();
-
-    recoverWithHeldSite();
-
-    assertThat(hasOffer()).isFalse();
-  }
 
   /** No write is held: the group knows nothing of the site's writes until it reports. */
   @Test
@@ -156,21 +78,6 @@ final class HeldScheduledCallTest extends RecoveryTestBase {
     commitCall(offerNode, "create_offer", Map.of("partition", "global", "id", "o1", "due", due));
     runbook.waitForCommonStock();
     runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
-  }
-
-  private WriteRequest commitCheckOfRoamingSession() {
-    fleet.commitWrite(OTHER_NODE, createReceipt("roaming", 1, 1));
-    runbook.waitForCommonStock();
-    WriteRequest check = createCheck("roaming", 2);
-    fleet.commitWrite(NODE_A, check);
-    return check;
-  }
-
-  private void recoverWithHeldSite() {
-    fleet.cutSite(OTHER_SITE);
-    recoverGroup(3);
-    fleet.simulation.runFor(OFFER_LIFETIME_MILLIS);
-    assertThat(getStatus().get("held_replica_sets").toString()).contains(SITE);
   }
 
   private boolean hasOffer() {

@@ -42,7 +42,8 @@ final class LateExpiredOrderTest extends RecoveryTestBase {
     fleet.simulation.runFor(120_000);
 
     fleet.cutSite(SITE);
-    recoverHistory(restoreGroup(), 0);
+    restoreGroup();
+    confirmGap(0);
     fleet.simulation.runFor(20_000);
     network.healAll();
 

@@ -6,6 +6,7 @@ import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.GenerationClaimant;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.GapConfirmation;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.freight.FreightPack;
 import io.oxbow.service.CallerVerifier;
@@ -69,7 +70,7 @@ final class NodePair implements AutoCloseable {
 
   /** Starts the commit node from {@code backup}, and the site node on its empty disk. */
   void restoreFleet(Path backup) {
-    long historyId = CommitNode.restoreGroup(commitDisk, backup, MEMBERS, 2, 1).historyId();
+    var _ = CommitNode.restoreGroup(commitDisk, backup, MEMBERS, 2, 1);
     SimulatedNode node = simulation.getNode(COMMIT_NODE);
     assertThat(GenerationClaimant.completeRestore(node.start(), commitDisk, Map.of())).isDone();
     node.kill();
@@ -77,7 +78,7 @@ final class NodePair implements AutoCloseable {
     submitWrite(
         commitNode,
         WriteRequest.createCall(
-            "restore", 1, "authorize_history", Map.of("history_id", Long.toHexString(historyId))));
+            "restore", 1, GapConfirmation.PROCEDURE, Map.of("wait_seconds", 0)));
     startSiteNode();
   }
 

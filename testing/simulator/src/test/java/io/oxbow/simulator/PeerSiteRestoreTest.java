@@ -3,7 +3,6 @@ package io.oxbow.simulator;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.commit.PendingRestore;
 import io.oxbow.service.ReadView;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.testkit.SimulatedNetwork;
@@ -36,9 +35,9 @@ final class PeerSiteRestoreTest {
     fleet.simulation.runFor(2000);
     RestoreRunbook runbook = RestoreRunbook.takeBackup(fleet, backup);
     cutUplinks(List.of(SECOND_NODES.getFirst()));
-    PendingRestore restore = runbook.startRestore(/* generation= */ 1);
+    runbook.startRestore(/* generation= */ 1);
     fleet.startNodes(RestoreRunbook.MEMBERS);
-    fleet.commitWrite("hq-1", RestoreRunbook.createRecovery(restore, 5));
+    runbook.submitConfirmation(5);
     fleet.simulation.runFor(30_000);
     assertThat(fleet.getStatus(FIRST_NODES.getFirst()).csn())
         .isEqualTo(fleet.getStatus("hq-1").csn());

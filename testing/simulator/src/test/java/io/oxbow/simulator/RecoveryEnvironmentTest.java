@@ -6,16 +6,11 @@ import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static io.oxbow.simulator.RestoreRunbook.MEMBERS;
-import static io.oxbow.simulator.RestoreRunbook.createRecovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.commit.PendingRestore;
-import io.oxbow.commit.archive.ArchiveReplay;
-import io.oxbow.commit.archive.UndoneCsns;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
-import io.oxbow.freight.FreightPack;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RequestContext;
@@ -26,7 +21,6 @@ import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +34,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class RecoveryEnvironmentTest extends RecoveryTestBase {
   private static final RequestContext ANA =
       new RequestContext(RunContext.createCaller("ana"), SessionToken.EMPTY);
-
-  @TempDir private Path archive;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -57,16 +49,15 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     List<String> retiredNodes = SimulatedCluster.getNodeNames(OTHER_SITE);
     fleet.waitUntil(() -> retiredNodes.stream().noneMatch(fleet.cluster::isReady));
     fleet.killNodes(retiredNodes);
-    PendingRestore restore = restoreGroup();
+    restoreGroup();
+    confirmGap(3);
+    assertThat(getStatus()).containsEntry("missing_nodes", retiredNodes);
     if (repeatsRetirement) {
       commitCall("hq-1", "remove_site", Map.of("site", OTHER_SITE));
     }
-
-    recoverHistory(restore, 3);
-    assertThat(getStatus()).containsEntry("missing_nodes", retiredNodes);
     retiredNodes.forEach(fleet.cluster::startNode);
 
-    fleet.waitUntil(() -> getStatus().get("missing_nodes").equals(List.of()));
+    fleet.waitUntil(() -> countResubmittedNodes() == 9);
     fleet.simulation.runFor(15_000);
     assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(130);
     assertThat(listWrites()).isEmpty();
@@ -95,10 +86,10 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     commitCall("hq-1", "revoke", revocation);
     MEMBERS.forEach(fleet::wipeNode);
     network.healAll();
-    PendingRestore restore = restoreGroup();
+    restoreGroup();
     commitCall("hq-1", "revoke", revocation);
 
-    recoverHistory(restore, 600);
+    confirmGap(600);
 
     assertThat(waitForConvergence()).isEqualTo(150);
     assertThat(listExceptions(NODE_A))
@@ -116,9 +107,9 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
 
     for (int count = 0; count < 2; count++) {
       waitForConvergence();
-      PendingRestore restore = restoreGroup();
+      restoreGroup();
       commitCall("hq-1", "revoke", revocation);
-      recoverHistory(restore, 600);
+      confirmGap(600);
     }
 
     assertThat(waitForConvergence()).isEqualTo(150);
@@ -198,7 +189,7 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
 
   /** The rule rejects every call of a superseded version. */
   @Test
-  void callOfAVersionThatWasSupersededLaterMeetsNoRecordRuleAndIsNotListed() {
+  void callThatTheRecordRuleOfARepeatedVersionRejectsIsListed() {
     startFleet(SETTINGS);
     Map<String, Object> rule =
         Map.of(
@@ -216,16 +207,16 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     registerNote(1);
     WriteRequest call = commitNote();
     registerNote(2);
-    PendingRestore restore = restoreGroup();
+    restoreGroup();
     commitCall("hq-1", "register_procedure", rule);
     registerNote(1);
     registerNote(2);
 
-    recoverHistory(restore, 600);
+    confirmGap(600);
 
     waitForConvergence();
-    assertThat(getVerdict(call).isRejected()).isFalse();
-    assertThat(listExceptions(NODE_A)).isEmpty();
+    assertThat(getVerdict(call).isRejected()).isTrue();
+    assertThat(listCauseCodes(NODE_A)).containsExactly(List.of("verdict_changed"));
   }
 
   @ParameterizedTest
@@ -236,9 +227,11 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     WriteRequest call = commitNote();
     registerNote(2);
     waitForConvergence();
-    fleet.commitWrite("hq-1", createRecovery(restoreGroup(), 3));
+    restoreGroup();
+    runbook.submitConfirmation(3);
     fleet.simulation.runFor(20_000);
-    assertThat((List<?>) getStatus().get("blockers")).hasSize(2);
+    assertThat(listBlockingChanges())
+        .contains("procedure/put_note/1 missing", "procedure/put_note/2 missing");
 
     if (!skipsFirstVersion) {
       registerNote(1);
@@ -246,32 +239,29 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     registerNote(2);
 
     fleet.simulation.runFor(5000);
-    assertThat(getStatus()).containsEntry("authorized", !skipsFirstVersion);
+    assertThat(getStatus()).containsEntry("serves_sites", !skipsFirstVersion);
     if (skipsFirstVersion) {
-      assertThat(getStatus().get("blockers").toString()).contains("another definition");
+      assertThat(listBlockingChanges()).contains("procedure/put_note/1 different");
     } else {
       assertThat(getVerdict(call).isRejected()).isFalse();
     }
   }
 
   /** The second expiry waits for a later round of the seal than the first. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void writesThatFollowedExpiriesStayCommitted(boolean undoes) {
-    startFleetWithArchive(archive);
-    commitCall("hq-1", "noop", Map.of());
-    long mistakeCsn = lastCsn;
+  @Test
+  void writesThatFollowedExpiriesStayCommitted() {
+    startFleet(SETTINGS);
     for (int index = 0; index < 2; index++) {
       commitCall(NODE_A, "reserve_stock", describeReservation("cart" + index, 100 - 10 * index, 1));
       fleet.waitUntil(() -> fleet.readStock(NODE_A, ReadView.COMMITTED) > 0);
       fleet.commitWrite(OTHER_NODE, createReservation("order", index + 1, 10));
     }
 
-    for (int count = 0; count < (undoes ? 1 : 2); count++) {
-      recoverHistory(undoes ? restoreWithUndo(archive, mistakeCsn) : restoreGroup(), 600);
+    for (int count = 0; count < 2; count++) {
+      recoverGroup(600);
 
       assertThat(waitForConvergence()).isEqualTo(80);
-      assertThat(listWrites()).hasSize(undoes ? 1 : 0);
+      assertThat(listWrites()).isEmpty();
     }
   }
 
@@ -317,12 +307,13 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     MEMBERS.forEach(fleet::wipeNode);
     network.healAll();
 
-    PendingRestore restore = restoreGroup();
+    restoreGroup();
     commitCall("hq-1", "put_site", site);
-    recoverHistory(restore, 600);
+    confirmGap(600);
 
-    assertThat(getVerdict(order).isRejected()).isFalse();
-    assertThat(listWrites()).isEmpty();
+    // The repeated ownership forbids headquarters' expiry, which had preceded it.
+    assertThat(getVerdict(order).isRejected()).isEqualTo(getsOwner);
+    assertThat(listWrites()).hasSize(getsOwner ? 1 : 0);
   }
 
   @Test
@@ -348,35 +339,16 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
   }
 
   @Test
-  void undoOfARecoveredWriteKeepsThePositionOfARepeatedRevocation() {
-    startFleetWithArchive(archive);
-    Map<String, Object> revocation = Map.of("principal", "ana", "all_pending_writes", true);
-    WriteRequest mistake = createReceipt("mistake", 1, 999);
-    fleet.commitWrite(NODE_A, mistake);
-    submitAsAna(createReceipt("a", 1, 50), 10_000);
-    commitCall("hq-1", "revoke", revocation);
-    waitForConvergence();
-    PendingRestore restore = restoreGroup();
-    commitCall("hq-1", "revoke", revocation);
-    recoverHistory(restore, 600);
-    waitForConvergence();
-
-    recoverHistory(restoreWithUndo(archive, getVerdict(mistake).csn()), 600);
-
-    assertThat(waitForConvergence()).isEqualTo(150);
-  }
-
-  @Test
   void indexOfTheAdminOutlivesAnOlderReportedDefinition() {
     startFleet(SETTINGS);
     registerIndex("value.location");
-    PendingRestore restore = restoreGroup();
+    restoreGroup();
     commitCall(
         "hq-1",
         "register_index",
         Map.of("name", "by_text", "prefix", "pallet/", "fields", List.of("value.sku")));
 
-    recoverHistory(restore, 600);
+    confirmGap(600);
 
     assertThat(fleet.cluster.findService("hq-1").getCatalog().getIndex("by_text").fields())
         .containsExactly("value.sku");
@@ -384,90 +356,53 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
 
   /** Each call finds the pallet only under the definition of its time. */
   @Test
-  void redefinitionOfAnIndexIsRepeatedAtItsPosition(@TempDir Path laterBackup) {
+  void redefinedIndexBlocksUntilItIsRepeatedAndTheCallOfTheOldOneIsListed(
+      @TempDir Path laterBackup) {
     startFleetWithIndexReader(laterBackup);
     WriteRequest first =
         commitCall(NODE_A, "inspect", Map.of("partition", "global", "text", "bay"));
-    commitCall("hq-1", "drop_index", Map.of("name", "by_text", "force", true));
-    waitForConvergence();
-    registerIndex("value.sku");
-    commitCall(NODE_A, "inspect", Map.of("partition", "global", "text", "bolt"));
-
-    for (int count = 0; count < 2; count++) {
-      recoverGroup(600);
-
-      waitForConvergence();
-      assertThat(getStatus()).containsEntry("recovered_writes", 2L);
-      assertThat(listWrites()).isEmpty();
-    }
-    recoverHistory(restoreWithUndo(archive, getVerdict(first).csn()), 600);
-    assertThat(listWrites()).containsExactly("changed " + first.session() + " 1");
-  }
-
-  /** The first call is held, since a missing node might have its predecessor. */
-  @Test
-  void redefinitionOfAnIndexWaitsForAHeldWrite(@TempDir Path laterBackup) {
-    startFleetWithIndexReader(laterBackup);
-    fleet.commitWrite("hq-1", createReceipt("a", 1, 1));
-    waitForConvergence();
-    fleet.commitWrite(
-        NODE_A,
-        WriteRequest.createCall("a", 2, "inspect", Map.of("partition", "global", "text", "bay")));
     redefineIndex("value.sku");
-    commitCall(OTHER_NODE, "inspect", Map.of("partition", "global", "text", "bolt"));
-    List<String> missingNodes = List.of(RestoreRunbook.THIRD_SITE + "-c");
-    fleet.killNodes(missingNodes);
-    PendingRestore restore = restoreGroup();
-    fleet.submitWrite(
-        RestoreRunbook.THIRD_SITE + "-a",
-        WriteRequest.createCall("c", 1, "inspect", Map.of("partition", "global", "text", "bolt")),
-        0);
-    fleet.commitWrite("hq-1", createRecovery(restore, 3));
-    fleet.simulation.runFor(20_000);
-    assertThat(getStatus()).containsEntry("authorized", false);
-    assertThat(getStatus().get("blockers").toString()).contains("index");
+    WriteRequest second =
+        commitCall(NODE_A, "inspect", Map.of("partition", "global", "text", "bolt"));
+    restoreGroup();
+    runbook.submitConfirmation(600);
+    fleet.waitUntil(() -> listBlockingChanges().equals(List.of("index/by_text missing")));
 
-    fleet.startNodes(missingNodes);
+    redefineIndex("value.sku");
 
     waitForConvergence();
-    assertThat(listExceptions(RestoreRunbook.THIRD_SITE + "-a")).isEmpty();
-    assertThat(getVerdict(WriteRequest.createCall("a", 2, "noop", Map.of())).isRejected())
-        .isFalse();
-    assertThat(getStatus()).containsEntry("recovered_writes", 2L);
-    assertThat(listWrites()).isEmpty();
+    assertThat(getVerdict(second).isRejected()).isFalse();
+    assertThat(listWrites()).containsExactly("verdict_changed " + first.session() + " 1");
   }
 
-  /** Only the late site has seen the redefinition. The admin may have made a newer one. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void lateRoundRepeatsTheRedefinitionOfAnIndex(boolean isSuperseded, @TempDir Path laterBackup) {
+  /** Only the late site has seen the redefinition. */
+  @Test
+  void lateSiteWaitsForACatalogChangeThatOnlyItHasSeen(@TempDir Path laterBackup) {
     startFleetWithIndexReader(laterBackup);
     fleet.cutSite(OTHER_SITE);
     fleet.cutSite(RestoreRunbook.THIRD_SITE);
-    commitCall(NODE_A, "inspect", Map.of("partition", "global", "text", "bay"));
     redefineIndex("value.sku");
-    commitCall(NODE_A, "inspect", Map.of("partition", "global", "text", "bolt"));
+    WriteRequest call =
+        commitCall(NODE_A, "inspect", Map.of("partition", "global", "text", "bolt"));
     MEMBERS.forEach(fleet::wipeNode);
     network.healAll();
     fleet.cutSite(SITE);
     recoverGroup(5);
-    if (isSuperseded) {
-      redefineIndex("value.location");
-    }
 
     network.healAll();
+    fleet.simulation.runFor(20_000);
 
+    assertThat(getStatus()).containsEntry("unconfirmed_nodes", SimulatedCluster.getNodeNames(SITE));
+    redefineIndex("value.sku");
     waitForConvergence();
-    assertThat(listWrites()).hasSize(isSuperseded ? 1 : 0);
-    assertThat(fleet.cluster.findService("hq-1").getCatalog().getIndex("by_text").fields())
-        .containsExactly(isSuperseded ? "value.location" : "value.sku");
+    assertThat(getVerdict(call).isRejected()).isFalse();
+    assertThat(listWrites()).isEmpty();
   }
 
   /** The call and the receipt run in a late round, after the positions of the changes. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void writesOfALateRoundStillPrecedeTheRepeatedChangesInTheNextRecovery(boolean undoes) {
-    startFleetWithArchive(archive);
+  @Test
+  void writesOfALateRoundStillPrecedeTheRepeatedChangesInTheNextRecovery() {
+    startFleet(SETTINGS);
     Map<String, Object> revocation = Map.of("principal", "ana", "all_pending_writes", true);
     registerNote(1);
     WriteRequest mistake = createReceipt("mistake", 1, 7);
@@ -482,25 +417,23 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     changeCatalog.run();
     waitForConvergence();
     fleet.cutSite(SITE);
-    PendingRestore restore = restoreGroup();
+    restoreGroup();
     registerNote(1);
     changeCatalog.run();
-    recoverHistory(restore, 3);
+    confirmGap(3);
     network.healAll();
     assertThat(waitForConvergence()).isEqualTo(157);
     assertThat(listExceptions(NODE_A)).isEmpty();
 
-    for (int count = 0; count < (undoes ? 1 : 2); count++) {
-      restore = undoes ? restoreWithUndo(archive, getVerdict(mistake).csn()) : restoreGroup();
-      if (!undoes) {
-        registerNote(1);
-        changeCatalog.run();
-      }
-      recoverHistory(restore, 600);
+    for (int count = 0; count < 2; count++) {
+      restoreGroup();
+      registerNote(1);
+      changeCatalog.run();
+      confirmGap(600);
 
       waitForConvergence();
       assertThat(listExceptions(NODE_A)).extracting(RecoveredState::listCauseCodes).isEmpty();
-      assertThat(waitForConvergence()).isEqualTo(undoes ? 150 : 157);
+      assertThat(waitForConvergence()).isEqualTo(157);
     }
   }
 
@@ -522,11 +455,11 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     fleet.cutSite(SITE);
 
     for (int count = 0; count < 2; count++) {
-      PendingRestore restore = restoreGroup();
+      restoreGroup();
       registerNote(1);
       registerNote(2);
       commitCall("hq-1", "revoke", revocation);
-      recoverHistory(restore, 3);
+      confirmGap(3);
       network.healAll();
       waitForConvergence();
 
@@ -537,101 +470,21 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     }
   }
 
-  /** Each further undo starts before the previous one's rejection of the registration. */
+  /** The reservation is in the backup, and has expired by the time of the confirmation. */
   @Test
-  void undoneRegistrationKeepsItsVersionNumberThroughFurtherUndos() {
-    startFleetWithArchive(archive);
-    registerNote(1);
-    List<WriteRequest> mistakes = new ArrayList<>();
-    for (int count = 0; count < 3; count++) {
-      mistakes.add(commitCall("hq-1", "noop", Map.of()));
-    }
-    long firstCsn = getVerdict(mistakes.getFirst()).csn();
-    registerNote(2);
-    List<String> undoneCsns = List.of("" + firstCsn, "" + lastCsn);
-    registerNote(3);
-    WriteRequest call = commitNote();
-    waitForConvergence();
-    restoreFromArchive(ArchiveReplay.createUndo(archive, UndoneCsns.parse(undoneCsns)));
-
-    for (WriteRequest mistake : mistakes.subList(1, 3)) {
-      waitForConvergence();
-      recoverHistory(restoreWithUndo(archive, getVerdict(mistake).csn()), 600);
-
-      assertThat(getVerdict(call).isRejected()).isFalse();
-    }
-  }
-
-  @Test
-  void scheduledCallDoesNotOvertakeTheRecoveredWrites() {
-    startFleetWithArchive(archive);
-    Map<String, Object> reservation = new HashMap<>(describeReservation("order", 100, 5));
-    reservation.put("for_site", SITE);
-    commitCall("hq-1", "reserve_stock", reservation);
-    commitCall("hq-1", "noop", Map.of());
-    long mistakeCsn = lastCsn;
+  void scheduledCallDoesNotOvertakeTheResubmittedWrites(@TempDir Path laterBackup) {
+    startFleet(SETTINGS);
+    commitCall(NODE_A, "reserve_stock", describeReservation("order", 100, 5));
+    runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
     WriteRequest pick =
-        commitCall("hq-1", "pick_stock", Map.of("partition", "global", "reservation_id", "order"));
-    PendingRestore restore = restoreWithUndo(archive, mistakeCsn);
-    fleet.simulation.runFor(5000);
+        commitCall(NODE_A, "pick_stock", Map.of("partition", "global", "reservation_id", "order"));
+    restoreGroup();
+    fleet.simulation.runFor(20_000);
 
-    recoverHistory(restore, 600);
+    confirmGap(600);
 
     assertThat(getVerdict(pick).isRejected()).isFalse();
     assertThat(waitForConvergence()).isZero();
-  }
-
-  @Test
-  void undoWaitsForTheIndexThatLaterWritesRead() {
-    startFleetWithArchive(archive);
-    commitCall(
-        "hq-1",
-        "create_pallet",
-        Map.of(
-            "partition",
-            "global",
-            "pallet_id",
-            "p1",
-            "location",
-            "bay",
-            "sku",
-            "bolt",
-            "received_at",
-            "2020-01-01T00:00:00Z"));
-    commitCall("hq-1", "noop", Map.of());
-    long mistakeCsn = lastCsn;
-    FreightPack.getIndexArgs().forEach(index -> commitCall("hq-1", "register_index", index));
-    fleet.simulation.runFor(5000);
-    WriteRequest claim =
-        commitCall(
-            NODE_A,
-            "reserve_oldest_pallet",
-            Map.of("partition", "global", "sku", "bolt", "holder", "ana"));
-
-    recoverHistory(restoreWithUndo(archive, mistakeCsn), 600);
-
-    assertThat(getVerdict(claim).isRejected()).isFalse();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void undoneRegistrationKeepsItsVersionNumber(boolean isCorrectedBeforeUndo) {
-    startFleetWithArchive(archive);
-    registerNote(1);
-    registerNote(2);
-    long mistakeCsn = lastCsn;
-    if (isCorrectedBeforeUndo) {
-      registerNote(3);
-      commitNote();
-    }
-
-    recoverHistory(restoreWithUndo(archive, mistakeCsn), 600);
-
-    assertThat(listWrites()).hasSize(1);
-    assertThat(Values.toJavaMap(getVerdict(registerNote(3)).detail())).containsEntry("version", 3L);
-    commitNote();
-    commitCall("hq-1", "open_procedure_version", Map.of("name", "put_note", "version", 1));
-    commitCall("hq-1", "close_procedure_version", Map.of("name", "put_note", "version", 1));
   }
 
   @Test
@@ -640,23 +493,8 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     restoreGroup();
 
     assertRefusedAsNotReady(createReceipt("hq", 1, 5));
-    assertRefusedAsNotReady(WriteRequest.createCall("hq", 1, "drop_index", Map.of("name", "any")));
+    assertRefusedAsNotReady(WriteRequest.createCall("hq", 1, "remove_site", Map.of("site", SITE)));
     registerNote(1);
-  }
-
-  @Test
-  void undoneWriteCannotBeRepeatedBeforeTheRecovery() {
-    startFleetWithArchive(archive);
-    WriteRequest mistake =
-        commitCall("hq-1", "revoke", Map.of("principal", "ana", "all_pending_writes", false));
-    PendingRestore restore = restoreWithUndo(archive, lastCsn);
-
-    assertRefusedAsNotReady(mistake);
-    assertRefusedAsNotReady(RestoreRunbook.createAuthorization(restore));
-
-    recoverHistory(restore, 600);
-    assertThat(Values.toJavaMap(fleet.submitWrite("hq-1", mistake, 0).detail()))
-        .containsEntry("code", "undone");
   }
 
   /** Returns the stock once the seals and the scheduled calls have come to rest. */
@@ -667,7 +505,7 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
 
   /** Takes a backup in which the procedure {@code inspect} looks a pallet up by its location. */
   private void startFleetWithIndexReader(Path laterBackup) {
-    startFleetWithArchive(archive);
+    startFleet(SETTINGS);
     Map<String, Object> put =
         Map.of("partition", "partition", "key", "'note/' + text", "value", Map.of("text", "text"));
     Map<String, Object> definition =

@@ -1,13 +1,11 @@
 package io.oxbow.simulator;
 
 import static io.oxbow.simulator.RestoreRunbook.MEMBERS;
-import static io.oxbow.simulator.RestoreRunbook.createRecovery;
 
 import io.oxbow.commit.Backups;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.PendingRestore;
 import io.oxbow.commit.archive.ArchiveReplay;
-import io.oxbow.commit.archive.UndoneCsns;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.replication.ExceptionRecord;
@@ -67,27 +65,42 @@ abstract class RecoveryTestBase {
     network = fleet.simulation.getNetwork();
   }
 
-  /** Replaces the group, heals the network and recovers from the sites. */
+  /** Replaces the group, heals the network and confirms the gap. */
   PendingRestore restoreFromArchive(ArchiveReplay replay) {
     PendingRestore restore = restoreGroup(replay);
-    recoverHistory(restore, 600);
+    confirmGap(600);
     return restore;
   }
 
-  void recoverGroup(long timeoutSeconds) {
-    recoverHistory(restoreGroup(), timeoutSeconds);
+  void recoverGroup(long waitSeconds) {
+    restoreGroup();
+    confirmGap(waitSeconds);
   }
 
   Map<String, Object> getStatus() {
-    return runbook.runCommand("recovery-status", Map.of());
+    return runbook.runCommand("gap-status", Map.of());
   }
 
-  Map<String, Object> getMissingCsns() {
-    return runbook.runCommand("recovery-missing-csns", Map.of());
+  /** Returns the keys of the lost catalog changes that keep the sites from resubmitting. */
+  List<Object> listBlockingChanges() {
+    return ((List<?>) getStatus().get("catalog_changes"))
+        .stream()
+            .map(change -> (Map<?, ?>) change)
+            .filter(change -> change.get("blocking").equals(true))
+            .<Object>map(change -> change.get("key") + " " + change.get("status"))
+            .toList();
+  }
+
+  int countResubmittedNodes() {
+    return ((List<?>) getStatus().get("resubmitted_nodes")).size();
+  }
+
+  List<List<String>> listCauseCodes(String node) {
+    return listExceptions(node).stream().map(RecoveredState::listCauseCodes).toList();
   }
 
   List<String> listWrites() {
-    return ((List<?>) runbook.runCommand("recovery-verdicts", Map.of()).get("writes"))
+    return ((List<?>) runbook.runCommand("gap-writes", Map.of()).get("writes"))
         .stream()
             .map(write -> (Map<?, ?>) write)
             .map(
@@ -140,14 +153,6 @@ abstract class RecoveryTestBase {
     return runbook.restoreGroup();
   }
 
-  /**
-   * Replaces the group by one that undoes the write at {@code csn}, without starting the recovery.
-   */
-  PendingRestore restoreWithUndo(Path archive, long csn) {
-    fleet.simulation.runFor(5000);
-    return restoreGroup(ArchiveReplay.createUndo(archive, UndoneCsns.parse(List.of("" + csn))));
-  }
-
   PendingRestore restoreGroup(ArchiveReplay replay) {
     restoreCount++;
     MEMBERS.forEach(fleet::wipeNode);
@@ -159,9 +164,7 @@ abstract class RecoveryTestBase {
     return restore;
   }
 
-  void recoverHistory(PendingRestore restore, long timeoutSeconds) {
-    fleet.commitWrite("hq-1", createRecovery(restore, timeoutSeconds));
-    fleet.simulation.runFor(500);
-    fleet.waitUntil(() -> getStatus().get("authorized").equals(true));
+  void confirmGap(long waitSeconds) {
+    runbook.confirmGap(waitSeconds);
   }
 }

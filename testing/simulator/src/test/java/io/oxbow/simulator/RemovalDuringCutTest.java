@@ -18,34 +18,6 @@ import org.junit.jupiter.api.Test;
 
 /** A node that is removed during a cut may stop as soon as it meets the manual's condition. */
 final class RemovalDuringCutTest extends RecoveryTestBase {
-  /** Node c misses the receipts. The others are stopped as soon as their status allows it. */
-  @Test
-  void writesOfNodesThatAreRemovedDuringACutAreRecovered() {
-    startFleet(SETTINGS);
-    fleet.killNodes(List.of(NODE_C));
-    for (int sequence = 1; sequence <= 30; sequence++) {
-      fleet.commitWrite(NODE_A, createReceipt("a", sequence, 1));
-    }
-    fleet.simulation.runFor(10_000);
-    fleet.startNodes(List.of(NODE_C));
-    fleet.simulation.runFor(10_000);
-    fleet.cutSite(SITE);
-    Map<String, Object> site = new HashMap<>(fleet.cluster.describeSite(SITE, false, List.of()));
-    site.put("nodes", List.of(NODE_C));
-    commitCall("hq-1", "put_site", site);
-    fleet.simulation.runFor(10_000);
-    network.healAll();
-    for (String node : List.of(NODE_A, NODE_B)) {
-      fleet.waitUntil(() -> isDrained(fleet.getStatus(node)));
-      fleet.cluster.removeNode(node);
-    }
-
-    var restore = restoreGroup();
-    commitCall("hq-1", "put_site", site);
-    recoverHistory(restore, 20);
-
-    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(130);
-  }
 
   /** Node a has the only copy of the receipts, in the log that its repair sets aside. */
   @Test
@@ -66,18 +38,18 @@ final class RemovalDuringCutTest extends RecoveryTestBase {
     fleet.cluster.startNode(NODE_A);
     fleet.simulation.runFor(100);
     fleet.waitUntil(() -> isDrained(fleet.getStatus(NODE_A)));
-    fleet.cluster.removeNode(NODE_A);
+
     assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(110);
 
-    var restore = restoreGroup();
+    restoreGroup();
     commitCall("hq-1", "put_site", site);
-    recoverHistory(restore, 20);
+    confirmGap(20);
 
     assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(110);
+    assertThat(listWrites()).allMatch(write -> write.startsWith("unknown"));
   }
 
   private static boolean isDrained(NodeStatus status) {
-    return status.tentativeCount() == 0
-        && Boolean.FALSE.equals(status.details().get("has_uncopied_writes"));
+    return status.tentativeCount() == 0 && status.details().get("logs_to_salvage").equals(0);
   }
 }

@@ -7,13 +7,10 @@ import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.service.ReadView;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.DamagedDataException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A repair keeps the committed writes of the live segments, which are too small to truncate. */
@@ -34,28 +31,6 @@ final class RepairRetentionTest extends RecoveryTestBase {
   }
 
   @Test
-  void removedNodeCopiesTheCommittedWritesOfItsRepair() {
-    commitReceiptsAtLoneNode();
-    damageNode(NODE_A);
-    fleet.startNodes(List.of(NODE_B, NODE_C));
-    Map<String, Object> site = new HashMap<>(fleet.cluster.describeSite(SITE, false, List.of()));
-    site.put("nodes", List.of(NODE_B, NODE_C));
-    commitCall("hq-1", "put_site", site);
-    fleet.simulation.runFor(5000);
-    fleet.cluster.startNode(NODE_A);
-    fleet.simulation.runFor(100);
-    fleet.waitUntil(
-        () -> Boolean.FALSE.equals(fleet.getStatus(NODE_A).details().get("has_uncopied_writes")));
-    fleet.cluster.removeNode(NODE_A);
-
-    var restore = restoreGroup();
-    commitCall("hq-1", "put_site", site);
-    recoverHistory(restore, 20);
-
-    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(130);
-  }
-
-  @Test
   void recoveredWritesOutliveARepairOfEveryNode() {
     commitReceiptsAtLoneNode();
     fleet.startNodes(List.of(NODE_B, NODE_C));
@@ -67,22 +42,6 @@ final class RepairRetentionTest extends RecoveryTestBase {
     recoverGroup(600);
 
     assertThat(runbook.waitForCommonStock()).isEqualTo(130);
-  }
-
-  @Test
-  void writesThatWereGivenUpDoNotReturnAfterARepairOfEveryNode() {
-    commitReceiptsAtLoneNode();
-    fleet.startNodes(List.of(NODE_B, NODE_C));
-    runbook.authorizeHistory(restoreGroup());
-    fleet.simulation.runFor(20_000);
-    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
-    RestoreRunbook laterRunbook = RestoreRunbook.takeBackup(fleet, backup.resolve("later"));
-    fleet.commitWrite(NODE_A, createReceipt("later", 1, 7));
-    repairNodes(NODES);
-
-    recoverHistory(laterRunbook.restoreGroup(), 600);
-
-    assertThat(runbook.waitForCommonStock()).isEqualTo(107);
   }
 
   private void commitReceiptsAtLoneNode() {

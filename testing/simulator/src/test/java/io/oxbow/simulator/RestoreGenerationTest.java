@@ -4,10 +4,8 @@ import static io.oxbow.simulator.RecoveryCluster.NODE_A;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static io.oxbow.simulator.RestoreRunbook.MEMBERS;
 import static io.oxbow.simulator.RestoreRunbook.SITE_NODES;
-import static io.oxbow.simulator.RestoreRunbook.createRecovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.commit.PendingRestore;
 import io.oxbow.engine.Histories;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,9 +23,9 @@ final class RestoreGenerationTest extends RecoveryTestBase {
 
     for (int generation = 1; generation <= 2; generation++) {
       fleet.commitWrite(NODE_A, createReceipt("a", generation, 1));
-      PendingRestore restore = restoreGroup();
+      restoreGroup();
       putSites();
-      recoverHistory(restore, 600);
+      confirmGap(600);
 
       assertThat(Histories.getGeneration(fleet.getStatus("hq-1").csn())).isEqualTo(generation);
       assertThat(runbook.waitForCommonStock()).isEqualTo(generation);
@@ -40,14 +38,14 @@ final class RestoreGenerationTest extends RecoveryTestBase {
     recoverGroup(600);
     fleet.commitWrite(NODE_A, createReceipt("a", 1, 1));
     runbook.waitForCommonStock();
-    PendingRestore restore = runbook.startRestore(1);
+    runbook.startRestore(1);
     fleet.startNodes(MEMBERS);
 
-    fleet.commitWrite("hq-1", createRecovery(restore, 3));
+    runbook.submitConfirmation(3);
 
     fleet.simulation.runFor(20_000);
-    assertThat(getStatus()).containsEntry("authorized", false);
-    assertThat(getStatus().get("blockers").toString()).contains("--generation 2");
+    assertThat(getStatus()).containsEntry("serves_sites", false);
+    assertThat(getStatus()).containsEntry("unrelated_nodes", SITE_NODES);
   }
 
   /** Only the cut site knows of the first restore, so nothing can refuse its generation. */
@@ -78,9 +76,9 @@ final class RestoreGenerationTest extends RecoveryTestBase {
   }
 
   private void recoverWithFirstGeneration() {
-    PendingRestore restore = runbook.startRestore(1);
+    runbook.startRestore(1);
     fleet.startNodes(MEMBERS);
-    recoverHistory(restore, 3);
+    confirmGap(3);
   }
 
   private void putSites() {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.PendingRestore;
+import io.oxbow.engine.GapConfirmation;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.ReadView;
 import io.oxbow.site.SiteSettings;
@@ -72,28 +73,35 @@ record RestoreRunbook(RecoveryCluster fleet, Path backup) {
     return restore;
   }
 
-  void authorizeHistory(PendingRestore restore) {
-    fleet.commitWrite("hq-1", createAuthorization(restore));
+  /** Confirms the gap, and returns without waiting for the sites. */
+  void submitConfirmation(long waitSeconds) {
+    submitConfirmation(waitSeconds, /* ignoresCatalogChanges= */ false);
   }
 
-  static WriteRequest createAuthorization(PendingRestore restore) {
-    return WriteRequest.createCall(
-        "restore",
-        1,
-        "authorize_history",
-        Map.of("history_id", Long.toHexString(restore.historyId())));
+  void submitConfirmation(long waitSeconds, boolean ignoresCatalogChanges) {
+    fleet.commitWrite(
+        "hq-1",
+        WriteRequest.createCall(
+            "confirm-" + fleet.simulation.getNowMillis(),
+            1,
+            GapConfirmation.PROCEDURE,
+            Map.of("wait_seconds", waitSeconds, "ignore_catalog_changes", ignoresCatalogChanges)));
   }
 
-  static WriteRequest createRecovery(PendingRestore restore, long timeoutSeconds) {
-    return WriteRequest.createCall(
-        "recover-" + Long.toHexString(restore.historyId()) + "-" + timeoutSeconds,
-        1,
-        "recover_history",
-        Map.of(
-            "history_id",
-            Long.toHexString(restore.historyId()),
-            "timeout_seconds",
-            timeoutSeconds));
+  /** Confirms again whenever a node has brought a lost catalog change. */
+  void confirmGapWithoutCatalogChanges(long waitSeconds) {
+    fleet.waitUntil(
+        () -> {
+          submitConfirmation(waitSeconds, /* ignoresCatalogChanges= */ true);
+          fleet.simulation.runFor(1000);
+          return runCommand("gap-status", Map.of()).get("serves_sites").equals(true);
+        });
+  }
+
+  /** Returns once the history serves the sites. */
+  void confirmGap(long waitSeconds) {
+    submitConfirmation(waitSeconds);
+    fleet.waitUntil(() -> runCommand("gap-status", Map.of()).get("serves_sites").equals(true));
   }
 
   long waitForCommonStock() {

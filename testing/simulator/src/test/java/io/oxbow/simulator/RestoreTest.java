@@ -54,7 +54,8 @@ final class RestoreTest {
     fleet.simulation.runFor(3000);
     assertThat(fleet.readStock("site-002-a", ReadView.COMMITTED)).isEqualTo(110);
 
-    runbook.authorizeHistory(runbook.restoreGroup());
+    runbook.restoreGroup();
+    runbook.confirmGap(3);
     fleet.simulation.runFor(10_000);
     fleet.startNodes(stoppedNodes);
 
@@ -68,30 +69,29 @@ final class RestoreTest {
     fleet.killNodes(List.of(NODE_C));
     fleet.simulation.runFor(3000);
     fleet.killNodes(List.of(NODE_A, NODE_B));
-    runbook.authorizeHistory(runbook.restoreGroup());
+    runbook.restoreGroup();
+    runbook.confirmGap(3);
 
     fleet.startNodes(List.of(NODE_A, NODE_C));
 
     fleet.startNodes(SITE_NODES);
-    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(110);
   }
 
   @Test
-  void sitesFollowOnlyAnAuthorizedHistory() {
+  void sitesFollowOnlyOnceTheGapIsConfirmed() {
     startFleetAndBackUp(1);
     fleet.commitWrite(NODE_A, createReceipt("s", 2, 10));
-    PendingRestore restore = runbook.restoreGroup();
+    runbook.restoreGroup();
     fleet.submitWrite(NODE_A, createReceipt("s", 3, 1), 0);
-    WriteRequest mistyped =
-        WriteRequest.createCall("typo", 1, "authorize_history", Map.of("history_id", "abc"));
-    assertThat(fleet.submitWrite("hq-1", mistyped, 0).isRejected()).isTrue();
+
     fleet.simulation.runFor(15_000);
 
-    assertSiteStaysDisconnected("authorize-history");
+    assertSiteStaysDisconnected("confirm-gap");
     assertThat(fleet.readStock(NODE_A, ReadView.TENTATIVE)).isEqualTo(111);
 
-    runbook.authorizeHistory(restore);
-    assertThat(runbook.waitForCommonStock()).isEqualTo(101);
+    runbook.confirmGap(3);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(111);
     fleet.commitWrite(NODE_A, createReceipt("s", 4, 1));
   }
 
@@ -129,10 +129,10 @@ final class RestoreTest {
   void twoRestoresOfOneBackupUseDifferentCsns(boolean isFirstAuthorized) {
     startFleetAndBackUp(1);
     fleet.cutSite(THIRD_SITE);
-    PendingRestore first = runbook.restoreGroup();
+    runbook.restoreGroup();
     long firstCsn = fleet.commitWrite("hq-1", createCatalogChange("first")).csn();
     if (isFirstAuthorized) {
-      runbook.authorizeHistory(first);
+      runbook.confirmGap(3);
       fleet.commitWrite("hq-1", createReceipt("first", 2, 10));
       fleet.waitUntil(() -> fleet.getStatus(NODE_A).csn() > firstCsn);
     }
@@ -144,7 +144,8 @@ final class RestoreTest {
 
     PendingRestore second = runbook.restoreGroup();
     long secondCsn = fleet.commitWrite("hq-1", createCatalogChange("second")).csn();
-    runbook.authorizeHistory(second);
+    fleet.commitWrite("hq-1", createCatalogChange("first"));
+    runbook.confirmGap(3);
     fleet.commitWrite("hq-1", createReceipt("second", 2, 1));
     network.healAll();
 
@@ -173,8 +174,9 @@ final class RestoreTest {
   @Test
   void writeLogContinuesFromTheBackupWithoutTheLostWrites() {
     startFleetAndBackUp(1);
-    fleet.commitWrite(NODE_A, createReceipt("lost", 1, 10));
-    runbook.authorizeHistory(runbook.restoreGroup());
+    fleet.commitWrite("hq-1", createReceipt("lost", 1, 10));
+    runbook.restoreGroup();
+    runbook.confirmGap(3);
     fleet.simulation.runFor(1000);
     fleet.commitWrite("hq-3", createReceipt("new", 1, 1));
 
@@ -212,19 +214,18 @@ final class RestoreTest {
   void convergesWithoutRepeatingAWriteUnderFaults(long seed) {
     startFleetAndBackUp(seed);
     long allowedBits = 0;
-    long requiredBits = 0;
+
     for (int index = 0; index < 14; index++) {
       if (index == 7) {
-        PendingRestore restore = runbook.startRestore(1);
+        runbook.startRestore(1);
         fleet.startNodes(MEMBERS);
-        runbook.authorizeHistory(restore);
+        runbook.confirmGap(3);
       }
       String name = drawNode();
       long quantity = 1L << (2 * index);
       if (fleet.cluster.isReady(name)) {
         fleet.submitWrite(name, createReceipt("s" + index, 1, quantity), 0);
         allowedBits |= quantity;
-        requiredBits |= index >= 7 ? quantity : 0;
       }
       injectFault();
     }
@@ -233,8 +234,7 @@ final class RestoreTest {
 
     long receivedBits = runbook.waitForCommonStock() - 100;
 
-    assertThat(receivedBits & ~allowedBits).isZero();
-    assertThat(receivedBits & requiredBits).isEqualTo(requiredBits);
+    assertThat(receivedBits).isEqualTo(allowedBits);
   }
 
   private String drawNode() {

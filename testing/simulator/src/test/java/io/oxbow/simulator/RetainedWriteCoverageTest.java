@@ -6,8 +6,6 @@ import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.LIST;
 
-import io.oxbow.engine.WriteRequest;
-import io.oxbow.service.ReadView;
 import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.DamagedDataException;
 import java.nio.file.Path;
@@ -40,24 +38,10 @@ final class RetainedWriteCoverageTest extends RecoveryTestBase {
     fleet.killNodes(NODES);
     fleet.startNodes(NODES);
 
-    recoverHistory(laterRunbook.restoreGroup(), 600);
+    laterRunbook.restoreGroup();
+    confirmGap(600);
 
     assertThat(runbook.waitForCommonStock()).isEqualTo(500);
-    assertThat(getStatus()).containsEntry("incomplete_nodes", List.of());
-  }
-
-  /** The receipts take about 30 KiB, so the quota holds them once. */
-  @Test
-  void replacedDisksKeepEveryWriteThatFitsTheQuota() {
-    startFleet(
-        SettingsRecords.replaceComponents(SETTINGS, Map.of("siteRetainedWriteBytes", 48L << 10)));
-    commitReceipts("a");
-    NODES.forEach(this::replaceDisk);
-    NODES.forEach(this::replaceDisk);
-
-    recoverGroup(600);
-
-    assertThat(runbook.waitForCommonStock()).isEqualTo(300);
     assertThat(getStatus()).containsEntry("incomplete_nodes", List.of());
   }
 
@@ -92,79 +76,6 @@ final class RetainedWriteCoverageTest extends RecoveryTestBase {
 
     assertThat(runbook.waitForCommonStock()).isEqualTo(500);
     assertThat(getStatus()).containsEntry("incomplete_nodes", List.of());
-  }
-
-  /** The first copies have a CSN before the backup's, so they cannot stand for the later ones. */
-  @Test
-  void writesThatWereCopiedWhileTentativeOutliveFurtherReplacements(@TempDir Path laterBackup) {
-    startFleet(SETTINGS);
-    fleet.cutSite(SITE);
-    for (int sequence = 1; sequence <= 200; sequence++) {
-      fleet.submitWrite(NODE_A, createReceipt("a", sequence, 1), 0);
-    }
-    // A chunk takes the CSN of its last record, so the early copies must fill one.
-    Map<String, ?> filler =
-        Map.of("partition", SITE, "records", Map.of("f", Map.of("text", "x".repeat(50_000))));
-    for (int sequence = 1; sequence <= 25; sequence++) {
-      fleet.submitWrite(NODE_A, WriteRequest.createCall("f", sequence, "put_records", filler), 0);
-    }
-    NODES.forEach(this::replaceDisk);
-    fleet.commitWrite("hq-1", createReceipt("hq", 1, 7));
-    RestoreRunbook laterRunbook = RestoreRunbook.takeBackup(fleet, laterBackup);
-    network.healAll();
-    commitReceipts("later");
-    NODES.forEach(this::replaceDisk);
-
-    recoverHistory(laterRunbook.restoreGroup(), 600);
-
-    assertThat(runbook.waitForCommonStock()).isEqualTo(507);
-  }
-
-  /**
-   * The quota holds all 600 receipts once. Nodes a and b each accept 200 alone at the cut site, and
-   * the other returns before the uplink does.
-   */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void backlogThatANodeAcceptedAloneIsRetainedOnceByItsPeer(boolean isPeerRestarted) {
-    startFleet(
-        SettingsRecords.replaceComponents(SETTINGS, Map.of("siteRetainedWriteBytes", 100L << 10)));
-    fleet.killNodes(List.of(NODES.getLast()));
-    commitReceipts("early");
-    for (int index = 0; index < 2; index++) {
-      String loneNode = NODES.get(index);
-      String peer = NODES.get(1 - index);
-      fleet.cutSite(SITE);
-      if (isPeerRestarted) {
-        fleet.killNodes(List.of(peer));
-      } else {
-        network.cut(loneNode, peer);
-      }
-      for (int sequence = 1; sequence <= 200; sequence++) {
-        fleet.submitWrite(loneNode, createReceipt(loneNode, sequence, 1), 0);
-      }
-      fleet.simulation.runFor(5000);
-      if (isPeerRestarted) {
-        fleet.startNodes(List.of(peer));
-      } else {
-        network.heal(loneNode, peer);
-      }
-      fleet.simulation.runFor(20_000);
-      network.healAll();
-      fleet.simulation.runFor(20_000);
-    }
-    fleet.startNodes(List.of(NODES.getLast()));
-
-    recoverGroup(20);
-
-    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(700);
-    assertThat(getStatus()).containsEntry("incomplete_nodes", List.of());
-  }
-
-  private void replaceDisk(String node) {
-    fleet.wipeNode(node);
-    fleet.startNodes(List.of(node));
-    fleet.simulation.runFor(20_000);
   }
 
   /** Leaves the site's disks as release 0.1.0 did, which deleted the truncated segments. */

@@ -7,7 +7,6 @@ import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static io.oxbow.simulator.RestoreRunbook.THIRD_SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.commit.PendingRestore;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.ReadView;
 import java.time.Instant;
@@ -33,15 +32,15 @@ final class RetiredPeerExpiryRecoveryTest extends RecoveryTestBase {
             Map.of("partition", "global", "reservation_id", "r1"));
     retireSite("before");
     fleet.killNodes(RETIRED_NODES);
-    PendingRestore restore = runbook.startRestore(/* generation= */ 1);
+    runbook.startRestore(/* generation= */ 1);
     PEER_NODES.forEach(fleet.cluster::startNode);
     fleet.startNodes(RestoreRunbook.MEMBERS);
-    retireSite("after");
-    recoverHistory(restore, 8);
+    confirmGap(8);
     fleet.simulation.runFor(3 * LIFETIME_MILLIS);
 
     RETIRED_NODES.forEach(fleet.cluster::startNode);
     fleet.waitUntil(() -> getStatus().get("missing_nodes").equals(List.of()));
+    retireSite("after");
     fleet.simulation.runFor(15_000);
 
     assertThat(getVerdict(pick).isRejected()).isFalse();

@@ -4,7 +4,6 @@ import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
 import static io.oxbow.simulator.RestoreRunbook.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.commit.PendingRestore;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.ReadView;
 import java.nio.file.Path;
@@ -42,13 +41,14 @@ final class RetiredSiteExpiryRecoveryTest extends RecoveryTestBase {
   void expiryDoesNotOvertakeTheLateReportOfAPick() {
     WriteRequest pick =
         commitCall(OTHER_NODE, "pick_stock", Map.of("partition", "global", "reservation_id", "r1"));
-    var _ = recoverWithoutRetiredSite();
+    recoverWithoutRetiredSite();
     fleet.killNodes(MEMBERS);
     fleet.startNodes(MEMBERS);
     fleet.simulation.runFor(5000);
 
     RETIRED_NODES.forEach(fleet.cluster::startNode);
     fleet.waitUntil(() -> getStatus().get("missing_nodes").equals(List.of()));
+    repeatRetirement();
     fleet.simulation.runFor(15_000);
 
     assertThat(getVerdict(pick).isRejected()).isFalse();
@@ -57,28 +57,56 @@ final class RetiredSiteExpiryRecoveryTest extends RecoveryTestBase {
 
   @Test
   void expiryRunsOnceTheSiteHasReported() {
-    var _ = recoverWithoutRetiredSite();
+    recoverWithoutRetiredSite();
 
     RETIRED_NODES.forEach(fleet.cluster::startNode);
-
+    fleet.waitUntil(() -> getStatus().get("missing_nodes").equals(List.of()));
+    repeatRetirement();
     fleet.waitUntil(() -> fleet.readStock("hq-1", ReadView.LATEST) == 100);
   }
 
+  /** In release 0.6.0, the second confirmation's wait stopped headquarters' expiries for good. */
   @Test
-  void expiryRunsOnceTheSiteIsGivenUp() {
-    recoverHistory(recoverWithoutRetiredSite(), 0);
+  void expiriesContinueAfterTheSiteIsGivenUpAndTheGapIsConfirmedAgain() {
+    recoverWithoutRetiredSite();
+    confirmGap(0);
+    repeatRetirement();
+    fleet.waitUntil(() -> fleet.readStock("hq-1", ReadView.LATEST) == 100);
 
+    confirmGap(120);
+    long nowMillis =
+        fleet.simulation.getNode("hq-1").getEnvironment().getClock().getWallClockMillis();
+    commitCall(
+        "hq-1",
+        "reserve_stock",
+        Map.of(
+            "partition",
+            "global",
+            "sku",
+            "bolt",
+            "quantity",
+            100,
+            "reservation_id",
+            "r2",
+            "for_site",
+            RecoveryCluster.SITE,
+            "expires_at",
+            Instant.ofEpochMilli(nowMillis + 5000).toString()));
+
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isZero();
     fleet.waitUntil(() -> fleet.readStock("hq-1", ReadView.LATEST) == 100);
   }
 
-  private PendingRestore recoverWithoutRetiredSite() {
+  private void repeatRetirement() {
+    commitCall("hq-1", "remove_site", Map.of("site", OTHER_SITE));
+  }
+
+  private void recoverWithoutRetiredSite() {
     fleet.simulation.runFor(2000);
     commitCall("hq-1", "remove_site", Map.of("site", OTHER_SITE));
     fleet.killNodes(RETIRED_NODES);
-    PendingRestore restore = restoreGroup();
-    commitCall("hq-1", "remove_site", Map.of("site", OTHER_SITE));
-    recoverHistory(restore, 3);
+    restoreGroup();
+    confirmGap(3);
     fleet.simulation.runFor(2 * LIFETIME_MILLIS);
-    return restore;
   }
 }

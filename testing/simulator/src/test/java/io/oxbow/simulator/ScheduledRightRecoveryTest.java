@@ -6,7 +6,6 @@ import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.WriteRequest;
-import io.oxbow.engine.value.Values;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -35,15 +34,15 @@ final class ScheduledRightRecoveryTest extends RecoveryTestBase {
     for (int count = 0; count < 2; count++) {
       runbook.waitForCommonStock();
       assertThat(getVerdict(reservation).isRejected()).isFalse();
-      recoverGroup(600);
+      restoreGroup();
+      setExtraPartitions(SITE, List.of("yard"));
+      setExtraPartitions(SITE, List.of());
+      confirmGap(600);
 
       runbook.waitForCommonStock();
       assertThat(getVerdict(reservation).isRejected()).isFalse();
       assertThat(listWrites()).isEmpty();
-      assertThat(listExceptions(NODE_A))
-          .flatMap(exception -> exception.causes())
-          .map(cause -> String.valueOf(Values.toJavaMap(cause).get("code")))
-          .containsOnly("right_removed");
+      assertThat(listExceptions(NODE_A)).isEmpty();
     }
   }
 

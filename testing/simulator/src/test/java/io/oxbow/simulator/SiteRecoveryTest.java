@@ -7,16 +7,12 @@ import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static io.oxbow.simulator.RestoreRunbook.MEMBERS;
 import static io.oxbow.simulator.RestoreRunbook.SITE_NODES;
-import static io.oxbow.simulator.RestoreRunbook.createRecovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
-import io.oxbow.commit.PendingRestore;
 import io.oxbow.commit.archive.ArchiveReplay;
-import io.oxbow.commit.archive.UndoneCsns;
 import io.oxbow.commit.settings.AdmissionSettings;
-import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
@@ -53,11 +49,10 @@ final class SiteRecoveryTest extends RecoveryTestBase {
 
     assertThat(runbook.waitForCommonStock()).isEqualTo(5);
     assertThat(getStatus())
-        .containsEntry("recovered_writes", 4L)
         .containsEntry("missing_nodes", List.of())
         .containsEntry("incomplete_nodes", List.of());
     assertThat(listWrites()).isEmpty();
-    assertThat(getMissingCsns()).containsEntry("count", 0L);
+
     assertThat(fleet.commitWrite(NODE_B, createReservation("a", 2, 25)).csn())
         .isGreaterThan(1L << 45);
   }
@@ -75,7 +70,8 @@ final class SiteRecoveryTest extends RecoveryTestBase {
     assertThat(fleet.submitWrite(NODE_A, createReservation("a", 1, 60), 10_000).detail())
         .isEqualTo(rejection.detail());
     assertThat(listWrites()).isEmpty();
-    assertThat(getMissingCsns()).containsEntry("ranges", List.of(List.of(missingCsn, missingCsn)));
+    assertThat(getStatus())
+        .containsEntry("lost_csns", List.of(List.of(missingCsn, rejection.csn())));
   }
 
   @Test
@@ -86,14 +82,14 @@ final class SiteRecoveryTest extends RecoveryTestBase {
     fleet.commitWrite(OTHER_NODE, createReservation("roaming", 2, 120));
     fleet.cutSite(SITE);
 
-    recoverWithoutMissingNodes(3);
+    recoverGroup(3);
     assertThat(getStatus()).containsEntry("missing_nodes", SimulatedCluster.getNodeNames(SITE));
-    assertThat(getMissingCsns()).containsEntry("count", 1L);
+
     network.healAll();
 
     assertThat(runbook.waitForCommonStock()).isEqualTo(150);
-    assertThat(listWrites()).containsExactly("changed roaming 2");
-    assertThat(getMissingCsns()).containsEntry("count", 0L);
+    assertThat(listWrites()).containsExactly("verdict_changed roaming 2");
+
     List<ExceptionRecord> exceptions =
         fleet.sendRequest(
             OTHER_NODE,
@@ -102,85 +98,11 @@ final class SiteRecoveryTest extends RecoveryTestBase {
     assertThat(Values.toJson(exceptions.getFirst().causes().getLast())).contains("verdict_changed");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void uploadedWriteWithoutAVerdictAtItsSiteIsListedButALaterOneIsNot(boolean restartsSite) {
-    startFleet(SETTINGS);
-    commitWithoutVerdictAtSite();
-    fleet.simulation.runFor(10_000);
-    fleet.submitWrite(NODE_A, createReceipt("a", 2, 1), 0);
-    MEMBERS.forEach(fleet::wipeNode);
-    fleet.simulation.runFor(5000);
-    if (restartsSite) {
-      cutPowerAtSite();
-    }
-    network.healAll();
-
-    recoverGroup(600);
-
-    assertThat(runbook.waitForCommonStock()).isEqualTo(111);
-    assertThat(listWrites()).containsExactly("unknown a 1");
-  }
-
-  @Test
-  void writeThatWasUploadedAfterAnOutageIsListedAfterARestart() {
-    startFleet(SETTINGS);
-    fleet.cutSite(SITE);
-    fleet.simulation.runFor(15_000);
-    network.healAll();
-    fleet.simulation.runFor(15_000);
-    commitWithoutVerdictAtSite();
-    MEMBERS.forEach(fleet::wipeNode);
-    cutPowerAtSite();
-    network.healAll();
-
-    recoverGroup(600);
-
-    assertThat(runbook.waitForCommonStock()).isEqualTo(110);
-    assertThat(listWrites()).containsExactly("unknown a 1");
-  }
-
-  /** The site never learns the verdict of the undone receipt, so it uploads that write again. */
-  @Test
-  void undoRejectsTheChosenWritesAndRunsAllLaterOnesAgain(@TempDir Path archive) {
-    startFleetWithArchive(archive);
-    fleet.commitWrite(OTHER_NODE, createReceipt("b", 1, 1));
-    long mistakeCsn = fleet.commitWrite(OTHER_NODE, createReceipt("b", 2, 1000)).csn();
-    fleet.commitWrite("hq-1", createReceipt("hq", 1, 20));
-    fleet.commitWrite(OTHER_NODE, createReservation("b", 3, 500));
-    fleet.commitWrite(OTHER_NODE, createReservation("b", 4, 121));
-    runbook.waitForCommonStock();
-    commitWithoutVerdictAtSite();
-    lastCsn = fleet.getStatus("hq-1").csn();
-    fleet.simulation.runFor(5000);
-    UndoneCsns undone = UndoneCsns.parse(List.of("" + mistakeCsn, lastCsn + "-" + (lastCsn + 9)));
-
-    PendingRestore restore = restoreFromArchive(ArchiveReplay.createUndo(archive, undone));
-
-    assertThat(restore.forkCsn()).isEqualTo(mistakeCsn - 1);
-    assertThat(runbook.waitForCommonStock()).isZero();
-    assertThat(listWrites()).containsExactly("changed a 1", "changed b 2", "changed b 3");
-    assertThat(getMissingCsns()).containsEntry("count", 0L);
-    WriteStatus retry = fleet.submitWrite(NODE_B, createReceipt("a", 1, 10), 10_000);
-    assertThat(Values.toJavaMap(retry.detail())).containsEntry("code", "undone");
-
-    // The archive now holds that recovery, whose writes a second undo stages with their own sets.
-    fleet.simulation.runFor(5000);
-    long receiptCsn = fleet.commitWrite("hq-1", createReceipt("hq", 1, 20)).csn();
-    fleet.commitWrite(OTHER_NODE, createReceipt("b", 5, 7));
-    fleet.simulation.runFor(5000);
-    restoreFromArchive(
-        ArchiveReplay.createUndo(archive, UndoneCsns.parse(List.of("" + receiptCsn))));
-    assertThat(runbook.waitForCommonStock()).isEqualTo(108);
-    WriteStatus reservation = fleet.submitWrite(OTHER_NODE, createReservation("b", 4, 121), 10_000);
-    assertThat(Values.toJavaMap(reservation.detail())).containsEntry("code", "insufficient_stock");
-  }
-
   @Test
   void headquartersRefusesScannersUntilTheRecoveryHasEnded() {
     startFleet(SETTINGS);
     fleet.commitWrite(NODE_A, createReservation("a", 1, 100));
-    PendingRestore restore = runbook.restoreGroup();
+    runbook.restoreGroup();
     RequestContext context = new RequestContext(RunContext.createCaller("ana"), SessionToken.EMPTY);
     List<WriteSubmission> competitor = List.of(new WriteSubmission(createReservation("h", 1, 100)));
     BiConsumer<NodeService, Responder<List<WriteResult>>> request =
@@ -190,7 +112,7 @@ final class SiteRecoveryTest extends RecoveryTestBase {
         new ScriptedScanner(fleet.cluster).sendRequest("hq-1", request).refusal(),
         ErrorCode.NOT_READY);
 
-    fleet.commitWrite("hq-1", createRecovery(restore, 600));
+    runbook.submitConfirmation(600);
     assertThat(runbook.waitForCommonStock()).isZero();
     WriteStatus verdict = (WriteStatus) fleet.sendRequest("hq-1", request).getFirst();
     assertThat(Values.toJavaMap(verdict.detail())).containsEntry("code", "insufficient_stock");
@@ -240,14 +162,15 @@ final class SiteRecoveryTest extends RecoveryTestBase {
     assertThat(fleet.simulation.getCounterTotal("site_installed_snapshots"))
         .isGreaterThan(snapshotCount);
 
-    recoverGroup(600);
+    restoreGroup();
+    runbook.confirmGapWithoutCatalogChanges(600);
 
     assertThat(runbook.waitForCommonStock()).isEqualTo(110);
     assertThat(listWrites()).isEmpty();
   }
 
   @Test
-  void nodeThatLearnsOfOldCommitsAfterItsReportReportsAgain() {
+  void nodeThatLearnsOfOldCommitsAfterItsOfferOffersAgain() {
     startFleet(SETTINGS);
     fleet.cutSite(SITE);
     fleet.simulation.runFor(10_000);
@@ -259,21 +182,24 @@ final class SiteRecoveryTest extends RecoveryTestBase {
     fleet.killNodes(List.of(NODE_A, NODE_C));
     MEMBERS.forEach(fleet::wipeNode);
     network.healAll();
-    PendingRestore restore = runbook.restoreGroup();
-    fleet.commitWrite("hq-1", createRecovery(restore, 600));
-    fleet.waitUntil(() -> getStatus().get("reported_node_count").equals(7));
-    assertThat(getStatus()).containsEntry("reported_copies", 0L);
+    runbook.restoreGroup();
+    runbook.submitConfirmation(600);
+    fleet.simulation.runFor(15_000);
+    assertThat((List<?>) getStatus().get("forked_nodes"))
+        .map(Object::toString)
+        .doesNotContain(NODE_B);
 
     MEMBERS.forEach(member -> network.cutOneWay(NODE_A, member));
     fleet.startNodes(List.of(NODE_A));
 
-    fleet.waitUntil(() -> getStatus().get("reported_copies").equals(1L));
-    assertThat(getStatus()).containsEntry("missing_nodes", List.of(NODE_A, NODE_C));
+    fleet.waitUntil(() -> ((List<?>) getStatus().get("forked_nodes")).contains(NODE_B));
+    confirmGap(1);
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(110);
+    assertThat(listWrites()).isEmpty();
   }
 
-  /** Steps with all remaining staged writes, of which the budget runs a few, would send 7.5 MB. */
   @Test
-  void replayStepsShrinkToWhatACommandsBudgetRuns() {
+  void stepThatABudgetInterruptsRunsEachWriteOnce() {
     CommitSettings settings = RecoveryCluster.COMMIT_SETTINGS;
     AdmissionSettings admission =
         SettingsRecords.replaceComponents(
@@ -287,13 +213,12 @@ final class SiteRecoveryTest extends RecoveryTestBase {
     fleet = runbook.fleet();
     network = fleet.simulation.getNetwork();
     commitReceipts(400);
-    PendingRestore restore = runbook.restoreGroup();
-    long startBytes = sumBytesBetweenMembers();
+    runbook.restoreGroup();
 
-    fleet.commitWrite("hq-1", createRecovery(restore, 600));
+    runbook.submitConfirmation(600);
 
     assertThat(runbook.waitForCommonStock()).isEqualTo(500);
-    assertThat(sumBytesBetweenMembers() - startBytes).isLessThan(2_500_000);
+    assertThat(listWrites()).isEmpty();
   }
 
   @Test
@@ -306,23 +231,10 @@ final class SiteRecoveryTest extends RecoveryTestBase {
 
     long lostCount = 500 - runbook.waitForCommonStock();
     assertThat(lostCount).isBetween(1L, 399L);
-    assertThat(getMissingCsns()).containsEntry("count", lostCount);
+    assertThat(listWrites())
+        .hasSize((int) lostCount)
+        .allMatch(write -> write.startsWith("write_lost many"));
     assertThat((List<?>) getStatus().get("incomplete_nodes")).isNotEmpty();
-  }
-
-  @Test
-  void writesThatAnAdminGaveUpDoNotReturnInALaterRecovery() {
-    startFleet(SETTINGS);
-    commitReceipts(100);
-    PendingRestore restore = runbook.restoreGroup();
-    runbook.authorizeHistory(restore);
-    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
-    assertThat(fleet.submitWrite("hq-1", createRecovery(restore, 1), 0).isRejected()).isTrue();
-    fleet.commitWrite(NODE_A, createReceipt("later", 1, 7));
-
-    recoverGroup(600);
-
-    assertThat(runbook.waitForCommonStock()).isEqualTo(107);
   }
 
   @Test
@@ -330,57 +242,23 @@ final class SiteRecoveryTest extends RecoveryTestBase {
     startFleet(SETTINGS);
     fleet.commitWrite(OTHER_NODE, createReceipt("b", 1, 10));
     fleet.killNodes(List.of(NODE_C));
-    PendingRestore restore = runbook.restoreGroup();
-    fleet.commitWrite("hq-1", createRecovery(restore, 600));
+    runbook.restoreGroup();
+    runbook.submitConfirmation(600);
     fleet.simulation.runFor(20_000);
-    assertThat(fleet.submitWrite("hq-1", RestoreRunbook.createAuthorization(restore), 0).outcome())
-        .isEqualTo(Outcome.CONFLICT);
+
     assertThat(fleet.getStatus(OTHER_NODE).csn()).isLessThan(1L << 45);
     fleet.killNodes(MEMBERS);
     fleet.startNodes(MEMBERS);
 
-    fleet.commitWrite("hq-1", createRecovery(restore, 0));
+    runbook.submitConfirmation(0);
 
     fleet.waitUntil(() -> fleet.getStatus(OTHER_NODE).csn() > 1L << 45);
     assertThat(fleet.readStock(OTHER_NODE, ReadView.COMMITTED)).isEqualTo(110);
   }
 
-  @Test
-  void writeThatAnAdminGaveUpDoesNotReturnFromASiteThatMissedThatRestore(
-      @TempDir Path laterBackup) {
-    startFleet(SETTINGS);
-    fleet.commitWrite(NODE_A, createReceipt("a", 1, 10));
-    fleet.cutSite(SITE);
-    runbook.authorizeHistory(runbook.restoreGroup());
-    runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
-    recoverGroup(3);
-
-    network.healAll();
-
-    assertThat(runbook.waitForCommonStock()).isEqualTo(100);
-  }
-
-  @Test
-  void verdictOfALaterGenerationDoesNotHideAnUnknownOne() {
-    startFleet(SETTINGS);
-    commitWithoutVerdictAtSite();
-    fleet.killNodes(List.of(NODE_A));
-    MEMBERS.forEach(fleet::wipeNode);
-    network.healAll();
-    recoverGroup(5);
-    fleet.waitUntil(() -> fleet.getStatus(NODE_B).csn() > 1L << 45);
-    MEMBERS.forEach(fleet::wipeNode);
-    fleet.cluster.startNode(NODE_A);
-
-    recoverGroup(600);
-
-    assertThat(runbook.waitForCommonStock()).isEqualTo(110);
-    assertThat(listWrites()).containsExactly("unknown a 1");
-  }
-
   /** Only node a sees the reservation rejected, and it misses the generation that commits it. */
   @Test
-  void newestGenerationsVerdictRunsAndTheSessionKeepsItsOrder() {
+  void rejectionOfAnOlderGenerationStandsAndTheNewerCommitIsListed() {
     startFleet(SETTINGS);
     fleet.cutSite(SITE);
     fleet.commitWrite("hq-1", createReservation("hq", 1, 100));
@@ -403,10 +281,8 @@ final class SiteRecoveryTest extends RecoveryTestBase {
 
     recoverGroup(600);
 
-    assertThat(runbook.waitForCommonStock()).isEqualTo(45);
-    assertThat(listWrites()).contains("changed a 1");
-    assertThat(fleet.commitWrite(NODE_A, createReservation("a", 1, 60)).csn())
-        .isLessThan(fleet.commitWrite(NODE_A, createReceipt("a", 2, 5)).csn());
+    assertThat(runbook.waitForCommonStock()).isEqualTo(105);
+    assertThat(listWrites()).contains("verdict_changed a 1");
   }
 
   /**
@@ -416,7 +292,7 @@ final class SiteRecoveryTest extends RecoveryTestBase {
    */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void writeOfAnOlderGenerationRunsBetweenItsPredecessorAndSuccessor(boolean hasOlderCopies) {
+  void writeOfAnOlderGenerationKeepsItsOrderOnlyWithOlderCopiesOfTheOthers(boolean hasOlderCopies) {
     startFleet(SETTINGS);
     List<WriteRequest> writes =
         List.of(
@@ -431,7 +307,7 @@ final class SiteRecoveryTest extends RecoveryTestBase {
     if (hasOlderCopies) {
       fleet.killNodes(List.of(NODE_A));
     }
-    recoverWithoutMissingNodes(5);
+    recoverGroup(5);
     fleet.waitUntil(() -> fleet.getStatus(NODE_B).csn() > 1L << 45);
     fleet.simulation.runFor(5000);
     MEMBERS.forEach(fleet::wipeNode);
@@ -442,9 +318,9 @@ final class SiteRecoveryTest extends RecoveryTestBase {
 
     recoverGroup(600);
 
-    assertThat(runbook.waitForCommonStock()).isEqualTo(35);
-    assertThat(writes.stream().map(write -> fleet.commitWrite("hq-1", write).csn())).isSorted();
-    assertThat(listWrites()).isEmpty();
+    assertThat(runbook.waitForCommonStock()).isEqualTo(hasOlderCopies ? 35 : 155);
+    assertThat(listWrites())
+        .isEqualTo(hasOlderCopies ? List.of() : List.of("verdict_changed roaming 2"));
   }
 
   @Test
@@ -459,20 +335,18 @@ final class SiteRecoveryTest extends RecoveryTestBase {
     assertThat(restoreFromArchive(new ArchiveReplay(archive, 0)).forkCsn()).isEqualTo(csn);
 
     assertThat(runbook.waitForCommonStock()).isEqualTo(120);
-    assertThat(getStatus()).containsEntry("reported_copies", 0L);
+    assertThat(listWrites()).isEmpty();
   }
 
+  /** Nodes b and c are released, but cannot get the restored state from headquarters. */
   @Test
-  void nodeThatHasReportedFollowsItsPeerWhileTheSiteIsCut() {
+  void nodeThatHasResubmittedFollowsItsPeerWhileTheSiteIsCut() {
     startFleet(SETTINGS);
     fleet.commitWrite(NODE_A, createReceipt("a", 1, 10));
-    fleet.cutSite(RestoreRunbook.THIRD_SITE);
-    PendingRestore restore = runbook.restoreGroup();
-    fleet.commitWrite("hq-1", createRecovery(restore, 600));
-    fleet.waitUntil(() -> getStatus().get("reported_node_count").equals(6));
-    fleet.simulation.runFor(1000);
+    recoverGroup(600);
+    fleet.simulation.runFor(30);
+    assertThat(fleet.getStatus(NODE_B).csn()).isLessThan(1L << 45);
     fleet.killNodes(List.of(NODE_B, NODE_C));
-    fleet.commitWrite("hq-1", createRecovery(restore, 0));
     fleet.waitUntil(() -> fleet.getStatus(NODE_A).csn() > 1L << 45);
     fleet.cutSite(SITE);
 
@@ -480,14 +354,6 @@ final class SiteRecoveryTest extends RecoveryTestBase {
 
     assertThat(fleet.getStatus(NODE_B).csn()).isGreaterThan(1L << 45);
     assertThat(fleet.readStock(NODE_C, ReadView.COMMITTED)).isEqualTo(110);
-  }
-
-  /** Waits {@code timeoutSeconds} for the reports, and then ends every hold. */
-  private void recoverWithoutMissingNodes(long timeoutSeconds) {
-    PendingRestore restore = restoreGroup();
-    recoverHistory(restore, timeoutSeconds);
-    recoverHistory(restore, 0);
-    fleet.waitUntil(() -> getStatus().get("held_replica_sets").equals(List.of()));
   }
 
   /** Commits a receipt of 10, whose verdict a one-way cut keeps from the site. */
@@ -499,18 +365,6 @@ final class SiteRecoveryTest extends RecoveryTestBase {
       SimulatedCluster.getNodeNames(SITE).forEach(node -> network.cutOneWay(member, node));
     }
     fleet.waitUntil(() -> fleet.readStock("hq-1", ReadView.LATEST) == stock + 10);
-  }
-
-  private long sumBytesBetweenMembers() {
-    return MEMBERS.stream()
-        .flatMapToLong(from -> MEMBERS.stream().mapToLong(to -> network.getSentBytes(from, to)))
-        .sum();
-  }
-
-  private void cutPowerAtSite() {
-    List<String> nodes = SimulatedCluster.getNodeNames(SITE);
-    nodes.forEach(node -> fleet.simulation.getNode(node).crash());
-    fleet.startNodes(nodes);
   }
 
   private void commitReceipts(int count) {

@@ -182,12 +182,9 @@ class FleetOperationsTest {
         new NodeDirectory(getData(), node.name()).deleteData();
       }
     }
-    String historyId =
-        runForJson(
-                "admin restore %s --topology %s --data %s --node hq-1",
-                backup, getTopologyFile(), getData())
-            .path("history_id")
-            .asText();
+    runForJson(
+        "admin restore %s --accept-gap --topology %s --data %s --node hq-1",
+        backup, getTopologyFile(), getData());
     startMachine();
     waitUntilReady("hq");
     waitUntilReady(SITE);
@@ -198,21 +195,21 @@ class FleetOperationsTest {
         .contains("1 tentative writes");
     assertThat(runAdmin("admin status --node " + SITE_NODE).at("/details/site_connected"))
         .hasToString("false");
-    runAdmin("admin authorize-history " + historyId);
+    runAdmin("admin confirm-gap");
     waitUntil(
-        "the site's write commits", () -> readStock(SITE, "hq").contains("\"available\":101}"));
+        "the site's write commits", () -> readStock(SITE, "hq").contains("\"available\":111}"));
     waitUntil(
-        "the site follows", () -> readStock(SITE, SITE).contains("\"available\":101}  (version"));
+        "the site follows", () -> readStock(SITE, SITE).contains("\"available\":111}  (version"));
 
     assertThat(receiveStock("hq", 1, "60s").path("csn").asLong()).isGreaterThan(lostCsn);
 
-    // The tentative log still holds the receipt of 10, which committed in the old history only.
+    // The tentative log still holds the receipt of 10, which must not run a third time.
     stopMachine();
     startMachine();
     waitUntilReady("hq");
     waitUntilReady(SITE);
     receiveStock(SITE, 1000, "60s");
-    assertThat(readStock(SITE, SITE)).contains("\"available\":1101}");
+    assertThat(readStock(SITE, SITE)).contains("\"available\":1111}");
   }
 
   private void rotationChecksTheNodesThatItsFileLacks() throws IOException {

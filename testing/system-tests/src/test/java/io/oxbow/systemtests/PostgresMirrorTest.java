@@ -178,7 +178,7 @@ class PostgresMirrorTest {
     cluster.wipe("hq");
     JsonNode restore =
         runForJson(
-            "admin restore %s --archive %s --to-csn %s --generation %s --topology %s --data %s --node hq-1",
+            "admin restore %s --archive %s --accept-gap --archive-end %s --generation %s --topology %s --data %s --node hq-1",
             directory.resolve("increment"),
             archive,
             csns.getLast(),
@@ -188,9 +188,7 @@ class PostgresMirrorTest {
     assertThat(restore.path("fork_csn").asLong()).isEqualTo(csns.getLast());
     cluster.restart("hq");
     cluster.waitUntilReady("hq", Commands.TIMEOUT);
-    runForJson(
-        "admin authorize-history %s --dir %s --timeout 60s",
-        restore.path("history_id").asText(), data);
+    runForJson("admin confirm-gap --dir %s --timeout 60s", data);
   }
 
   /**

@@ -27,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -109,26 +110,25 @@ class SiteRecoveryTest {
     cluster.cut(CUT_SITE);
     waitForWrites();
     Map<String, JsonNode> oldVerdicts = new HashMap<>();
-    readLog(oldVerdicts);
+    // Nobody can compare a verdict that had not reached its site.
+    readLog(
+        oldVerdicts,
+        cluster.getStatus().stream()
+                .collect(
+                    Collectors.toMap(node -> node.node().site(), node -> node.csn(), Math::max))
+            ::get);
     cluster.kill("hq");
     cluster.wipe("hq");
 
-    String historyId =
-        runForJson(
-                "admin restore %s --topology %s --data %s --node hq-1",
-                backup, cluster.getTopologyFile(), cluster.getDirectory())
-            .path("history_id")
-            .asText();
+    runForJson(
+        "admin restore %s --accept-gap --topology %s --data %s --node hq-1",
+        backup, cluster.getTopologyFile(), cluster.getDirectory());
     cluster.restart("hq");
     cluster.waitUntilReady("hq", TIMEOUT);
-    long startNanos = System.nanoTime();
     JsonNode firstReport =
-        runForJson("admin recover %s --wait-seconds 5 --dir %s", historyId, cluster.getDirectory());
-    System.out.printf(
-        "recovered %s writes in %d ms%n",
-        firstReport.path("recovered_writes"), (System.nanoTime() - startNanos) / 1_000_000);
+        runForJson("admin confirm-gap --wait-seconds 5 --dir %s", cluster.getDirectory());
     assertThat(firstReport.path("missing_nodes").toString()).contains(STOPPED_NODE, CUT_SITE);
-    assertThat(firstReport.at("/missing_csns/count").asLong()).isPositive();
+    assertThat(firstReport.path("lost_csns")).isNotEmpty();
     waitForWrites();
     cluster.heal(CUT_SITE);
     cluster.restart(STOPPED_NODE);
@@ -144,7 +144,7 @@ class SiteRecoveryTest {
         "all writes commit",
         () -> cluster.getStatus().stream().allMatch(node -> node.tentativeCount() == 0));
 
-    JsonNode report = runForJson("admin recovery-report --dir %s", cluster.getDirectory());
+    JsonNode report = runForJson("admin gap-report --dir %s", cluster.getDirectory());
     assertThat(report.path("missing_nodes")).isEmpty();
     assertThat(report.path("incomplete_nodes")).isEmpty();
     checkVerdicts(oldVerdicts, report);
@@ -152,7 +152,7 @@ class SiteRecoveryTest {
 
   private void checkVerdicts(Map<String, JsonNode> oldVerdicts, JsonNode report) {
     Map<String, JsonNode> verdicts = new HashMap<>();
-    readLog(verdicts);
+    readLog(verdicts, _ -> Long.MAX_VALUE);
     long expectedStock = 0;
     for (Scanner scanner : scanners) {
       for (long sequence = 1; sequence <= scanner.acknowledgedCount.get(); sequence++) {
@@ -182,24 +182,18 @@ class SiteRecoveryTest {
             .toList();
     assertThat(changedIds).isNotEmpty();
     assertThat(listedIds.containsAll(changedIds)).as("all of %s are listed", changedIds).isTrue();
-    System.out.printf(
-        "%d writes, %s recovered; %d verdicts differ; listed: %s changed, %s unknown; missing CSNs: %s%n",
-        verdicts.size(),
-        report.path("recovered_writes"),
-        changedIds.size(),
-        report.path("changed_verdicts"),
-        report.path("unknown_verdicts"),
-        report.at("/missing_csns/count"));
+    assertThat(report.path("lost_writes").asLong()).isZero();
   }
 
   /** Adds the outcome and detail of each scanner's write in the log, where none may occur twice. */
-  private void readLog(Map<String, JsonNode> verdicts) {
+  private void readLog(Map<String, JsonNode> verdicts, Function<String, Long> getMaxCsnOfSite) {
     OxbowClient client = cluster.createAdminClient();
     long endCsn = client.getRecord("global", "stock/A", View.LATEST).orElseThrow().csn();
     for (long csn = 0; csn < endCsn; ) {
       LogReply page = client.getLog(csn, LogFilter.ALL, 1000, Duration.ofSeconds(1));
       for (JsonNode write : ApiJson.MAPPER.<JsonNode>valueToTree(page.writes())) {
-        if (write.path("principal").asText().equals("scanner")) {
+        if (write.path("principal").asText().equals("scanner")
+            && write.path("csn").asLong() <= getMaxCsnOfSite.apply(write.path("site").asText())) {
           String id = formatId(write);
           assertThat(verdicts.put(id, ((ObjectNode) write).retain("outcome", "result", "reason")))
               .as(id)

@@ -179,9 +179,13 @@ public final class Connection {
     if (urls != null) {
       return urls.stream().map(url -> completeOptions(List.of(url))).toList();
     }
+    return listTargetNodes().stream().map(node -> createOptions(node.name())).toList();
+  }
+
+  /** Returns the nodes of the topology that the user named. */
+  public List<Topology.Node> listTargetNodes() {
     return getTopology().nodes().stream()
         .filter(node -> node.name().equals(getTarget()) || node.site().equals(getTarget()))
-        .map(node -> createOptions(node.name()))
         .toList();
   }
 

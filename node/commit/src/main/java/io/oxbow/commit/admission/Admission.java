@@ -17,7 +17,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -106,18 +105,6 @@ public final class Admission {
     return reports;
   }
 
-  /** Tells the leader whether its recovery has replayed every report that it expects. */
-  public void setHasAllReports(boolean hasAllReports) {
-    if (leadership != null) {
-      leadership.setHasAllReports(hasAllReports);
-    }
-  }
-
-  /** Returns whether the leader has said that no recovery awaits a report. */
-  public boolean hasAllReports() {
-    return forwarder.getPacing().getHasAllReports();
-  }
-
   public long getBudgetBytes() {
     return leadership == null ? 0 : leadership.getProposer().getBudget().getBudgetBytes();
   }
@@ -197,17 +184,13 @@ public final class Admission {
     return leadership != null && leadership.hasPendingExpiry();
   }
 
-  /** Queues a step as backlog. {@code onFinished} is called only while {@code term} lasts. */
-  public void submitRecoveryStep(
-      long term, byte[] payload, int rawBytes, Consumer<CommandResult.Status> onFinished) {
+  /**
+   * Queues a {@code ResubmissionStep} as backlog, behind the earlier ones. {@code onExecuted} is
+   * called only while {@code term} lasts.
+   */
+  public void submitResubmission(long term, byte[] payload, Runnable onExecuted) {
     if (leadership != null && term == leaderTerm) {
-      Command.Section section =
-          new Command.Section(Command.Kind.RECOVERY, Catalog.HEADQUARTERS, 0, payload);
-      leadership
-          .getProposer()
-          .submit(
-              new SubmissionQueue(onFinished),
-              new SubmissionQueue.Submission(section, rawBytes, /* live= */ false, 1));
+      leadership.submitResubmission(payload, onExecuted);
     }
   }
 

@@ -5,12 +5,14 @@ import io.oxbow.commit.execution.CommandResult;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Restores;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.UploadPacing;
 import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.Invariants;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 
 /** The uploads and proposals of one term that this member leads. Owned by the main loop. */
@@ -39,7 +41,7 @@ final class AdmissionTerm {
   private final Environment environment;
   private final long term;
   private final AdmissionSettings settings;
-  private final Admission.Components components;
+
   private final Proposer proposer;
   private final SiteReports reports;
   private final FollowerProgress followers;
@@ -48,7 +50,14 @@ final class AdmissionTerm {
   private final SubmissionQueue memberQueue = new SubmissionQueue(_ -> {});
   private boolean hasPendingExpiry;
   private final SubmissionQueue expiryQueue = new SubmissionQueue(_ -> hasPendingExpiry = false);
-  private boolean hasAllReports;
+  private final Queue<Runnable> resubmissionCallbacks = new ArrayDeque<>();
+  private final SubmissionQueue resubmissionQueue =
+      new SubmissionQueue(
+          status -> {
+            Invariants.check(
+                status == CommandResult.Status.COMPLETED, "a resubmission step is %s", status);
+            resubmissionCallbacks.remove().run();
+          });
   private boolean hasEnded;
   private int backlogLinkCount;
   private long backlogWriteCount;
@@ -62,7 +71,7 @@ final class AdmissionTerm {
     this.environment = environment;
     this.term = term;
     this.settings = settings;
-    this.components = components;
+
     this.reports = reports;
     followers = new FollowerProgress(environment.getClock());
     proposer =
@@ -91,25 +100,6 @@ final class AdmissionTerm {
     return proposer;
   }
 
-  void setHasAllReports(boolean hasAllReports) {
-    this.hasAllReports = hasAllReports;
-  }
-
-  /** Returns the gate through which an upload's blocks enter {@code queue}. */
-  PredecessorGate createGate(SubmissionQueue queue) {
-    return new PredecessorGate(
-        environment.getMainLoop(),
-        components,
-        this::awaitsReports,
-        block -> proposer.submit(queue, block));
-  }
-
-  private boolean awaitsReports() {
-    Restores restores = components.state().getApplied().catalog().getRestores();
-    return !hasAllReports
-        && (restores.awaitsAuthorization() || restores.findLatestRecovered() != null);
-  }
-
   int getBacklogLinkCount() {
     return backlogLinkCount;
   }
@@ -134,7 +124,6 @@ final class AdmissionTerm {
 
   UploadPacing createPacing() {
     return UploadPacing.newBuilder()
-        .setHasAllReports(!awaitsReports())
         .setBacklogWindowBytes(getBacklogWindowBytes())
         .setBlockIntervalMillis(getBlockIntervalMillis())
         .setBatchIntervalMillis(
@@ -195,6 +184,14 @@ final class AdmissionTerm {
     proposer.submit(expiryQueue, createSubmission(Command.Kind.EXPIRY, 0, payload));
   }
 
+  void submitResubmission(byte[] payload, Runnable onExecuted) {
+    resubmissionCallbacks.add(onExecuted);
+    Command.Section section =
+        new Command.Section(Command.Kind.RESUBMISSION, Catalog.HEADQUARTERS, 0, payload);
+    proposer.submit(
+        resubmissionQueue, new Submission(section, payload.length, /* live= */ false, 1));
+  }
+
   boolean hasPendingExpiry() {
     return hasPendingExpiry;
   }
@@ -216,6 +213,7 @@ final class AdmissionTerm {
     List.copyOf(sessions).forEach(MemberSession::close);
     proposer.withdraw(memberQueue);
     proposer.withdraw(expiryQueue);
+    proposer.withdraw(resubmissionQueue);
     proposer.withdrawCostlyLane();
   }
 

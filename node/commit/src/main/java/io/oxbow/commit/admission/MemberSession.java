@@ -49,7 +49,6 @@ final class MemberSession {
     private final long id;
     private final UploadStart start;
     private final SubmissionQueue queue = new SubmissionQueue(this::recordResult);
-    private final PredecessorGate gate = leadership.createGate(queue);
 
     /** The unsent writes that the site reported, at least 1; 0 while it is in the live lane. */
     private long backlogWriteCount;
@@ -117,10 +116,6 @@ final class MemberSession {
       scheduleReply();
     }
 
-    boolean isHeld() {
-      return gate.isHeld();
-    }
-
     boolean isOpen() {
       return uploadsById.containsKey(id);
     }
@@ -142,14 +137,14 @@ final class MemberSession {
       double weight = leadership.getBacklogWeight(backlogWriteCount);
       Submission submission =
           new Submission(section, block.getRawBytes(), backlogWriteCount == 0, weight);
-      gate.addBlock(submission);
+      leadership.getProposer().submit(queue, submission);
     }
 
     private void recordResult(Status status) {
       if (status == Status.SKIPPED) {
         closeLink(memberName);
       } else {
-        gate.recordExecution();
+
         reply.addExecutedUploadIds(id);
         scheduleReply();
       }
@@ -158,7 +153,7 @@ final class MemberSession {
     private void withdrawBlocks() {
       uploadsById.remove(id);
       leadership.updateBacklog(backlogWriteCount, 0);
-      gate.close();
+
       leadership.getProposer().withdraw(queue);
     }
   }

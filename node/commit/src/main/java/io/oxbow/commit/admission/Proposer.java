@@ -234,7 +234,7 @@ final class Proposer {
     leaveLane(queue);
     Submission submission = queue.recordExecution(result);
     if (result.status() == Status.INTERRUPTED
-        && submission.section().kind() == Command.Kind.UPLOAD) {
+        && submission.section().kind() != Command.Kind.DIRECT) {
       queue.repeatFrom(submission);
     } else if (result.status() == Status.INTERRUPTED) {
       // The other batches of the commit nodes' queue need not wait for this one.

@@ -8,9 +8,7 @@ import io.oxbow.replication.wire.SiteSummary;
 import io.oxbow.runtime.Clock;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,7 +77,6 @@ public final class SiteReports {
               .setReport(report)
               .setAgeMillis(ageMillis)
               .setConnected(isConnected)
-              .setHeld(upload.isHeld())
               .setInBacklogLane(upload.getBacklogWriteCount() > 0)
               .setUploadBytesPerSecond(isConnected ? bytesPerSecond : 0)
               .setBacklogCount(getBacklogCount());
@@ -123,18 +120,6 @@ public final class SiteReports {
       csn = Math.min(csn, summary == null ? 0 : summary.getReport().getCsn());
     }
     return csn;
-  }
-
-  /** Returns the connected replica sets whose uploads a {@link PredecessorGate} has delayed. */
-  public Set<String> listHeldSets(Catalog catalog) {
-    Set<String> heldSets = new TreeSet<>();
-    for (SiteRecord site : catalog.getSites()) {
-      SiteSummary summary = findSummary(site.name());
-      if (summary != null && summary.getHeld() && summary.getConnected()) {
-        heldSets.add(site.replicaSet());
-      }
-    }
-    return heldSets;
   }
 
   List<SiteSummary> listSummaries() {

@@ -29,23 +29,12 @@ import org.jspecify.annotations.Nullable;
  * Advances a restored backup by the commands in an archive, also across earlier restores.
  *
  * @param toCsn the last CSN to keep, or 0 for the end of the latest history
- * @param undoneCsns if not null, the archive's later writes are staged for the recovery
  */
-public record ArchiveReplay(Path directory, long toCsn, @Nullable UndoneCsns undoneCsns) {
+public record ArchiveReplay(Path directory, long toCsn) {
   /**
    * The CSNs to replay from one history, and the restore that started it unless it is the backup's.
    */
   private record Leg(ArchivedHistory history, @Nullable RestoreRecord restore, long toCsn) {}
-
-  /** A replay that drops everything after {@code toCsn}. */
-  public ArchiveReplay(Path directory, long toCsn) {
-    this(directory, toCsn, null);
-  }
-
-  /** Returns a replay that ends before the first of {@code undoneCsns}. */
-  public static ArchiveReplay createUndo(Path directory, UndoneCsns undoneCsns) {
-    return new ArchiveReplay(directory, undoneCsns.getFirstCsn() - 1, undoneCsns);
-  }
 
   /**
    * Replays onto the closed store of {@code disk}, which is at {@code backup}. It blocks.
@@ -63,7 +52,7 @@ public record ArchiveReplay(Path directory, long toCsn, @Nullable UndoneCsns und
       ends.values().removeIf(end -> end.csn() == 0);
       List<Leg> legs = planLegs(ends, selectTargetCsn(archive, ends, disk, backup), backup);
       for (Leg leg : legs) {
-        if (leg.restore() != null) {
+        if (leg.restore() != null && !leg.history().hasStartRecord(archive)) {
           try (CommittedStore store = CommitState.openStore(disk, PipelineSettings.DEFAULTS)) {
             CommitState.applyRestore(store, leg.restore());
           }
@@ -78,38 +67,13 @@ public record ArchiveReplay(Path directory, long toCsn, @Nullable UndoneCsns und
           replayer.finishReplay();
         }
       }
-      if (undoneCsns != null) {
-        ArchivedHistory history = legs.getLast().history();
-        try (CommittedStore store = CommitState.openStore(disk, PipelineSettings.DEFAULTS)) {
-          UndoStaging staging = new UndoStaging(store, undoneCsns);
-          readRecords(
-              archive,
-              history,
-              ends.getOrDefault(history, End.EMPTY).csn(),
-              staging::getCsn,
-              staging::stageRecord);
-          staging.finishStaging();
-        }
-      }
     }
   }
 
   private long selectTargetCsn(
       Disk archive, Map<ArchivedHistory, End> ends, Disk disk, Position backup) {
     long endCsn = ends.values().stream().mapToLong(End::csn).max().orElse(0);
-    if (undoneCsns != null) {
-      // Nothing builds on a generation that was never authorized, such as an interrupted undo.
-      int generation = Histories.getGeneration(toCsn);
-      if (toCsn >= findEndCsn(ends, generation)
-          || ends.keySet().stream()
-              .anyMatch(
-                  later -> later.generation() > generation && later.hasAuthorization(archive))) {
-        throw new UnusableDirectoryException(
-            "CSN %d is not in the archive's latest generation, which ends at CSN %d"
-                .formatted(undoneCsns.getFirstCsn(), endCsn));
-      }
-      return toCsn;
-    }
+
     if (toCsn != 0) {
       return toCsn;
     }
@@ -136,14 +100,14 @@ public record ArchiveReplay(Path directory, long toCsn, @Nullable UndoneCsns und
     }
   }
 
-  /** An undo stages the archived writes after its fork point in the store, and in no archive. */
+  /** A generation that never served a site may have been restored from the wrong point. */
   private static void checkNoWritesAreDropped(
       Disk archive, Map<ArchivedHistory, End> ends, ArchivedHistory latest, End end) {
     long parentEndCsn = findEndCsn(ends, Histories.getGeneration(end.forkCsn()));
     if (parentEndCsn > end.forkCsn() && !latest.hasAuthorization(archive)) {
       throw new UnusableDirectoryException(
-          ("generation %d was never authorized, and lacks the archived commits after CSN %d. Repeat its"
-                  + " --undo or --to-csn; or pass --to-csn %d to keep those commits, or --to-csn %d to"
+          ("generation %d was never authorized, and lacks the archived commits after CSN %d. Pass"
+                  + " --archive-end %d to keep those commits, or --archive-end %d to"
                   + " continue that generation without them")
               .formatted(latest.generation(), end.forkCsn(), parentEndCsn, end.csn()));
     }
@@ -201,7 +165,15 @@ public record ArchiveReplay(Path directory, long toCsn, @Nullable UndoneCsns und
       long toCsn,
       LongSupplier getCsn,
       Consumer<WriteLog.EncodedRecord> consumer) {
-    List<ArchiveFile> unreadFiles = new ArrayList<>(history.listFiles(archive));
+    // A later generation's directory starts with what its predecessors had not archived.
+    List<ArchiveFile> unreadFiles = new ArrayList<>();
+    for (ArchivedHistory holder : ArchivedHistory.listHistories(archive, history.historyId())) {
+      if (holder.equals(history) || holder.generation() > history.generation()) {
+        holder.listFiles(archive).stream()
+            .filter(file -> Histories.getGeneration(file.fromCsn()) <= history.generation())
+            .forEach(unreadFiles::add);
+      }
+    }
     while (getCsn.getAsLong() < toCsn) {
       ArchiveFile next =
           unreadFiles.stream()
@@ -210,16 +182,17 @@ public record ArchiveReplay(Path directory, long toCsn, @Nullable UndoneCsns und
               .orElseThrow(
                   () ->
                       new UnusableDirectoryException(
-                          "the archive has no intact record after CSN %d, so it cannot reach CSN %d; use a later backup, or --to-csn %d"
+                          "the archive has no intact record after CSN %d, so it cannot reach CSN %d; use a later backup, or --archive-end %d"
                               .formatted(getCsn.getAsLong(), toCsn, getCsn.getAsLong())));
       unreadFiles.remove(next);
       next.readRecords(
           archive,
           record -> {
-            if (record.toCsn() > getCsn.getAsLong()) {
+            int generation = Histories.getGeneration(record.toCsn());
+            if (generation == history.generation() && record.toCsn() > getCsn.getAsLong()) {
               consumer.accept(record);
             }
-            return getCsn.getAsLong() < toCsn;
+            return generation <= history.generation() && getCsn.getAsLong() < toCsn;
           });
     }
   }

@@ -5,6 +5,9 @@ import io.oxbow.commit.log.LoggedSection;
 import io.oxbow.commit.state.RecoveryRecords;
 import io.oxbow.engine.Histories;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RestoreRecord;
+import io.oxbow.engine.Restores;
+import io.oxbow.replication.ResubmissionCodec;
 import io.oxbow.replication.wire.RecoveryStep;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
@@ -15,6 +18,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
@@ -79,6 +83,33 @@ record ArchivedHistory(int generation, long historyId) {
     return latest;
   }
 
+  /**
+   * Returns the CSN after which this history's directory starts. It takes the start record, and
+   * what the lost groups had not archived of the commits that {@code restores} kept.
+   */
+  long findFirstCsn(Disk archive, Restores restores) {
+    long csn = 0;
+    for (RestoreRecord restore : restores.listRecords()) {
+      if (restore.kind() == RestoreRecord.Kind.LEGACY) {
+        csn = restore.getStartCsn();
+      }
+    }
+    for (ArchivedHistory earlier : listHistories(archive, historyId)) {
+      long startCsn = Histories.getStartCsn(earlier.generation);
+      RestoreRecord next = restores.findFirstAfter(startCsn);
+      if (next != null && restores.containsPosition(earlier.historyId, startCsn)) {
+        csn = Math.max(csn, Math.min(earlier.readEnd(archive).csn(), next.forkCsn()));
+      }
+    }
+    return csn;
+  }
+
+  /** Returns false if release 0.6.0 or earlier started the history, which logged no such record. */
+  boolean hasStartRecord(Disk archive) {
+    return listFiles(archive).stream()
+        .anyMatch(file -> file.fromCsn() < Histories.getStartCsn(generation));
+  }
+
   /** Like {@link #readEnd}, but also counts the intact records that no {@code end} file covers. */
   End findEnd(Disk archive) {
     End recorded = readEnd(archive);
@@ -108,9 +139,7 @@ record ArchivedHistory(int generation, long historyId) {
     return new End(csn, recorded.forkCsn());
   }
 
-  /**
-   * Returns whether an intact record ends this history's recovery, or authorizes it without one.
-   */
+  /** Returns whether an intact record lets the sites follow this history. */
   boolean hasAuthorization(Disk archive) {
     AtomicBoolean isFound = new AtomicBoolean();
     for (ArchiveFile file : listFiles(archive)) {
@@ -118,7 +147,8 @@ record ArchivedHistory(int generation, long historyId) {
           archive,
           record -> {
             isFound.set(
-                record.decodeSections().stream().anyMatch(ArchivedHistory::isAuthorization));
+                Histories.getGeneration(record.toCsn()) == generation
+                    && record.decodeSections().stream().anyMatch(ArchivedHistory::isAuthorization));
             return !isFound.get();
           });
       if (isFound.get()) {
@@ -130,6 +160,12 @@ record ArchivedHistory(int generation, long historyId) {
 
   private static boolean isAuthorization(LoggedSection logged) {
     Command.Section section = logged.getCommand().sections().getFirst();
+    if (section.kind() == Command.Kind.START) {
+      return Objects.requireNonNull(logged.getCommand().findStartRecord()).isExact();
+    }
+    if (section.kind() == Command.Kind.RESUBMISSION) {
+      return ResubmissionCodec.decodeStep(section.payload()).getAuthorizedGeneration() != 0;
+    }
     if (section.kind() == Command.Kind.RECOVERY) {
       return RecoveryRecords.decodeValue(RecoveryStep.parser(), section.payload()).hasFinish();
     }

@@ -3,7 +3,6 @@ package io.oxbow.commit.archive;
 import io.oxbow.commit.log.WriteLog;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.consensus.ReplicatedLog;
-import io.oxbow.engine.Histories;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
@@ -208,8 +207,11 @@ public final class Archiver {
       throw new UnusableDirectoryException("write_log.archive_directory is not a directory");
     }
     try (Disk archive = LocalDisk.openReadOnly(directory)) {
+      long endCsn = history.readEnd(archive).csn();
       archivedCsn =
-          Math.max(history.readEnd(archive).csn(), Histories.getStartCsn(history.generation()));
+          endCsn > 0
+              ? endCsn
+              : history.findFirstCsn(archive, state.getApplied().catalog().getRestores());
     }
   }
 

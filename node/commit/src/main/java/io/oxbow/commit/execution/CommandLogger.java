@@ -140,8 +140,7 @@ final class CommandLogger {
               .<List<? extends CommandWrite>>map(DecodedSection.StampedWrites::writes)
               .toList();
       case DecodedSection.Direct direct -> List.of(direct.writes());
-      case DecodedSection.Recovery recovery ->
-          List.of(recovery.writes().stream().map(DecodedSection.RecoveredWrite::pending).toList());
+      case SequentialSection sequential -> List.of(sequential.listWrites());
       case DecodedSection.Expiry _,
           DecodedSection.Indexing _,
           DecodedSection.Start _,

@@ -9,7 +9,6 @@ import io.oxbow.commit.execution.DecodedSection.StampedWrites;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.VersionVector;
@@ -81,6 +80,42 @@ final class CommandPass {
     return recorder;
   }
 
+  WorkingSet getRecords() {
+    return records;
+  }
+
+  CommandSessions getSessions() {
+    return sessions;
+  }
+
+  long getCsn() {
+    return csn;
+  }
+
+  /** Returns the next CSN, for effects that are no write's execution. */
+  long takeCsn() {
+    return ++csn;
+  }
+
+  void countDuplicate() {
+    duplicateCount++;
+  }
+
+  boolean hasReachedMaxCsn() {
+    return csn >= maxCsn;
+  }
+
+  /** Returns whether no further write of {@code replicaSet} may run in this command. */
+  boolean isBudgetExhausted(String replicaSet) {
+    return csn >= maxCsn || records.getBudget().isExhausted() || steps.isExhausted(replicaSet);
+  }
+
+  /** Returns null unless this pass records verdicts. */
+  @Nullable GapWriter createGapWriter() {
+    VerdictWriter verdicts = recorder.getVerdicts();
+    return verdicts == null ? null : new GapWriter(records, verdicts);
+  }
+
   CommandOutcome createOutcome() {
     return new CommandOutcome(
         csn,
@@ -107,8 +142,8 @@ final class CommandPass {
                 measureSection(upload.source(), () -> runUpload(upload));
             case DecodedSection.Direct direct ->
                 measureSection(direct.source(), () -> runDirect(direct));
-            case DecodedSection.Recovery recovery ->
-                measureSection(recovery.source(), () -> runRecovery(recovery));
+            case SequentialSection sequential ->
+                measureSection(sequential.getSource(), () -> sequential.runSection(this));
             case DecodedSection.Expiry expiry -> {
               if (csn < maxCsn) {
                 MaintenanceSteps.runExpiry(records, sessions, recorder.getCatalog(), expiry, ++csn);
@@ -253,9 +288,7 @@ final class CommandPass {
     }
     long startCsn = csn;
     for (CommandWrite write : entry.writes()) {
-      if (csn >= maxCsn
-          || records.getBudget().isExhausted()
-          || steps.isExhausted(source.replicaSet())) {
+      if (isBudgetExhausted(source.replicaSet())) {
         markFirstCopies(source, entry, startCsn);
         return false;
       }
@@ -383,96 +416,44 @@ final class CommandPass {
         : WriteStatus.fromVerdict(pending.session.key.getSession(), verdict);
   }
 
-  /** Runs reported writes until a budget ends. The others stay staged, for the next step. */
-  private Status runRecovery(DecodedSection.Recovery recovery) {
-    VerdictWriter finalVerdicts = recorder.getVerdicts();
-    RecoveryWriter writer =
-        finalVerdicts == null ? null : new RecoveryWriter(records, finalVerdicts, recovery.step());
-    RecoveryRules rules = recovery.rules();
-    StalledWrites stalled = new StalledWrites(recovery.step().getRules());
-    int visitedCount = 0;
-    for (DecodedSection.RecoveredWrite recovered : recovery.writes()) {
-      if (csn >= maxCsn
-          || records.getBudget().isExhausted()
-          || steps.isExhausted(recovered.source().replicaSet())
-          || (rules != null && RecoveredExecutor.awaitsIndex(recorder.getCatalog()))
-          || (writer != null && writer.getPositions().followsMovedWrite(recovered.report()))) {
-        break;
-      }
-      visitedCount++;
-      PendingWrite pending = recovered.pending();
-      SessionRecord record = sessions.getRecord(pending.session);
-      boolean isHeld =
-          rules != null
-              && !record.isDecided(pending.sequence)
-              && rules.isHeld(recovered, sessions, stalled);
-      if (writer != null
-          && !record.isDecided(pending.sequence)
-          && writer.tryPostponeWrite(recovered, record, csn + 1)) {
-        csn++;
-        if (recovered.report().getPostponed()) {
-          // Its new position may be among this step's remaining writes.
-          break;
-        }
-      } else if (writer != null
-          && !record.isDecided(pending.sequence)
-          && writer.getPositions().tryMoveWrite(recovered, record, csn + 1)) {
-        csn++;
-      } else if (recovered.report().getListedCsn() != 0 && !isHeld) {
-        csn++;
-        if (writer != null) {
-          writer.addListedDuplicate(recorder.getCatalog(), recovered, record, csn);
-        }
-      } else if (record.isDecided(pending.sequence)) {
-        csn++;
-        duplicateCount++;
-        if (writer != null) {
-          writer.addDuplicate(recorder.getCatalog(), recovered, record, csn);
-        }
-      } else if (isHeld) {
-        stalled.addWrite(recovered);
-      } else {
-        if (rules != null) {
-          record.suspendGapLimit();
-        }
-        Verdict verdict =
-            executeWrite(recovered.source(), pending, record, recovered.findRejection());
-        if (writer != null && verdict != null) {
-          writer.addExecution(recorder.getCatalog(), recovered, verdict);
-        }
-        if (rules != null) {
-          reserveUndoneVersion(recovered);
-        }
-      }
-    }
-    if (csn >= maxCsn) {
-      return Status.INTERRUPTED;
-    }
-    csn++;
-    if (writer != null) {
-      writer.recordProgress(visitedCount, stalled);
-      recorder.setCatalog(writer.finishStep(recovery.staged(), recorder.getCatalog(), csn));
-    }
-    return Status.COMPLETED;
-  }
-
-  private void reserveUndoneVersion(DecodedSection.RecoveredWrite undone) {
-    Execution reservation =
-        RecoveredExecutor.reserveUndoneVersion(
-            recorder.getCatalog(), undone.pending().write, undone.findUndoneResult());
-    if (reservation != null) {
-      records.write(
-          records.getSlot(reservation.getEffectKey(0)), csn, reservation.getEffectValue(0));
-      recorder.setCatalog(recorder.getCatalog().withEffects(reservation, csn));
-    }
-  }
-
   /**
    * Gives the write the next CSN, and returns its verdict in the final pass.
    *
    * @param rejection if not null, takes the place of the write's execution
    */
-  private @Nullable Verdict executeWrite(
+  @Nullable Verdict executeWrite(
+      Source source, PendingWrite pending, SessionRecord record, @Nullable Execution rejection) {
+    return pending.sequence > record.getHighWaterMark()
+        ? decideWrite(source, pending, record, rejection)
+        : executeLateWrite(source, pending, record, rejection);
+  }
+
+  /** A write with an open sequence may have been listed as lost, with its former verdict. */
+  private @Nullable Verdict executeLateWrite(
+      Source source, PendingWrite pending, SessionRecord record, @Nullable Execution rejection) {
+    recorder.requireFinalPass();
+    GapWriter gaps = createGapWriter();
+    List<GapWriter.LostWrite> listings =
+        gaps == null ? List.of() : gaps.findLostWrites(pending, record);
+    if (gaps == null || listings.isEmpty()) {
+      return decideWrite(source, pending, record, rejection);
+    }
+    pending.wasListedAsLost = true;
+    pending.previousVerdict =
+        Objects.requireNonNullElse(pending.previousVerdict, listings.getFirst().previous());
+    pending.markCommitted();
+    Verdict verdict =
+        Objects.requireNonNull(
+            decideWrite(
+                source,
+                pending,
+                record,
+                rejection != null ? rejection : pending.repeatRejection()));
+    listings.forEach(lost -> gaps.replaceLostWrite(lost, pending, verdict));
+    return verdict;
+  }
+
+  private @Nullable Verdict decideWrite(
       Source source, PendingWrite pending, SessionRecord record, @Nullable Execution rejection) {
     csn++;
     verdictCount++;
@@ -506,14 +487,14 @@ final class CommandPass {
     }
   }
 
-  private long readTimestamp(Source source, long originId) {
+  long readTimestamp(Source source, long originId) {
     byte[] value =
         records.readNow(
             records.getTable().getRuleSlot(source.setRecords().createOriginKey(originId)));
     return value == null ? 0 : SetRecords.decodeTimestamp(value);
   }
 
-  private void writeTimestamp(Source source, long originId, long timestamp) {
+  void writeTimestamp(Source source, long originId, long timestamp) {
     byte[] value = SetRecords.encodeTimestamp(timestamp);
     records.write(
         records.getTable().getRuleSlot(source.setRecords().createOriginKey(originId)), csn, value);

@@ -159,7 +159,11 @@ final class DecisionRecorder {
       SessionRecord record,
       @Nullable Execution rejection,
       long csn) {
-    boolean isLate = pending.sequence <= record.getHighWaterMark();
+    boolean isLate =
+        pending.sequence
+            <= (pending.wasListedAsLost
+                ? record.getLastDecidedSequence()
+                : record.getHighWaterMark());
     Execution execution = rejection != null ? rejection : Objects.requireNonNull(pending.execution);
     sessions.markPartitions(pending, rejection == null ? pending.partitions : null, catalog);
     sessions.markSharedPartitions(

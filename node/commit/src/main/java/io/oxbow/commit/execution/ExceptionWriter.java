@@ -167,6 +167,34 @@ final class ExceptionWriter {
     }
   }
 
+  /**
+   * Puts the exception that a gap lost at {@code formerCsns} on its list again at {@code csn},
+   * unless the write's resubmission has. A supervisor's write that names the former one then finds
+   * it.
+   */
+  void restoreException(
+      String replicaSet, List<Long> formerCsns, ExceptionRecord record, long csn) {
+    String id = record.computeId();
+    for (long formerCsn : formerCsns) {
+      writeRecord(
+          new ExceptionLocation(replicaSet, formerCsn).createFormerCsnKey(),
+          csn,
+          Values.fromJava(id));
+    }
+    Listing listing = readListing(id);
+    if (listing.csnsBySet().containsKey(replicaSet)) {
+      return;
+    }
+    long entryCsn = record.verdict().csn();
+    if (!hasEntry(Stream.of(replicaSet), entryCsn)) {
+      entryCsn = csn;
+      writeEntry(new ExceptionLocation(replicaSet, csn), csn, record);
+    }
+    boolean isMispredicted = listing.isMispredicted() || record.causes().isEmpty();
+    indexEntries(
+        id, List.of(replicaSet), record.verdict().outcome(), isMispredicted, entryCsn, csn);
+  }
+
   /** Returns the sets in which a command of version 2 may have listed a duplicate under its CSN. */
   private Stream<String> listBackdatingSets(Catalog catalog, long verdictCsn) {
     if (backdatingCsns == null) {
@@ -204,8 +232,18 @@ final class ExceptionWriter {
       Outcome outcome,
       boolean isMispredicted,
       long csn) {
+    indexEntries(id, replicaSets, outcome, isMispredicted, csn, csn);
+  }
+
+  private void indexEntries(
+      String id,
+      Collection<String> replicaSets,
+      Outcome outcome,
+      boolean isMispredicted,
+      long entryCsn,
+      long csn) {
     Map<String, Long> csnsBySet = new HashMap<>(readListing(id).csnsBySet());
-    replicaSets.forEach(replicaSet -> csnsBySet.put(replicaSet, csn));
+    replicaSets.forEach(replicaSet -> csnsBySet.put(replicaSet, entryCsn));
     Listing listing = new Listing(csnsBySet, outcome == Outcome.CONFLICT, isMispredicted);
     writeRecord(ExceptionIndex.createListedKey(id), csn, listing.encode());
   }

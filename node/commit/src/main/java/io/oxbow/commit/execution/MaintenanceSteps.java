@@ -1,11 +1,13 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.commit.log.CommandFeature;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionLocation;
 import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.IndexStep;
 import io.oxbow.engine.LockedRetry;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Seal;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.replication.ExceptionRecord;
@@ -57,7 +59,8 @@ final class MaintenanceSteps {
       Slot entry = records.getSlot(location.createExceptionKey());
       byte[] listed = commandVersion >= 3 ? records.readNow(entry) : null;
       if (listed != null) {
-        keepUnpredictedVerdict(records, location.replicaSet(), ExceptionRecord.decode(listed), csn);
+        keepUnpredictedVerdict(
+            records, location.replicaSet(), ExceptionRecord.decode(listed), commandVersion, csn);
       }
       records.write(entry, csn, null);
       Slot previous = records.getSlot(location.createPreviousResolutionKey());
@@ -68,14 +71,16 @@ final class MaintenanceSteps {
   }
 
   private static void keepUnpredictedVerdict(
-      WorkingSet records, String replicaSet, ExceptionRecord entry, long csn) {
-    if (!replicaSet.equals(Catalog.HEADQUARTERS)
-        && entry.showsVerdict()
-        && UnpredictedVerdicts.isUnpredicted(entry.write(), entry.verdict())) {
-      records.write(
-          records.getSlot(new UnpredictedVerdicts(replicaSet).createKey(entry.write())),
-          csn,
-          UnpredictedVerdicts.encodeVerdict(entry.verdict()));
+      WorkingSet records, String replicaSet, ExceptionRecord entry, int commandVersion, long csn) {
+    boolean isKept =
+        entry.showsVerdict()
+            ? UnpredictedVerdicts.isUnpredicted(entry.write(), entry.verdict())
+            : CommandFeature.UNVERIFIABLE_COPY_MARKS.isEnabledIn(commandVersion);
+    if (isKept && !replicaSet.equals(Catalog.HEADQUARTERS)) {
+      UnpredictedVerdicts keys = new UnpredictedVerdicts(replicaSet);
+      RecordKey key =
+          entry.showsVerdict() ? keys.createKey(entry.write()) : keys.createCopyKey(entry.write());
+      records.write(records.getSlot(key), csn, UnpredictedVerdicts.encodeVerdict(entry.verdict()));
     }
   }
 

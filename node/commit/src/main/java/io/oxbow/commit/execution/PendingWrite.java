@@ -1,9 +1,13 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.ExceptionRetry;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.RecordReader;
+import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteExecutor;
 import io.oxbow.engine.WriteFeature;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteLink;
@@ -11,10 +15,16 @@ import io.oxbow.replication.ResultChange;
 import io.oxbow.replication.Verdict;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A write of a command, with its latest execution, which {@link CommandWriteRunner} may reuse. */
 final class PendingWrite extends CommandWrite {
+  /** Runs a write in place of {@link WriteExecutor#execute}. */
+  interface Rerun {
+    Execution execute(WriteExecutor executor, Catalog catalog, RecordReader reader);
+  }
+
   final Write write;
   final int formatVersion;
   final List<WriteId> requiredIds;
@@ -59,7 +69,12 @@ final class PendingWrite extends CommandWrite {
   boolean wasUnlisted;
 
   /** Set if the write committed before a restore. */
-  RecoveryRules.@Nullable Rerun rerun;
+  @Nullable Rerun rerun;
+
+  /**
+   * Whether its sequence is open because a gap lost it, and not because a later write passed it.
+   */
+  boolean wasListedAsLost;
 
   /** The verdict that a recovered write had in the lost history, if known. */
   @Nullable Verdict previousVerdict;
@@ -109,5 +124,33 @@ final class PendingWrite extends CommandWrite {
     return outcome == predictedOutcome
         && (outcome == Outcome.APPLIED || outcome == Outcome.MERGED)
         && Arrays.equals(detail, predictedResult);
+  }
+
+  /** Makes the write run as one whose commit a gap has lost. */
+  void markCommitted() {
+    List<String> usedPartitions = previousVerdict == null ? null : previousVerdict.partitions();
+    // A call that is scheduled again waits for another seal round, and so has another key.
+    rerun =
+        (executor, currentCatalog, reader) ->
+            executor.executeCommitted(
+                currentCatalog,
+                RecoveredExecutor.resolveScheduledCall(write, reader),
+                usedPartitions,
+                ExceptionRetry.createRecoveryReader(write, reader));
+    catalog = null;
+  }
+
+  /**
+   * Makes {@link #previousVerdict} the write's execution and returns that, if it was a rejection.
+   * Its client may have redone the work as another write. Returns null otherwise.
+   */
+  @Nullable Execution repeatRejection() {
+    if (previousVerdict == null || previousVerdict.outcome() != Outcome.CONFLICT) {
+      return null;
+    }
+    execution = Execution.createConflict(Objects.requireNonNull(previousVerdict.detail()));
+    partitions = previousVerdict.partitions();
+    catalog = null;
+    return execution;
   }
 }

@@ -1,7 +1,7 @@
 package io.oxbow.commit.execution;
 
 import com.google.protobuf.ByteString;
-import io.oxbow.commit.execution.DecodedSection.RecoveredWrite;
+import io.oxbow.commit.execution.LegacyRecovery.RecoveredWrite;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.ExceptionRetry;
@@ -12,7 +12,6 @@ import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.RecoveredExecutor.CutoffOrder;
 import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteExecutor;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.Verdict;
@@ -24,9 +23,9 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * How a replay step reproduces what its writes depended on; docs/internals/recovery.md lists it. A
- * step that release 0.2.0 logged has no rules, and runs its writes like new ones. Owned by the
- * thread of its command.
+ * How a replay step of a {@link LegacyRecovery} reproduces what its writes depended on. A step that
+ * release 0.2.0 logged has no rules, and runs its writes like new ones. Owned by the thread of its
+ * command.
  */
 final class RecoveryRules {
   private final Set<String> incompleteSets;
@@ -35,11 +34,6 @@ final class RecoveryRules {
 
   /** An estimated position may be too early, and must not hide a record rule from its write. */
   private final RecoveredExecutor estimatedCatalogs;
-
-  /** Runs one recovered write in place of {@link WriteExecutor#execute}. */
-  interface Rerun {
-    Execution execute(WriteExecutor executor, Catalog catalog, RecordReader reader);
-  }
 
   RecoveryRules(ReplayRules rules) {
     incompleteSets = Set.copyOf(rules.getIncompleteReplicaSetsList());

@@ -1,7 +1,7 @@
 package io.oxbow.commit.execution;
 
 import com.google.protobuf.ByteString;
-import io.oxbow.commit.execution.DecodedSection.RecoveredWrite;
+import io.oxbow.commit.execution.LegacyRecovery.RecoveredWrite;
 import io.oxbow.commit.state.RecoveryRecords;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Catalog;

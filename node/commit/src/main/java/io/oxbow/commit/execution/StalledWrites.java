@@ -1,6 +1,6 @@
 package io.oxbow.commit.execution;
 
-import io.oxbow.commit.execution.DecodedSection.RecoveredWrite;
+import io.oxbow.commit.execution.LegacyRecovery.RecoveredWrite;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Outcome;
 import io.oxbow.replication.ReportCodec;

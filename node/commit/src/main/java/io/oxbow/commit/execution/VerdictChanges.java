@@ -2,6 +2,7 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.Outcome;
+import io.oxbow.replication.GapListings;
 import io.oxbow.replication.Verdict;
 import java.util.Arrays;
 import java.util.Locale;
@@ -21,16 +22,23 @@ public final class VerdictChanges {
             || Arrays.equals(previous.detail(), current.withholdDetail().detail()));
   }
 
-  /** Returns the cause with which a write is listed whose verdict is no longer {@code previous}. */
-  public static byte[] createCause(Verdict previous) {
+  /**
+   * Returns the cause with which a write is listed whose verdict is no longer {@code previous},
+   * which is null if it has expired.
+   */
+  public static byte[] createCause(@Nullable Verdict previous) {
     return ExceptionCause.create(
-            "verdict_changed",
+            GapListings.VERDICT_CHANGED,
             "a restore lost the write's first verdict, and its recovery gave another",
-            Map.of(
-                "previous_csn",
-                previous.csn(),
-                "previous_outcome",
-                previous.outcome().name().toLowerCase(Locale.ROOT)))
+            previous == null ? Map.of() : describeVerdict(previous))
         .reason();
+  }
+
+  static Map<String, Object> describeVerdict(Verdict previous) {
+    return Map.of(
+        "previous_csn",
+        previous.csn(),
+        "previous_outcome",
+        previous.outcome().name().toLowerCase(Locale.ROOT));
   }
 }

@@ -86,6 +86,10 @@ final class VerdictWriter {
     exceptions = new ExceptionWriter(state, records, commandVersion);
   }
 
+  ExceptionWriter getExceptions() {
+    return exceptions;
+  }
+
   long getTimeMillis() {
     return timeMillis;
   }
@@ -179,11 +183,7 @@ final class VerdictWriter {
     Verdict verdict = first;
     if (first != null && first.contentHash() != pending.contentHash) {
       // This write had no effect, so its site must not report the other write's verdict as its own.
-      Execution rejection =
-          Execution.createConflict(
-              "sequence_reused",
-              "sequence " + pending.sequence + " already belongs to a write with different content",
-              Map.of("csn", first.csn()));
+      Execution rejection = Verdict.createReuseRejection(pending.sequence, first.csn());
       verdict = createVerdict(pending, rejection, csn);
       exceptions.addRejectedDuplicate(source, pending, verdict);
     } else if (first == null && CommandFeature.CHECKED_DUPLICATES.isEnabledIn(commandVersion)) {

@@ -5,6 +5,7 @@ import io.oxbow.commit.settings.FeedSettings;
 import io.oxbow.commit.state.UnprotectedCsns;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.snapshot.SnapshotOffers;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.Frame;
@@ -188,12 +189,10 @@ final class Subscription {
       link.close();
       return;
     }
-    link.send(
-        Envelope.newBuilder()
-            .setSnapshotRequired(
-                SnapshotRequired.newBuilder()
-                    .setTarget(createTarget(site))
-                    .setMemberWithLog(memberWithLog)));
+    SnapshotRequired.Builder offer =
+        SnapshotOffers.createOffer(
+            createTarget(site), position, context.source().getState().catalog().getRestores());
+    link.send(Envelope.newBuilder().setSnapshotRequired(offer.setMemberWithLog(memberWithLog)));
   }
 
   private Position createTarget(SiteRecord site) {

@@ -5,6 +5,7 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.StartRecord;
 import io.oxbow.engine.Write;
 import io.oxbow.replication.Blocks;
+import io.oxbow.replication.ResubmissionCodec;
 import io.oxbow.replication.wire.Block;
 import io.oxbow.replication.wire.RecoveryStep;
 import io.oxbow.runtime.ByteReader;
@@ -53,14 +54,16 @@ public record Command(
     DIRECT,
     /** Keys of verdict runs, each with its empty stub, or with no bytes to delete it. */
     EXPIRY,
-    /** A {@code RecoveryStep}, whose writes name their own replica sets. */
+    /** A {@code RecoveryStep} of release 0.6.0 or earlier. Its writes name their replica sets. */
     RECOVERY,
     /** An {@link io.oxbow.engine.IndexStep}. */
     INDEX,
     /** A {@link StartRecord}, which is its command's only section. */
     START,
     /** A digest of earlier verdicts, which only a replay compares. It takes no CSN. */
-    DIGEST;
+    DIGEST,
+    /** A {@code ResubmissionStep}, whose writes name their own replica sets. */
+    RESUBMISSION;
 
     private static final List<Kind> BY_CODE = List.of(values());
   }
@@ -77,6 +80,10 @@ public record Command(
                   .toList();
           case DIRECT -> decodeDirectWrites(new ByteReader(payload));
           case EXPIRY, INDEX, START, DIGEST -> List.of();
+          case RESUBMISSION ->
+              ResubmissionCodec.decodeStep(payload).getWritesList().stream()
+                  .map(write -> Write.wrap(write.getWrite().toByteArray()))
+                  .toList();
           case RECOVERY ->
               RecoveryStep.parseFrom(payload).getReplay().getWritesList().stream()
                   .map(report -> Write.wrap(report.getWrite().toByteArray()))
@@ -91,7 +98,7 @@ public record Command(
       return switch (kind) {
         case UPLOAD -> Blocks.peekWriteCount(payload);
         case DIRECT -> countDirectWrites(new ByteReader(payload));
-        case EXPIRY, INDEX, RECOVERY -> 1;
+        case EXPIRY, INDEX, RECOVERY, RESUBMISSION -> 1;
         case START, DIGEST -> 0;
       };
     }

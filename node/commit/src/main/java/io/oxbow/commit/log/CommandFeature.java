@@ -20,6 +20,10 @@ public enum CommandFeature {
   EXCEPTION_INDEX(3),
   /** Replica sets get scheduled runs, marks of copies and unpredicted verdicts. */
   RECOVERY_RECORDS(3),
+  /**
+   * A copy that did not run stays marked when its exception {@code duplicate_unverifiable} expires.
+   */
+  UNVERIFIABLE_COPY_MARKS(4),
   /** A mispredicted duplicate is listed by its own set's copy of a verdict that has expired. */
   COPIED_VERDICT_LISTING(4);
 

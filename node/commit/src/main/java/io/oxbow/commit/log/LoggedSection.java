@@ -2,9 +2,11 @@ package io.oxbow.commit.log;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.oxbow.replication.LoggedWrite;
+import io.oxbow.replication.ResubmissionCodec;
 import io.oxbow.replication.VerdictDeltas;
 import io.oxbow.replication.wire.RecoveryStep;
 import io.oxbow.replication.wire.ReportedWrite;
+import io.oxbow.replication.wire.ResubmittedWrite;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.Arrays;
 import java.util.List;
@@ -99,6 +101,11 @@ public final class LoggedSection {
   /** Returns the function from a write's index to its replica set, which a report names itself. */
   private IntFunction<String> decodeReplicaSets() {
     Command.Section section = command.sections().getFirst();
+    if (section.kind() == Command.Kind.RESUBMISSION) {
+      List<ResubmittedWrite> resubmitted =
+          ResubmissionCodec.decodeStep(section.payload()).getWritesList();
+      return index -> resubmitted.get(index).getReplicaSet();
+    }
     if (section.kind() != Command.Kind.RECOVERY) {
       return _ -> section.replicaSet();
     }

@@ -1,22 +1,18 @@
 package io.oxbow.commit.requests;
 
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.commit.state.RecoveryRecords;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.ScheduledCalls;
 import io.oxbow.engine.ScheduledCalls.Deadline;
-import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
 import io.oxbow.replication.state.StateView;
-import io.oxbow.replication.wire.RecoveryTotals;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.Metrics;
@@ -34,7 +30,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -64,9 +59,7 @@ public final class CallScheduler {
   /**
    * What the scheduler uses of its member.
    *
-   * @param isEnabled whether the member leads, and no recovered write is about to run
-   * @param delayedCallOwners the replica sets and retired sites whose calls wait for a missing
-   *     report
+   * @param isEnabled whether the member leads, and no resubmission after a gap is due
    * @param quorumClockMillis the time that a majority of the members' wall clocks have reached
    * @param endedRoundCounts for a replica set, at most the round of its seal; called on a reader
    */
@@ -75,7 +68,6 @@ public final class CallScheduler {
       Executor readers,
       WriteForwarder forwarder,
       BooleanSupplier isEnabled,
-      Supplier<Set<String>> delayedCallOwners,
       LongSupplier quorumClockMillis,
       ToLongFunction<String> endedRoundCounts) {}
 
@@ -141,7 +133,7 @@ public final class CallScheduler {
     }
     Set<String> excludedSites = new HashSet<>(busySites);
     excludedSites.addAll(passedSites);
-    Set<String> delayedCallOwners = components.delayedCallOwners().get();
+
     long nowMillis = components.quorumClockMillis().getAsLong();
     Predicate<Deadline> isDue =
         components.isEnabled().getAsBoolean() ? deadline -> isDue(deadline, nowMillis) : _ -> false;
@@ -153,10 +145,7 @@ public final class CallScheduler {
               Step step =
                   components
                       .state()
-                      .readView(
-                          view ->
-                              findDueCalls(
-                                  view, afterKey, isDue, excludedSites, delayedCallOwners));
+                      .readView(view -> findDueCalls(view, afterKey, isDue, excludedSites));
               environment.getMainLoop().execute(() -> issueCalls(step));
             });
   }
@@ -165,13 +154,10 @@ public final class CallScheduler {
       StateView view,
       @Nullable RecordKey afterKey,
       Predicate<Deadline> isDue,
-      Set<String> excludedSites,
-      Set<String> delayedCallOwners) {
+      Set<String> excludedSites) {
     Map<String, List<RecordKey>> dueKeysBySite = new TreeMap<>();
     Set<String> passed = new HashSet<>();
-    Catalog catalog = components.state().getApplied().catalog();
-    Set<String> heldSets = new HashSet<>(delayedCallOwners);
-    heldSets.addAll(readHeldSets(view, catalog));
+
     RecordKey position = afterKey;
     int dueCount = 0;
     for (int budget = MAX_STEP_RECORD_COUNT; budget > 0 && dueCount < MAX_STEP_CALL_COUNT; ) {
@@ -200,14 +186,13 @@ public final class CallScheduler {
             boundsByQueue.put(deadline.queue(), followsBound ? position : bound);
             continue;
           }
-          if (!isDue.test(deadline) || heldSets.contains(deadline.queue())) {
+          if (!isDue.test(deadline)) {
             position = deadline.createQueueEndKey();
             break;
           }
           String site = ScheduledCalls.getSite(call);
-          SiteRecord siteRecord = catalog.getSite(site);
-          if (excludedSites.contains(site)
-              || heldSets.contains(siteRecord == null ? site : siteRecord.replicaSet())) {
+
+          if (excludedSites.contains(site)) {
             passed.add(site);
           } else {
             dueKeysBySite.computeIfAbsent(site, _ -> new ArrayList<>()).add(position);
@@ -217,24 +202,6 @@ public final class CallScheduler {
       }
     }
     return new Step(dueKeysBySite, passed, position);
-  }
-
-  /**
-   * Returns the replica sets for which a recovery holds writes or scheduled runs. Their calls would
-   * overtake those.
-   */
-  private static Set<String> readHeldSets(StateView view, Catalog catalog) {
-    RestoreRecord restore = catalog.getRestores().findLatest();
-    if (restore == null) {
-      return Set.of();
-    }
-    RecoveryTotals totals = new RecoveryRecords(restore.generation()).readTotals(view);
-    Set<String> heldSets = new HashSet<>(totals.getHeldReplicaSetsList());
-    // A round without staged writes leaves the stalled sets of the previous one.
-    if (!heldSets.isEmpty()) {
-      heldSets.addAll(totals.getStalledReplicaSetsList());
-    }
-    return heldSets;
   }
 
   private boolean isDue(Deadline deadline, long nowMillis) {

@@ -9,6 +9,7 @@ import io.oxbow.commit.state.StoredVerdicts;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.CredentialSelector;
 import io.oxbow.engine.FeatureVersion;
+import io.oxbow.engine.Restores;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
@@ -37,7 +38,6 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,7 @@ public final class CommitWrites {
   private final CommitReads reads;
   private final WriteForwarder forwarder;
   private final MemberReadiness readiness;
-  private final BooleanSupplier hasAllReports;
+
   private final WriteValidator validator = new WriteValidator();
   private final Set<ForwardedBatch> forwardedBatches =
       Collections.newSetFromMap(new IdentityHashMap<>());
@@ -66,15 +66,13 @@ public final class CommitWrites {
       CommitState state,
       CommitReads reads,
       WriteForwarder forwarder,
-      MemberReadiness readiness,
-      BooleanSupplier hasAllReports) {
+      MemberReadiness readiness) {
     this.clock = environment.getClock();
     this.random = environment.getRandom();
     this.state = state;
     this.reads = reads;
     this.forwarder = forwarder;
     this.readiness = readiness;
-    this.hasAllReports = hasAllReports;
   }
 
   public void submitWrites(
@@ -85,10 +83,15 @@ public final class CommitWrites {
       responder.refuse(ViewReads.createNotReady());
       return;
     }
-    Refusal awaitsRecovery =
-        RestoreGate.findRefusal(state, context, submissions, hasAllReports.getAsBoolean());
-    if (awaitsRecovery != null) {
-      responder.refuse(awaitsRecovery);
+    if (state.getApplied().catalog().getRestores().awaitsAuthorization()
+        && !submissions.stream()
+            .allMatch(
+                submission -> Restores.mayPrecedeResubmission(submission.request().procedure()))) {
+      // The refusal is temporary, since a site may yet resubmit a copy of the write.
+      responder.refuse(
+          new Refusal(
+              ErrorCode.NOT_READY,
+              "the restore left a gap; until `oxbow admin confirm-gap` has ended, only catalog changes other than a site's retirement may commit"));
       return;
     }
     boolean followsReads = submissions.stream().anyMatch(WriteSubmission::writesFollowReads);

@@ -7,29 +7,19 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.replication.ReportCodec;
-import io.oxbow.replication.state.CommittedStore;
-import io.oxbow.replication.state.Effect;
-import io.oxbow.replication.state.EffectBatch;
-import io.oxbow.replication.state.KeyRange;
-import io.oxbow.replication.state.StateCursor;
-import io.oxbow.replication.state.StateView;
-import io.oxbow.replication.wire.CatalogChange;
 import io.oxbow.replication.wire.NodeReport;
-import io.oxbow.replication.wire.RecoveryTotals;
 import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.replication.wire.StagedChunk;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records of one generation's recovery from the sites, in a partition that only commit nodes
- * hold. Each key starts with the generation, and each value is a message of {@code recovery.proto}.
+ * The records that a recovery of release 0.6.0 or earlier wrote for one generation, in a partition
+ * that only commit nodes hold. Each key starts with the generation, and each value is a message of
+ * {@code recovery.proto}.
  *
  * <ul>
  *   <li>{@code 'c' csn}: the {@code CsnRanges} of the lost history that one step recovered.
@@ -51,11 +41,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record RecoveryRecords(int generation) {
   public static final String PARTITION = "_recovery";
-
-  /** Holds the writes that a restore stages from the archive, until its generation is chosen. */
-  public static final RecoveryRecords UNASSIGNED = new RecoveryRecords(0);
-
-  private static final int MAX_MOVED_BYTES = 4 << 20;
 
   /** Decodes a stored message. An absent record gives the message without fields. */
   public static <T> T decodeValue(Parser<T> parser, byte @Nullable [] value) {
@@ -84,28 +69,8 @@ public record RecoveryRecords(int generation) {
         .build();
   }
 
-  public RecordKey getRangesPrefix() {
-    return createKey('c', _ -> {});
-  }
-
-  public RecordKey getListedPrefix() {
-    return createKey('l', _ -> {});
-  }
-
-  public RecordKey getStagedPrefix() {
-    return createKey('w', _ -> {});
-  }
-
   public RecordKey getTotalsKey() {
     return createKey('t', _ -> {});
-  }
-
-  public RecordKey getUndoKey() {
-    return createKey('u', _ -> {});
-  }
-
-  public RecordKey getCatalogChangePrefix() {
-    return createKey('k', _ -> {});
   }
 
   public RecordKey createCatalogChangeKey(int changeGeneration, String catalogKey) {
@@ -194,73 +159,6 @@ public record RecoveryRecords(int generation) {
     key.writeLong(write.getTimestamp());
     key.writeLong(write.getOriginId());
     key.writeLong(write.getEntryIndex());
-  }
-
-  /** Moves the writes of {@link #UNASSIGNED} here. It blocks, and may be repeated after a crash. */
-  public void adoptUnassignedWrites(CommittedStore store) {
-    long csn = store.getPosition().getCsn();
-    EffectBatch batch = new EffectBatch(1 << 10);
-    boolean isMarked = false;
-    try (StateView view = store.openView();
-        StateCursor cursor =
-            view.openCursor(
-                KeyRange.ofPrefix(UNASSIGNED.getStagedPrefix()), StateCursor.Direction.ASCENDING)) {
-      for (Effect record; (record = cursor.readNextLive()) != null; ) {
-        RecordKey key = createStagedKey(decodeValue(ReportedWrite.parser(), record.value()));
-        batch.add(new Effect(record.key(), csn, null));
-        batch.add(new Effect(key, csn, record.value()));
-        if (!isMarked) {
-          isMarked = true;
-          batch.add(new Effect(getUndoKey(), csn, new byte[] {1}));
-        }
-        if (batch.getSizeBytes() >= MAX_MOVED_BYTES) {
-          store.apply(batch, store.getPosition(), null);
-          batch = new EffectBatch(1 << 10);
-        }
-      }
-    }
-    store.apply(batch, store.getPosition(), null);
-    store.flush();
-  }
-
-  /** Returns the sort CSN of the last staged write that an undo took from the archive, or 0. */
-  public long readLastArchivedCsn(StateView view) {
-    if (view.get(getUndoKey()) == null) {
-      return 0;
-    }
-    try (StateCursor cursor =
-        view.openCursor(KeyRange.ofPrefix(getStagedPrefix()), StateCursor.Direction.DESCENDING)) {
-      for (Effect record; (record = cursor.readNextLive()) != null; ) {
-        ReportedWrite write = decodeValue(ReportedWrite.parser(), record.value());
-        if (write.getArchived()) {
-          return getSortCsn(write);
-        }
-      }
-    }
-    return 0;
-  }
-
-  public RecoveryTotals readTotals(StateView view) {
-    return decodeValue(RecoveryTotals.parser(), view.readValue(getTotalsKey()));
-  }
-
-  public List<CatalogChange> readCatalogChanges(StateView view) {
-    return view.scan(getCatalogChangePrefix(), null, Integer.MAX_VALUE).stream()
-        .map(record -> decodeValue(CatalogChange.parser(), record.value()))
-        .toList();
-  }
-
-  /** Returns the record of each node that has reported, by the node's name. */
-  public Map<String, Effect> readNodeRecords(StateView view) {
-    RecordKey prefix = createNodeKey("");
-    int nameOffset = prefix.getEncoded().length;
-    Map<String, Effect> records = new TreeMap<>();
-    for (Effect record : view.scan(prefix, null, Integer.MAX_VALUE)) {
-      byte[] key = record.key().getEncoded();
-      records.put(
-          new String(key, nameOffset, key.length - nameOffset, StandardCharsets.UTF_8), record);
-    }
-    return records;
   }
 
   /** Orders the writes of one sort CSN, as an unsigned number. Postponed ones keep their order. */

@@ -11,17 +11,13 @@ import org.slf4j.LoggerFactory;
  * The permission to follow a restored history, which holds while the node is at {@code csn}. It is
  * durable, so that a restarted node can follow a peer while its site is cut off.
  *
- * @param minFollowedCsn an earlier state of the history may lack the node's reported writes, which
- *     the node could then not report after another restore
+ * @param minFollowedCsn an earlier state of the history may lack the node's resubmitted writes,
+ *     whose verdicts the node could then not send after another gap
  */
 public record HistoryRelease(long historyId, long csn, long minFollowedCsn) {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryRelease.class);
   private static final String FILE = "history-release";
   private static final int FORMAT_VERSION = 1;
-
-  public boolean followsReport() {
-    return minFollowedCsn != 0;
-  }
 
   /** Returns a release for no history if there is no readable one. It blocks on the disk. */
   public static HistoryRelease read(Disk disk) {

@@ -13,15 +13,13 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The segments that the tentative log has dropped because their entries committed. They are kept,
- * within a quota, so that the node can report the writes that a restore has lost. A segment is only
- * hard-linked. A node with an empty disk copies its peers' instead. Owned by the store's loop;
- * every call blocks on the disk.
+ * within a quota, so that the node can resubmit the writes that a gap has lost. A segment is only
+ * hard-linked. Owned by the store's loop; every call blocks on the disk.
  *
  * <p>Each truncation makes one directory, named as {@link Batch#getPath} shows. The file {@code
  * dropped-csn} has the highest CSN of a deleted one.
@@ -110,47 +108,25 @@ public final class RetainedWrites {
     addIncomingBatch(csn, log.linkSegmentsBelow(position, INCOMING_DIRECTORY));
   }
 
-  /** Returns the batch with its current CSN and path, or null if it has been dropped. */
-  public @Nullable Batch findBatch(long index) {
-    return batches.stream().filter(batch -> batch.index() == index).findFirst().orElse(null);
-  }
-
   /**
-   * Durably renames {@code batch} for a higher {@code csn}. A copy has one segment, at position 0,
-   * which a reader keeps open. Any other batch stays as it is, since its CSN follows its entries'
-   * commits.
+   * Durably keeps the readable records of the log in {@code directory}, which a repair set aside.
    */
-  public void raiseCopyCsn(Batch batch, long csn) {
-    if (isSingleFirstSegment(batch)) {
-      Batch raised = new Batch(batch.index(), csn, batch.sizeBytes());
-      disk.rename(batch.getPath(), raised.getPath());
-      disk.syncDirectory(DIRECTORY);
-      batches.remove(batch);
-      batches.add(raised);
-    }
-  }
-
-  private boolean isSingleFirstSegment(Batch batch) {
-    try (LogPrefixReader reader = new LogPrefixReader(disk, batch.getPath())) {
-      return reader.getPosition() == 0 && disk.listFiles(batch.getPath()).size() == 1;
-    }
-  }
-
-  /** Durably keeps records of a peer's log, at least one, and returns the index of their batch. */
-  public long addCopiedRecords(List<byte[]> records, long csn) {
+  public void retainSalvagedLog(String directory, long csn) {
     long recordBytes;
-    try (SegmentLog log =
-        SegmentLog.open(disk, INCOMING_DIRECTORY, new SegmentLogOptions(Long.MAX_VALUE, 0))) {
-      records.forEach(log::append);
+    try (LogPrefixReader reader = new LogPrefixReader(disk, directory);
+        SegmentLog log =
+            SegmentLog.open(disk, INCOMING_DIRECTORY, new SegmentLogOptions(Long.MAX_VALUE, 0))) {
+      for (byte[] record; (record = reader.readNext()) != null; ) {
+        log.append(record);
+      }
       log.sync();
       recordBytes = log.getEndPosition() - log.getStartPosition();
     }
     addIncomingBatch(csn, recordBytes);
-    return nextIndex - 1;
   }
 
   /** Durably records that writes through {@code csn} may be missing. */
-  public void advanceDroppedCsn(long csn) {
+  private void advanceDroppedCsn(long csn) {
     if (csn > droppedCsn) {
       ByteWriter output = new ByteWriter(10);
       output.writeVarint(csn);

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Arrival order is causal, so whatever prefix survives a crash has the prefix property.
  */
 public final class TentativeLog {
-  /** Version 1 lacks the CSN that ends a record. */
+  /** Until release 0.6.0, a record of version 2 ended with a CSN, which nothing reads any more. */
   private static final int FORMAT_VERSION = 2;
 
   private static final int TIMESTAMP = 0;
@@ -142,14 +142,9 @@ public final class TentativeLog {
     return log.getUnsyncedBytes();
   }
 
-  /** Appends the next entry of this node. It becomes durable after {@link #requestSync}. */
+  /** Appends the next entry of its origin. It becomes durable after {@link #requestSync}. */
   public void appendEntry(Entry entry) {
-    appendEntry(entry, 0);
-  }
-
-  /** Appends the next entry of its origin, which had not committed at {@code receivedCsn}. */
-  public void appendEntry(Entry entry, long receivedCsn) {
-    byte[] record = encodeRecord(entry, receivedCsn);
+    byte[] record = encodeRecord(entry);
     long position = log.append(record);
     boolean isFirstOfOrigin = !origins.containsKey(entry.originId());
     indexEntry(entry, position);
@@ -317,19 +312,18 @@ public final class TentativeLog {
     onDurable.run();
   }
 
-  public static byte[] encodeRecord(Entry entry, long receivedCsn) {
+  public static byte[] encodeRecord(Entry entry) {
     ByteWriter output =
         new ByteWriter(
             1
                 + Long.BYTES
                 + ByteWriter.computeVarintLength(entry.timestamp())
-                + entry.getBodyLength()
-                + ByteWriter.computeVarintLength(receivedCsn));
+                + entry.getBodyLength());
     output.writeByte(FORMAT_VERSION);
     output.writeLong(entry.originId());
     output.writeVarint(entry.timestamp());
     entry.writeBody(output);
-    output.writeVarint(receivedCsn);
+
     return output.getBuffer();
   }
 
@@ -337,17 +331,5 @@ public final class TentativeLog {
     ByteReader input = new ByteReader(record);
     var _ = input.readVersion(FORMAT_VERSION, "tentative log record");
     return Entry.readBody(input.readLong(), input.readVarint(), input);
-  }
-
-  /**
-   * Returns the CSN of the node that logged {@code record} when it received the entry, or 0. That
-   * covers the entries of the causal past which had committed too soon to reach the log. The sender
-   * of a retained copy raises it to the highest CSN that it knows to precede the entry.
-   */
-  public static long decodeReceivedCsn(byte[] record) {
-    Entry entry = decodeEntry(record);
-    int endOffset = entry.offset() + entry.length();
-    ByteReader input = new ByteReader(record, endOffset, record.length - endOffset);
-    return input.hasRemaining() ? input.readVarint() : 0;
   }
 }

@@ -26,8 +26,6 @@ import io.oxbow.site.peer.QueryLink;
 import io.oxbow.site.peer.SnapshotHandoff;
 import io.oxbow.site.recovery.CatchUp;
 import io.oxbow.site.recovery.DirectoryOwnership;
-import io.oxbow.site.recovery.RetainedCopier;
-import io.oxbow.site.recovery.SingleDiskCopier;
 import io.oxbow.site.recovery.SiteRepair;
 import io.oxbow.site.recovery.TailSalvage;
 import io.oxbow.site.replica.CommittedPrefix;
@@ -75,7 +73,7 @@ final class Components implements AutoCloseable {
   final DemandMonitor demand;
   final RequestWaiters waiters;
   final PredictionWatchers watchers = new PredictionWatchers();
-  private final SingleDiskCopier singleDiskCopier;
+
   private final PageCache viewPages;
   private final PageCache logIndexPages;
 
@@ -171,28 +169,14 @@ final class Components implements AutoCloseable {
     fanOut = new FanOut(environment, peers, durability, tail, policy, requestRound);
     catchUp =
         new CatchUp(disk, replica, membership.getSitePeers(), peerLinks, durability, settings);
-    RetainedCopier.Parts copyParts =
-        new RetainedCopier.Parts(disk, storeLoop, storage, replica, membership);
-    RetainedCopier retainedCopier =
-        new RetainedCopier(environment, copyParts, catchUp, 3 * settings.siteDiskReserveBytes());
-    retainedCopier.start();
-    singleDiskCopier =
-        new SingleDiskCopier(
-            environment, copyParts, this::hasLogsToSalvage, settings.siteFailureTimeoutMillis());
-    singleDiskCopier.start();
+
     uplink =
         new Uplink(
             environment,
             disk,
             identity,
             new Uplink.Parts(
-                membership,
-                peerLinks,
-                replica,
-                handoff,
-                watchdog,
-                tracer,
-                catchUp::awaitsPeerWrites),
+                membership, peerLinks, replica, handoff, watchdog, tracer, storage, storeLoop),
             settings,
             requestRound);
     queries =
@@ -212,17 +196,13 @@ final class Components implements AutoCloseable {
             disk,
             storeLoop,
             new TailSalvage.Parts(
-                replica, retainedCopier, queries, readiness::canImportSalvage, requestRound),
+                replica, storage, queries, readiness::canImportSalvage, requestRound),
             settings.siteBlockBytes());
     DigestAuditor.Subject subject =
         new DigestAuditor.Subject(
             identity.nodeName(), this::readState, view -> view.getPosition().getPartitionsList());
     new DigestAuditor(environment, settings.digest(), subject, identity.commitNodeNames())
         .scheduleComparison();
-  }
-
-  private boolean hasLogsToSalvage() {
-    return salvage.getPendingLogCount() > 0;
   }
 
   long getScratchBytes() {
@@ -241,7 +221,8 @@ final class Components implements AutoCloseable {
     details.compute("not_ready_reason", (_, _) -> readiness.findNotReadyReason());
     uplink.describe(details);
     details.put("alone", durability.isAlone());
-    details.put("has_uncopied_writes", singleDiskCopier.hasUncopiedWrites());
+
+    details.put("has_open_stamps", storage.hasUnsubmittedOpenStamps(replica.getPrefix()));
     details.put("received_csn", replica.getCommitLog().getCsn());
     details.put("commit_group_csn", Math.max(replica.getCsn(), uplink.getCommitGroupCsn()));
     details.put("log_start_csn", replica.getCommitLog().getStartCsn());

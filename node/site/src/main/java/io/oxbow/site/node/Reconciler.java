@@ -150,7 +150,8 @@ final class Reconciler implements SnapshotHandoff.Listener {
     String notReadyReason = parts.readiness.findNotReadyReason();
     if (notReadyReason != null) {
       parts.longPolls.handleNotReady(notReadyReason);
-    } else if (parts.salvage.getPendingLogCount() == 0) {
+    } else if (parts.salvage.getPendingLogCount() == 0
+        && !parts.storage.hasUnsubmittedOpenStamps(parts.replica.getPrefix())) {
       parts.markers.logMarkerIfNeeded();
     }
     millisSinceMaintenance += tickMillis;

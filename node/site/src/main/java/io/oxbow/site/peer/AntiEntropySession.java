@@ -207,7 +207,7 @@ public final class AntiEntropySession {
     boolean wasUrgent = peer.isUrgent();
     peer.applyStatus(status, replica.getCommittedVector());
     if (sender == null) {
-      sender = new PeerSender(link, peer, replica, settings);
+      sender = new PeerSender(link, peer, replica, handoff, settings);
       initialPeerVector = peer.getReceivedVector();
       initialPeerCsn = peer.getPosition().getCsn();
     }

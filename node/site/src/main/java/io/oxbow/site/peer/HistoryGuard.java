@@ -2,9 +2,13 @@ package io.oxbow.site.peer;
 
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Histories;
+import io.oxbow.engine.RestoreRecord;
+import io.oxbow.engine.Restores;
 import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.snapshot.SnapshotOffers;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.RecoveryMessage;
+import io.oxbow.replication.wire.SnapshotRequired;
 import io.oxbow.site.log.CommitLog;
 import io.oxbow.site.log.HistoryRelease;
 import io.oxbow.site.replica.HistoryRule;
@@ -30,6 +34,9 @@ public final class HistoryGuard {
   private final Map<MessageLink, String> refusalsByLink = new HashMap<>();
   private HistoryRule historyRule;
   private long refusedHistoryId;
+
+  /** Those of the last history that this node has continued in, since its start. */
+  private Restores continuedRestores = Restores.NONE;
 
   HistoryGuard(Disk disk, CommitLog commitLog, long followedHistoryId) {
     this.disk = disk;
@@ -65,9 +72,46 @@ public final class HistoryGuard {
         .forEach(MessageLink::close);
   }
 
+  /** Returns whether only {@code site.follow_history_id} lets this node take {@code position}. */
+  boolean isForced(Position position) {
+    return !new HistoryRule(0, historyRule.release()).mayFollow(commitLog.getPosition(), position);
+  }
+
   /** Returns why this node may not follow the history of {@code link}, or null if it may. */
   public @Nullable String findHistoryRefusal(MessageLink link) {
     return refusalsByLink.get(link);
+  }
+
+  /**
+   * Returns whether the offered history contains this node's position, so that the node only takes
+   * its id. An earlier generation may contain it too, but the node does not return to one.
+   */
+  boolean checkContinuation(SnapshotRequired offer) {
+    Restores restores = SnapshotOffers.decodeRestores(offer);
+    RestoreRecord offered = restores.findLatest();
+    RestoreRecord continued = continuedRestores.findLatest();
+    Position own = commitLog.getPosition();
+    if (offered == null
+        || offered.historyId() != offer.getTarget().getHistoryId()
+        || offered.historyId() == own.getHistoryId()
+        || (continued != null && offered.generation() < continued.generation())
+        || !restores.continuesPosition(own.getHistoryId(), own.getCsn())) {
+      return false;
+    }
+    continuedRestores = restores;
+    return true;
+  }
+
+  /** Returns the restores of this node's history, which the store may have yet to reach. */
+  Restores selectRestores(Restores stored) {
+    RestoreRecord latest = stored.findLatest();
+    RestoreRecord continued = continuedRestores.findLatest();
+    long historyId = commitLog.getPosition().getHistoryId();
+    return continued != null
+            && continued.historyId() == historyId
+            && (latest == null || latest.historyId() != historyId)
+        ? continuedRestores
+        : stored;
   }
 
   /** Returns whether the node may take the snapshot that {@code link} offers. */
@@ -82,11 +126,11 @@ public final class HistoryGuard {
       refuseHistory(
           link,
           offered.getHistoryId(),
-          "history %x is not a later restore of this node's history %x, since both have generation %d; take a backup, restore it with --generation %d or higher, and recover"
+          "history %x is not a later restore of this node's history %x, since both have generation %d; take a backup, and restore it with --generation %d or higher"
               .formatted(offered.getHistoryId(), own.getHistoryId(), generation, generation + 1));
     } else if (HistoryRule.isLaterGeneration(offered, own)
         && historyRule.isReleased(own, offered.getHistoryId())) {
-      // The sender has yet to apply the replay of this node's report. A peer repeats its offer.
+      // The sender has yet to apply this node's resubmission. A peer repeats its offer.
       if (link.getPeerSite().equals(Catalog.HEADQUARTERS)) {
         link.close();
       }
@@ -94,7 +138,7 @@ public final class HistoryGuard {
       refuseHistory(
           link,
           offered.getHistoryId(),
-          "the restored history awaits this node's report to the leader");
+          "the restored history lacks commits that this node may have to resubmit; see `oxbow admin gap-report`");
     } else {
       refuseHistory(
           link,
@@ -106,7 +150,7 @@ public final class HistoryGuard {
   }
 
   /** Returns whether the refused history is a restore that has not released this node. */
-  boolean lacksRelease() {
+  public boolean lacksRelease() {
     Position own = commitLog.getPosition();
     return refusedHistoryId != 0
         && Histories.haveCommonAncestor(own.getHistoryId(), refusedHistoryId)
@@ -117,7 +161,7 @@ public final class HistoryGuard {
     refuseHistory(
         link,
         historyId,
-        "the restored history %016x awaits the end of `oxbow admin recover`, or `oxbow admin authorize-history`"
+        "the restored history %016x has a gap, and awaits the end of `oxbow admin confirm-gap`"
             .formatted(historyId));
   }
 

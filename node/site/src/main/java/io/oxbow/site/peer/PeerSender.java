@@ -1,7 +1,5 @@
 package io.oxbow.site.peer;
 
-import io.oxbow.engine.RestoreRecord;
-import io.oxbow.engine.Restores;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.MessageLink;
@@ -9,8 +7,6 @@ import io.oxbow.replication.wire.Block;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.Frame;
 import io.oxbow.replication.wire.Position;
-import io.oxbow.replication.wire.RecoveryMessage;
-import io.oxbow.replication.wire.SnapshotRequired;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.CommitLog;
 import io.oxbow.site.log.TentativeLog;
@@ -32,6 +28,7 @@ final class PeerSender {
   private final MessageLink link;
   private final PeerState peer;
   private final Replica replica;
+  private final SnapshotHandoff handoff;
   private final SiteSettings settings;
 
   private VersionVector sentVector = VersionVector.EMPTY;
@@ -50,7 +47,13 @@ final class PeerSender {
   private long csnAtTick;
   private long overdueCsn;
 
-  PeerSender(MessageLink link, PeerState peer, Replica replica, SiteSettings settings) {
+  PeerSender(
+      MessageLink link,
+      PeerState peer,
+      Replica replica,
+      SnapshotHandoff handoff,
+      SiteSettings settings) {
+    this.handoff = handoff;
     this.link = link;
     this.peer = peer;
     this.replica = replica;
@@ -109,6 +112,7 @@ final class PeerSender {
               ? own.getSubscriptionVersion() > other.getSubscriptionVersion()
               : other.getHistoryId() == 0
                   || HistoryRule.isLaterGeneration(own, other)
+                  || handoff.continuesPosition(other)
                   || (hasFeed && !HistoryRule.isLaterGeneration(other, own));
       if (ahead && own.getHistoryId() != 0) {
         offerSnapshot();
@@ -140,25 +144,7 @@ final class PeerSender {
   private void offerSnapshot() {
     if (!snapshotOffered) {
       snapshotOffered = true;
-      releaseUnrecoveredHistory();
-      link.send(
-          Envelope.newBuilder()
-              .setSnapshotRequired(
-                  SnapshotRequired.newBuilder().setTarget(replica.getCommitLog().getPosition())));
-    }
-  }
-
-  /** A history without a recovery needs no report, so the peer need not reach the leader. */
-  private void releaseUnrecoveredHistory() {
-    Restores restores = replica.getPrefix().getCatalog().getRestores();
-    RestoreRecord restore = restores.findLatest();
-    if (restore != null
-        && restore.authorized()
-        && !restores.needsReport(peer.getPosition().getCsn())
-        && HistoryRule.isLaterGeneration(replica.getPrefix().getPosition(), peer.getPosition())) {
-      link.send(
-          Envelope.newBuilder()
-              .setRecovery(RecoveryMessage.newBuilder().setReleasedHistoryId(restore.historyId())));
+      link.send(Envelope.newBuilder().setSnapshotRequired(handoff.createOffer(peer.getPosition())));
     }
   }
 

@@ -2,10 +2,10 @@ package io.oxbow.site.peer;
 
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.Restores;
-import io.oxbow.engine.VersionVector;
-import io.oxbow.replication.KnownRestores;
 import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.snapshot.SnapshotOffers;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.wire.Envelope;
@@ -25,8 +25,6 @@ import io.oxbow.site.replica.ChangeList;
 import io.oxbow.site.replica.CommittedPrefix;
 import io.oxbow.site.replica.FrameApplier;
 import io.oxbow.site.replica.Replica;
-import io.oxbow.site.replica.ReportReader;
-import io.oxbow.site.replica.ReportScan;
 import io.oxbow.site.replica.SiteStorage;
 import io.oxbow.storage.Disk;
 import java.util.List;
@@ -56,6 +54,8 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     /** The frames received so far are being applied, so that the store has one known position. */
     DRAINING,
     TRANSFERRING,
+    /** Like {@link #DRAINING}, before the store takes the id of a history that contains it. */
+    CONTINUING,
     /** The store has the snapshot, and the commit log has yet to restart from it. */
     INSTALLED
   }
@@ -65,7 +65,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   private final Clock clock;
   private final Metrics.Counter prefetches;
-  private final Disk disk;
+
   private final SiteStorage storage;
   private final CommittedStore store;
   private final CommitLog commitLog;
@@ -106,7 +106,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
       EventLoop storeLoop,
       SiteSettings settings,
       Listener listener) {
-    this.disk = disk;
+
     this.storage = storage;
     historyGuard = new HistoryGuard(disk, parts.commitLog(), settings.getFollowedHistoryId());
     this.store = storage.getStore();
@@ -130,7 +130,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
         .getMetrics()
         .registerGauge(
             "site_retained_write_bytes",
-            "Committed writes kept for a recovery",
+            "Committed writes kept for a resubmission",
             retained::getSizeBytes);
     environment
         .getMetrics()
@@ -189,19 +189,6 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     return !isReceiving() && applier.isIdle();
   }
 
-  public ReportReader openReport(
-      Restores restores, KnownRestores knownRestores, @Nullable VersionVector uploadedVector) {
-    storage.addKnownRestores(knownRestores.selectShared());
-    ReportScan.Scope scope =
-        new ReportScan.Scope(restores, uploadedVector, storage.getDiscardedVector());
-    return new ReportReader(storeLoop, () -> new ReportScan(disk, storage, scope));
-  }
-
-  /** Blocks on the disk. */
-  public KnownRestores readKnownRestores() {
-    return storage.readKnownRestores();
-  }
-
   public void describe(Map<String, Object> details) {
     details.put("receiving_snapshot", isReceiving());
     details.put("fetching_partitions", state == State.PREFETCHING);
@@ -214,13 +201,18 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
         SnapshotRequired offer = message.getSnapshotRequired();
         if (offer.getPrefetch()) {
           handlePrefetchOffer(link, offer.getTarget());
+        } else if (!isReceiving() && historyGuard.checkContinuation(offer)) {
+          switchSource(link, offer.getTarget());
+          sourceLink = null;
+          state = State.CONTINUING;
         } else {
           handleOffer(link, offer.getTarget());
         }
       }
       case HISTORY_UNAUTHORIZED ->
           historyGuard.handleUnauthorized(link, message.getHistoryUnauthorized().getHistoryId());
-      case RECOVERY -> historyGuard.releaseHistory(message.getRecovery(), commitLog.getCsn());
+      // A peer of release 0.6.0 may release this node, which takes only the leader's word.
+      case RECOVERY -> {}
       case SNAPSHOT_CHUNK -> handleChunk(link, message.getSnapshotChunk());
       case SNAPSHOT_REQUEST -> handleRequest(link, message.getSnapshotRequest());
       default -> throw new MalformedDataException("unexpected " + message.getBodyCase());
@@ -243,19 +235,46 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     }
   }
 
+  /** Returns the offer of this node's state to a peer at {@code receiver}. */
+  SnapshotRequired.Builder createOffer(Position receiver) {
+    return SnapshotOffers.createOffer(commitLog.getPosition(), receiver, getRestores());
+  }
+
+  /** Returns whether a peer at {@code position} only needs the id of this node's history. */
+  boolean continuesPosition(Position position) {
+    RestoreRecord latest = getRestores().findLatest();
+    return latest != null
+        && latest.historyId() == commitLog.getPosition().getHistoryId()
+        && getRestores().continuesPosition(position.getHistoryId(), position.getCsn());
+  }
+
+  private Restores getRestores() {
+    return historyGuard.selectRestores(applier.getLatestPrefix().getCatalog().getRestores());
+  }
+
   RelayOffer getRelayOffer() {
     return relay;
   }
 
   /** Continues whatever waited for frames to be applied. */
   public void advance() {
-    if (state == State.DRAINING || server.hasViewRequests()) {
+    if (state == State.DRAINING || state == State.CONTINUING || server.hasViewRequests()) {
       applier.collapseFullQueue();
+    }
+    if (state == State.CONTINUING && applier.isIdle()) {
+      Position continued =
+          commitLog.getPosition().toBuilder().setHistoryId(target.getHistoryId()).build();
+      storeLoop.execute(
+          () -> {
+            store.apply(List.of(), continued);
+            store.flush();
+          });
+      onInstalled(continued, List.of());
     }
     MessageLink link = sourceLink;
     if (state == State.DRAINING && link != null && applier.isIdle() && !isWaitingForPeer(link)) {
       state = State.TRANSFERRING;
-      if (target.getHistoryId() != commitLog.getPosition().getHistoryId()) {
+      if (historyGuard.isForced(target)) {
         storage.discardEntries(applier.getLatestPrefix().getSetReader().readCommittedVector());
       }
       if (isFeed(link)) {
@@ -302,8 +321,12 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   private void finishInstallation(CommittedPrefix prefix, @Nullable ChangeList changes) {
     Position previous = commitLog.getPosition();
-    LOG.info("installed a snapshot from CSN {} to CSN {}", previous.getCsn(), prefix.getCsn());
-    installedSnapshots.increment();
+    if (changes != null && previous.getHistoryId() != prefix.getPosition().getHistoryId()) {
+      LOG.info("continuing from CSN {} in a restored history", previous.getCsn());
+    } else {
+      LOG.info("installed a snapshot from CSN {} to CSN {}", previous.getCsn(), prefix.getCsn());
+      installedSnapshots.increment();
+    }
     commitLog.restartAt(prefix.getPosition());
     applier.addSnapshot(prefix, changes);
     state = State.IDLE;

@@ -72,11 +72,6 @@ public final class CatchUp {
     return state == State.COMPLETE;
   }
 
-  /** Returns whether the node has yet to get the writes that its lost disk may have held. */
-  public boolean awaitsPeerWrites() {
-    return state == State.AWAITING_PEER || state == State.SYNCING_PEER_WRITES;
-  }
-
   /**
    * Returns whether a peer serves, and this node has had the commits of none since its start. Its
    * disk may be from before a seal, so it must not acknowledge writes that a peer can take.

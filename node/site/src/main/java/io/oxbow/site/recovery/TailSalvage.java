@@ -14,6 +14,7 @@ import io.oxbow.service.ReadView;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responders;
 import io.oxbow.service.SessionToken;
+import io.oxbow.site.log.OpenStampProgress;
 import io.oxbow.site.log.TentativeLog;
 import io.oxbow.site.peer.QueryLink;
 import io.oxbow.site.replica.Replica;
@@ -34,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * <p>A log's entries build on commits that the log has dropped, and the replica may have got an
  * older state from a peer. So the import waits for a CSN that the commit group confirms as its
  * latest. It ends at the first unreadable record, on which every later one may depend. The entries
- * that have committed are retained for a recovery.
+ * that have committed are retained, for a resubmission.
  */
 public final class TailSalvage {
   private static final Logger LOG = LoggerFactory.getLogger(TailSalvage.class);
@@ -63,7 +64,7 @@ public final class TailSalvage {
   /** What an import needs from the node. */
   public record Parts(
       Replica replica,
-      RetainedCopier copier,
+      SiteStorage storage,
       QueryLink queries,
       BooleanSupplier canImport,
       Runnable requestRound) {}
@@ -145,16 +146,26 @@ public final class TailSalvage {
 
   private void deleteWhenDurable(VersionVector imported) {
     VersionVector uncommitted = replica.subtractCommitted(imported);
-    if (!replica.getTail().getDurableVector().dominates(uncommitted)
-        || !parts
-            .copier()
-            .tryRetainSalvagedLog(directories.getFirst(), discardedVector, this::deleteLog)) {
+    if (!replica.getTail().getDurableVector().dominates(uncommitted)) {
       mainLoop.schedule(POLL_MILLIS, () -> deleteWhenDurable(imported));
+    } else {
+      deleteLog();
     }
   }
 
   private void deleteLog() {
     String directory = directories.getFirst();
+    long csn = replica.getCsn();
+    storeLoop.execute(
+        () -> {
+          parts.storage().getRetainedWrites().retainSalvagedLog(directory, csn);
+          mainLoop.execute(() -> finishImport(directory));
+        });
+  }
+
+  private void finishImport(String directory) {
+    // An entry with an open stamp looks committed, so the import has passed over it.
+    parts.storage().setOpenStampProgress(OpenStampProgress.NONE);
     storeLoop.execute(
         () -> {
           SiteRepair.deleteSalvageDirectory(disk, directory);

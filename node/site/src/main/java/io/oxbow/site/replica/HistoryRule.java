@@ -6,8 +6,8 @@ import io.oxbow.site.log.HistoryRelease;
 
 /**
  * Decides whether a site node may replace its committed state by another history's. A restored
- * history needs a release, whichever node offers it: the node's state has the verdicts that a
- * recovery needs.
+ * history needs a release, whichever node offers it: the node's state may have verdicts that it has
+ * to resubmit.
  *
  * @param followedHistoryId the value of {@code site.follow_history_id}; 0 for none
  * @param release the last one

@@ -270,7 +270,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       }
       // Throws for a malformed write, which must not reach the log.
       watchAwaitedCsns(entry);
-      tail.appendEntry(entry, prefix.getCsn());
+      tail.appendEntry(entry);
     }
   }
 
@@ -671,9 +671,10 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     if (batch == null) {
       return List.of();
     }
-    return isSameLineage(prefix.getPosition(), batch.prefix().getPosition())
-        ? batch.changes()
-        : null;
+    // A batch of another history has changes only if that history contains the published prefix.
+    Position next = batch.prefix().getPosition();
+    Position published = prefix.getPosition().toBuilder().setHistoryId(next.getHistoryId()).build();
+    return isSameLineage(published, next) ? batch.changes() : null;
   }
 
   private void publishRebase(Pass finished) {

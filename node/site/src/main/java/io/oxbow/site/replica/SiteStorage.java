@@ -1,23 +1,28 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.Histories;
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.LostCatalogChanges;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RestoreRecord;
+import io.oxbow.engine.Restores;
 import io.oxbow.engine.VersionVector;
-import io.oxbow.replication.KnownRestores;
+import io.oxbow.replication.OpenStamps;
+import io.oxbow.replication.ResubmissionCodec;
 import io.oxbow.replication.Vectors;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
 import io.oxbow.replication.state.CommittedStore;
-import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.wire.CatalogDigest;
+import io.oxbow.replication.wire.ResubmissionOffer;
+import io.oxbow.replication.wire.ResubmissionRequest;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.site.SiteSettings;
-import io.oxbow.site.log.AbandonedEntries;
 import io.oxbow.site.log.CommitLog;
-import io.oxbow.site.log.HistoryRelease;
-import io.oxbow.site.log.KnownRestoresFile;
 import io.oxbow.site.log.LogDirectories;
 import io.oxbow.site.log.LogTruncator;
-import io.oxbow.site.log.RetainedCopy;
+import io.oxbow.site.log.OpenStampProgress;
 import io.oxbow.site.log.RetainedWrites;
 import io.oxbow.site.log.TailStart;
 import io.oxbow.storage.DamagedDataException;
@@ -27,9 +32,10 @@ import io.oxbow.storage.SegmentLog;
 import io.oxbow.storage.SegmentLogOptions;
 import io.oxbow.storage.StoreOptions;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /** A site node's files, and the upkeep that bounds their size. Owned by the main loop. */
 public final class SiteStorage implements AutoCloseable {
@@ -37,6 +43,17 @@ public final class SiteStorage implements AutoCloseable {
 
   private static final String DISCARDED_VECTOR_FILE = "/discarded-vector";
   private static final int DISCARDED_VECTOR_FORMAT_VERSION = 1;
+
+  /** A spool that a crash has left, and what only the recovery of release 0.6.0 read. */
+  private static final List<String> UNUSED_FILES =
+      List.of(
+          ResubmissionSpool.STORE_NAME,
+          "abandoned-vector",
+          "known-restores",
+          "retained-copy",
+          "single-disk-range",
+          "upload-horizon");
+
   private static final long MAX_SEGMENT_BYTES = 8 << 20;
   private static final long MIN_SEGMENT_BYTES = 4 << 10;
   private static final int SWEEP_KEYS_PER_CALL = 2000;
@@ -51,11 +68,15 @@ public final class SiteStorage implements AutoCloseable {
   private final SegmentLog tailSegments;
   private final SegmentLog commitSegments;
   private final RetainedWrites retainedWrites;
-  private final KnownRestoresFile knownRestores;
+
   private final AtomicBoolean maintaining = new AtomicBoolean();
-  private volatile AbandonedEntries abandonedEntries;
+  private volatile OpenStampProgress openStampProgress;
+
+  /** Owned by the store's loop. */
+  private volatile @Nullable ResubmissionSpool spool;
+
   private volatile long freeBytes;
-  private VersionVector discardedVector;
+  private volatile VersionVector discardedVector;
   private long maintenanceCount;
 
   public SiteStorage(Disk disk, SiteSettings settings) {
@@ -86,8 +107,8 @@ public final class SiteStorage implements AutoCloseable {
       throw e;
     }
     retainedWrites = new RetainedWrites(disk);
-    abandonedEntries = AbandonedEntries.load(disk, discardedVector);
-    knownRestores = new KnownRestoresFile(disk);
+    openStampProgress = OpenStampProgress.read(disk);
+    UNUSED_FILES.forEach(disk::delete);
     freeBytes = disk.getFreeBytes();
   }
 
@@ -95,48 +116,82 @@ public final class SiteStorage implements AutoCloseable {
     return retainedWrites;
   }
 
-  /** Returns the entries that an admin gave up. Any thread may call it; it blocks on the disk. */
-  public AbandonedEntries readAbandonedEntries() {
-    AbandonedEntries stored = abandonedEntries;
-    if (stored.isFinal()) {
-      return stored;
-    }
+  /** Returns whether this disk may hold an entry that {@code prefix} covers, but has not run. */
+  public boolean hasUnsubmittedOpenStamps(CommittedPrefix prefix) {
+    Restores restores = prefix.getCatalog().getRestores();
+    Effect open =
+        restores.findLatest() == null
+            ? null
+            : prefix.getState().get(OpenStamps.createKey(prefix.getSetRecords().getReplicaSet()));
+    return open != null
+        && (open.version() > openStampProgress.searchedCsn()
+            || !restores.containsCsn(openStampProgress.executedCsn()));
+  }
+
+  /** Blocks on the disk. */
+  public void setOpenStampProgress(OpenStampProgress progress) {
+    progress.write(disk);
+    openStampProgress = progress;
+  }
+
+  /** Blocks on the disk. */
+  public void recordOpenStampSearch(long searchedCsn, long executedCsn) {
+    setOpenStampProgress(
+        new OpenStampProgress(searchedCsn, executedCsn, openStampProgress.submittedVector()));
+  }
+
+  OpenStampProgress getOpenStampProgress() {
+    return openStampProgress;
+  }
+
+  /** Returns the part of an offer that the store has. Any thread may call it; it blocks. */
+  public ResubmissionOffer.Builder readOffer() {
     try (CommittedPrefix prefix = CommittedPrefix.load(store.openView())) {
-      return stored.excludeKeptEntries(prefix.getSetReader(), prefix.getCatalog().getRestores());
+      ResubmissionOffer.Builder offer =
+          ResubmissionOffer.newBuilder()
+              .setCommittedVector(
+                  ResubmissionCodec.encodeVector(prefix.getSetReader().readCommittedVector()));
+      RestoreRecord latest = prefix.getCatalog().getRestores().findLatest();
+      offer.setGenerationHistoryId(latest == null ? 0 : latest.historyId());
+      for (Effect record :
+          prefix
+              .getState()
+              .scan(RecordKey.of(Catalog.SYSTEM_PARTITION, ""), null, Integer.MAX_VALUE)) {
+        String name = record.key().getKey();
+        LostCatalogChanges.computeDigest(name, record.getLiveValue())
+            .ifPresent(
+                digest ->
+                    offer.addCatalogDigests(
+                        CatalogDigest.newBuilder()
+                            .setKey(name)
+                            .setCsn(record.version())
+                            .setDigest(digest)));
+      }
+      return offer;
     }
   }
 
-  /** Any thread may call it; it blocks on the disk. */
-  public KnownRestores readKnownRestores() {
-    StateView view = store.openView();
-    if (Histories.getGeneration(view.getPosition().getCsn()) == 0) {
-      view.close();
-      return knownRestores.getRestores();
-    }
-    try (CommittedPrefix prefix = CommittedPrefix.load(view)) {
-      return knownRestores
-          .getRestores()
-          .mergeRestores(
-              KnownRestores.readState(prefix.getSetReader(), prefix.getCatalog().getRestores()));
-    }
+  /** Replaces the spool. Only the store's loop may call this and the next two methods. */
+  public void openSpool(ResubmissionRequest request) {
+    deleteSpool();
+    spool = new ResubmissionSpool(disk, this, request);
   }
 
-  /** Any thread may call it; it blocks on the disk. */
-  public void addKnownRestores(KnownRestores added) {
-    knownRestores.addRestores(added);
+  public ResubmissionSpool getSpool() {
+    return Objects.requireNonNull(spool);
   }
 
-  /** Durably adds the entries that a peer knows to be given up. */
-  public void addAbandonedEntries(AbandonedEntries added) {
-    AbandonedEntries merged = abandonedEntries.mergeEntries(added);
-    if (!Arrays.equals(merged.encode(), abandonedEntries.encode())) {
-      storeAbandonedEntries(merged);
+  public void deleteSpool() {
+    ResubmissionSpool deleted = spool;
+    spool = null;
+    if (deleted != null) {
+      deleted.delete();
     }
   }
 
-  private void storeAbandonedEntries(AbandonedEntries entries) {
-    entries.write(disk);
-    abandonedEntries = entries;
+  /** The spool may use half of the reserve, since the node cannot follow without it. */
+  public boolean hasSpaceForSpool() {
+    return freeBytes >= settings.siteDiskReserveBytes() / 2;
   }
 
   public CommittedStore getStore() {
@@ -158,34 +213,21 @@ public final class SiteStorage implements AutoCloseable {
     return stored == null ? VersionVector.EMPTY : Vectors.readVector(new ByteReader(stored));
   }
 
-  /** Returns the vector of the entries that committed in a history which this node has left. */
+  /**
+   * Returns the vector of the entries that committed in a history which this node has left without
+   * a resubmission.
+   */
   public VersionVector getDiscardedVector() {
     return discardedVector;
   }
 
   /**
    * Durably marks the entries of {@code committed} as no longer tentative. Call it before a
-   * snapshot of another history is installed: that lowers the committed vector, and a restart would
-   * upload the committed entries that the tentative log has not truncated yet.
+   * snapshot of an unrelated history is installed: that lowers the committed vector, and a restart
+   * would upload the committed entries that the tentative log has not truncated yet.
    */
   public void discardEntries(VersionVector committed) {
-    if (store.getPosition().getHistoryId() == 0) {
-      return;
-    }
-    addKnownRestores(readKnownRestores());
-    HistoryRelease release = HistoryRelease.read(disk);
-    if (!release.followsReport()) {
-      // A peer may have given up entries that are tentative here. In the live segment, every later
-      // recovery would take them for commits whose verdicts have expired.
-      tailSegments.sealRecords();
-    }
-    // The history's recovered writes are not in its committed vector.
-    storeAbandonedEntries(
-        readAbandonedEntries()
-            .addLeftHistory(
-                store.getPosition(),
-                committed.merge(discardedVector).merge(RetainedCopy.read(disk).discardedVector()),
-                release));
+
     if (!discardedVector.dominates(committed)) {
       discardedVector = discardedVector.merge(committed);
       ByteWriter output = new ByteWriter(64);
@@ -240,7 +282,10 @@ public final class SiteStorage implements AutoCloseable {
             commitLog.getPosition().getHistoryId(),
             Math.min(replica.getCsn(), commitLog.getDurableCsn()));
     commitLog.truncateThrough(Math.min(expiredCsn, durableCsn), truncator);
-    replica.getTail().truncate(truncator);
+    if (!hasUnsubmittedOpenStamps(replica.getPrefix())) {
+      // The quota of retained writes must not drop an entry that has yet to run.
+      replica.getTail().truncate(truncator);
+    }
     storeLoop.execute(
         () -> {
           if (flushNeeded) {
@@ -270,6 +315,10 @@ public final class SiteStorage implements AutoCloseable {
 
   @Override
   public void close() {
+    ResubmissionSpool open = spool;
+    if (open != null) {
+      open.close();
+    }
     tailSegments.close();
     commitSegments.close();
     store.close();

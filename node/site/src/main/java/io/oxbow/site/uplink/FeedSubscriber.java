@@ -264,6 +264,7 @@ final class FeedSubscriber implements MessageLink.Handler {
                 GenerationReport.newBuilder()
                     .setRecorded(
                         generations.recordClaim(claim, replica.getCommitLog().getPosition()))
+                    .setPosition(replica.getCommitLog().getPosition())
                     .setReplicaSetNodeCount(membership.getPeers().size() + 1)));
   }
 

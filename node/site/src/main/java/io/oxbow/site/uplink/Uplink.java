@@ -4,6 +4,7 @@ import io.oxbow.engine.FeatureVersion;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.SiteNodeState;
 import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Release;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.SiteSettings;
@@ -16,11 +17,11 @@ import io.oxbow.site.peer.SlowLinkDetector;
 import io.oxbow.site.peer.SnapshotHandoff;
 import io.oxbow.site.replica.DiskWatchdog;
 import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.SiteStorage;
 import io.oxbow.site.trace.SiteTracer;
 import io.oxbow.storage.Disk;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,10 +64,9 @@ public final class Uplink {
   private final Uploader uploader;
   private final SlowLinkDetector slowUploadDetector;
   private final LeaderWatch leaderWatch;
-  private final BooleanSupplier awaitsPeerWrites;
-  private final UploadHorizon horizon;
+
   private final SiteTracer tracer;
-  private final RecoveryReporter reporter;
+  private final Resubmitter resubmitter;
   private long vacantMillis;
   private long claimedMillis;
   private long millisSinceReport;
@@ -79,7 +79,8 @@ public final class Uplink {
       SnapshotHandoff handoff,
       DiskWatchdog watchdog,
       SiteTracer tracer,
-      BooleanSupplier awaitsPeerWrites) {}
+      SiteStorage storage,
+      EventLoop storeLoop) {}
 
   public Uplink(
       Environment environment,
@@ -98,8 +99,7 @@ public final class Uplink {
     this.tracer = parts.tracer();
     diagnosis = new UplinkDiagnosis(identity.commitNodeNames(), this::describeAttempt);
     feed = new FeedSubscriber(environment, disk, identity, parts, diagnosis, onEvent);
-    awaitsPeerWrites = parts.awaitsPeerWrites();
-    horizon = new UploadHorizon(environment, disk, replica.getTail(), onEvent);
+
     uploader =
         new Uploader(
             environment,
@@ -110,10 +110,9 @@ public final class Uplink {
                 environment.getClock(),
                 this::listNodeStates,
                 settings.siteBlockBytes()),
-            horizon::allowsUploads,
             onEvent);
     slowUploadDetector = new SlowLinkDetector(environment.getMetrics());
-    reporter = new RecoveryReporter(environment, identity, parts, horizon);
+    resubmitter = new Resubmitter(environment, identity, parts);
     leaderWatch =
         new LeaderWatch(environment, identity, feed.getConnection(), uploader.getConnection());
   }
@@ -203,10 +202,7 @@ public final class Uplink {
     feed.handleTick(elapsedMillis);
     slowUploadDetector.handleTick(uploader.getConnection(), elapsedMillis);
     leaderWatch.setEnabled(feed.isConnected() || uploader.isConnected());
-    horizon.handleTick(
-        elapsedMillis,
-        uploader.isConnected() || membership.getPeers().stream().anyMatch(PeerState::hasUplink));
-    reporter.handleTick();
+    resubmitter.handleTick();
     uploader.measureDelay(feed.getConnection().getOpenLink());
     tracer.setUploadDelayMillis(getSiteUploadDelayMillis());
     diagnosis.handleTick(elapsedMillis, isSiteConnected());
@@ -234,10 +230,7 @@ public final class Uplink {
     boolean enabled = !membership.isRetired() && shouldConnect();
     feed.setEnabled(enabled);
     uploader.setEnabled(enabled && replica.hasState() && !isChangingHistory());
-    // A lost disk may have uploaded any write that the peers hold.
-    if (uploader.isConnected() || awaitsPeerWrites.getAsBoolean()) {
-      horizon.markUploading();
-    }
+
     if (!isClaimContestable()) {
       feed.sendRequests();
       uploader.sendNextBlock();

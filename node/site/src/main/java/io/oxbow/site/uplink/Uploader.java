@@ -14,7 +14,6 @@ import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.peer.ReconnectingLink;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +33,7 @@ public final class Uploader implements MessageLink.Handler {
   private final Environment environment;
   private final UploadSource source;
   private final ReconnectingLink connection;
-  private final BooleanSupplier isSendingAllowed;
+
   private final Runnable onEvent;
   private final Metrics.Counter uploadedWrites;
   private final Metrics.Counter uploadedBytes;
@@ -52,14 +51,11 @@ public final class Uploader implements MessageLink.Handler {
   private boolean paused;
 
   public Uploader(
-      Environment environment,
-      SiteIdentity identity,
-      UploadSource source,
-      BooleanSupplier isSendingAllowed,
-      Runnable onEvent) {
+      Environment environment, SiteIdentity identity, UploadSource source, Runnable onEvent) {
+
     this.environment = environment;
     this.source = source;
-    this.isSendingAllowed = isSendingAllowed;
+
     this.onEvent = onEvent;
     connection =
         new ReconnectingLink(
@@ -101,7 +97,6 @@ public final class Uploader implements MessageLink.Handler {
     if (paused
         || link == null
         || !credited
-        || !isSendingAllowed.getAsBoolean()
         || sentBytes >= limitBytes
         || !source.hasUnsentWrites()) {
       return;

@@ -66,7 +66,6 @@ public final class EventCodec {
   private static final int RESTORE = 40;
   private static final int LISTED_WRITE = 41;
   private static final int LATE_WRITE = 44;
-  private static final int ABANDONED_WRITE = 45;
   private static final List<RecordedOutcome> OUTCOMES =
       List.of(
           RecordedOutcome.APPLIED,
@@ -186,12 +185,9 @@ public final class EventCodec {
         writeFlag(output, resend.hasObservations());
         writeFlag(output, resend.followsConflict());
       }
-      case HistoryEvent.LateWrite write -> {
-        writeHeader(output, LATE_WRITE, write.session(), write.sequence());
-        output.writeVarint(write.reportCsn());
-      }
-      case HistoryEvent.AbandonedWrite write ->
-          writeHeader(output, ABANDONED_WRITE, write.session(), write.sequence());
+      case HistoryEvent.LateWrite write ->
+          writeHeader(output, LATE_WRITE, write.session(), write.sequence());
+
       case HistoryEvent.ListedWrite write ->
           writeHeader(output, LISTED_WRITE, write.session(), write.sequence());
       case FinalStatus status -> {
@@ -220,8 +216,8 @@ public final class EventCodec {
       case REQUIREMENT ->
           new Requirement(name, input.readVarint(), input.readString(), input.readVarint());
       case RESTORE -> new HistoryEvent.Restore(input.readVarint(), input.readVarint());
-      case LATE_WRITE -> new HistoryEvent.LateWrite(name, input.readVarint(), input.readVarint());
-      case ABANDONED_WRITE -> new HistoryEvent.AbandonedWrite(name, input.readVarint());
+      case LATE_WRITE -> new HistoryEvent.LateWrite(name, input.readVarint());
+
       case RESEND ->
           new HistoryEvent.Resend(name, input.readVarint(), readFlag(input), readFlag(input));
       case LISTED_WRITE -> new HistoryEvent.ListedWrite(name, input.readVarint());

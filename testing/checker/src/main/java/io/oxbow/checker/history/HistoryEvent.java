@@ -198,18 +198,10 @@ public sealed interface HistoryEvent {
   /** The final history stems from a restore, which lost the CSNs between these two. */
   record Restore(long forkCsn, long startCsn) implements HistoryEvent {}
 
-  /**
-   * The operator told a recovery not to wait for missing nodes, and this write is listed as having
-   * run after a later one of its session.
-   *
-   * @param reportCsn the CSN of the last node report that arrived before the write ran
-   */
-  record LateWrite(String session, long sequence, long reportCsn) implements HistoryEvent {}
+  /** After a gap, this write is listed as having run after a later one of its session. */
+  record LateWrite(String session, long sequence) implements HistoryEvent {}
 
-  /** The operator authorized a history that lacks this write's verdict, without a recovery. */
-  record AbandonedWrite(String session, long sequence) implements HistoryEvent {}
-
-  /** The report of a recovery lists this write's verdict as changed or unknown. */
+  /** The report of a gap lists this write's verdict as changed or unknown. */
   record ListedWrite(String session, long sequence) implements HistoryEvent {}
 
   /** Which records a read claims to list. */

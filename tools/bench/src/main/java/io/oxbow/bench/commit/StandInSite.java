@@ -72,7 +72,7 @@ final class StandInSite implements MessageLink.Handler, SnapshotReceiver.Listene
     SetRecords records = new SetRecords(identity.siteName());
     originKey = records.createOriginKey(originId);
     setPartition = records.getPartition();
-    uploader = new Uploader(environment, identity, tail, () -> true, this::sendNextBlock);
+    uploader = new Uploader(environment, identity, tail, this::sendNextBlock);
     feed =
         new ReconnectingLink(
             environment,

@@ -46,10 +46,17 @@ final class ClusterFaultInjector {
   private final String site;
   private final SplittableRandom random;
   private final ProgressProbe probe;
+  private final GroupRestores restores;
 
   ClusterFaultInjector(
-      LocalRun run, LoadPlan load, String site, SplittableRandom random, ProgressProbe probe) {
+      LocalRun run,
+      LoadPlan load,
+      String site,
+      SplittableRandom random,
+      ProgressProbe probe,
+      GroupRestores restores) {
     this.probe = probe;
+    this.restores = restores;
     this.run = run;
     this.cluster = run.getCluster();
     this.driver = run.getDriver();
@@ -72,8 +79,22 @@ final class ClusterFaultInjector {
         Collections.shuffle(remaining, random);
       }
       applied.add(remaining.getLast());
-      applyFault(remaining.removeLast());
+      Fault fault = remaining.removeLast();
+      if (site.equals(ClusterNames.WITNESSES)) {
+        restores.runBetweenRestores(() -> applyFault(fault));
+      } else {
+        applyFault(fault);
+      }
     }
+  }
+
+  /** Applies {@code fault} {@code count} times, however long that takes, and returns those. */
+  List<Fault> repeatFault(Fault fault, int count) {
+    for (int index = 0; index < count; index++) {
+      sleepRandomly(2, 5);
+      applyFault(fault);
+    }
+    return Collections.nCopies(count, fault);
   }
 
   private void applyFault(Fault fault) {
@@ -87,7 +108,10 @@ final class ClusterFaultInjector {
     ProgressLog.printMessage(
         fault.name().toLowerCase(Locale.ROOT) + " " + fault.describeTarget(site, pair));
     boolean stopsGroup =
-        isCommitGroup() && (fault == Fault.KILL_TWO_NODES || fault == Fault.KILL_ALL_NODES);
+        isCommitGroup()
+            && (fault == Fault.KILL_TWO_NODES
+                || fault == Fault.KILL_ALL_NODES
+                || fault == Fault.RESTORE_GROUP);
     if (stopsGroup) {
       probe.setGroupAvailable(false);
     }
@@ -111,6 +135,7 @@ final class ClusterFaultInjector {
       case KILL_NODE -> holdFault(List.of(node), cluster::kill, cluster::restart, 6);
       case KILL_TWO_NODES -> holdFault(pair, cluster::kill, cluster::restart, 8);
       case KILL_ALL_NODES -> killAllNodes();
+      case RESTORE_GROUP -> restores.restoreGroup();
       case WIPE_NODE -> {
         recordFault(new DiskLoss(site));
         cluster.wipe(node);

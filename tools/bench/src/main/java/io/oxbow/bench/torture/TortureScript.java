@@ -35,8 +35,11 @@ import java.util.function.Supplier;
  * they interleave.
  *
  * <p>The last site has no faults, and must keep getting verdicts. The two before it are peer sites.
+ *
+ * @param restoreCount if not 0, the commit group's only faults are this many restores
  */
-public record TortureScript(LoadPlan load, Duration duration) implements LocalRun.Script {
+public record TortureScript(LoadPlan load, Duration duration, int restoreCount)
+    implements LocalRun.Script {
   private static final double ROAMING_WRITES_PER_SECOND = 30;
 
   public TortureScript {
@@ -69,6 +72,9 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
 
   @Override
   public void runScript(LocalRun run) {
+    if (restoreCount > 0 && !run.getCluster().hasWitnesses()) {
+      throw new LoadException("--restores is " + restoreCount + ", but needs witnesses");
+    }
     LoadDriver driver = run.getDriver();
     WorkloadShape shape = load.shape();
     for (int index : run.getSiteIndexes()) {
@@ -131,18 +137,27 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
     ClientFaults clients =
         new ClientFaults(
             run.getCluster(), List.copyOf(sites), new SplittableRandom(load.shape().seed()));
-    sites.add(ClusterNames.HEADQUARTERS);
+    GroupRestores restores =
+        new GroupRestores(run.getCluster(), sites, new SplittableRandom(load.shape().seed() + 1));
     List<Supplier<List<Fault>>> tasks = new ArrayList<>();
     for (String site : sites) {
       ClusterFaultInjector nodeInjector =
-          new ClusterFaultInjector(run, load, site, random.split(), probe);
+          new ClusterFaultInjector(run, load, site, random.split(), probe, restores);
       tasks.add(() -> nodeInjector.injectFaults(Fault.NODE_FAULTS, endMicros));
-      if (!site.equals(ClusterNames.HEADQUARTERS)) {
-        ClusterFaultInjector uplinkInjector =
-            new ClusterFaultInjector(run, load, site, random.split(), probe);
-        tasks.add(() -> uplinkInjector.injectFaults(Fault.UPLINK_FAULTS, endMicros));
-      }
+      ClusterFaultInjector uplinkInjector =
+          new ClusterFaultInjector(run, load, site, random.split(), probe, restores);
+      tasks.add(() -> uplinkInjector.injectFaults(Fault.UPLINK_FAULTS, endMicros));
     }
+    ClusterFaultInjector groupInjector =
+        new ClusterFaultInjector(
+            run, load, ClusterNames.HEADQUARTERS, random.split(), probe, restores);
+    List<Fault> groupFaults =
+        run.getCluster().hasWitnesses() ? Fault.WITNESSED_GROUP_FAULTS : Fault.NODE_FAULTS;
+    tasks.add(
+        () ->
+            restoreCount > 0
+                ? groupInjector.repeatFault(Fault.RESTORE_GROUP, restoreCount)
+                : groupInjector.injectFaults(groupFaults, endMicros));
     tasks.add(
         () -> {
           probe.sendProbes(endMicros);
@@ -163,7 +178,8 @@ public record TortureScript(LoadPlan load, Duration duration) implements LocalRu
         });
     if (run.getCluster().hasWitnesses()) {
       ClusterFaultInjector witnessInjector =
-          new ClusterFaultInjector(run, load, ClusterNames.WITNESSES, random.split(), probe);
+          new ClusterFaultInjector(
+              run, load, ClusterNames.WITNESSES, random.split(), probe, restores);
       tasks.add(() -> witnessInjector.injectFaults(Fault.WITNESS_FAULTS, endMicros));
     }
     tasks.add(

@@ -46,7 +46,7 @@ final class ApplyTopologyCommand implements Runnable {
     Catalog catalog = admin.readCatalog(View.LATEST);
     byte[] arguments = Values.fromJava(CatalogAdmin.describeTopology(topology));
     checkApplicable(catalog, arguments);
-    RemovedNodes.checkReceiversAreKnown(catalog, topology);
+
     List<TopologyChange> changes = TopologyPlan.planTopology(catalog, arguments).getChanges();
     long revision = catalog.getTopologyRevision();
     if (!dryRun) {

@@ -55,6 +55,14 @@ final class GroupCommands {
       return nodeName;
     }
 
+    Path getTopologyFile() {
+      return topologyFile;
+    }
+
+    NodeDirectory getNodeDirectory() {
+      return new NodeDirectory(machineDirectory, nodeName);
+    }
+
     Topology readTopology() {
       Topology topology = Topology.read(topologyFile);
       if (!topology.getNode(nodeName).isCommitNode()) {
@@ -64,7 +72,7 @@ final class GroupCommands {
     }
 
     Path getDataDirectory() {
-      return new NodeDirectory(machineDirectory, nodeName).getDataDirectory();
+      return getNodeDirectory().getDataDirectory();
     }
 
     Path getEmptyDataDirectory(String adviceIfNotEmpty) throws IOException {

@@ -54,7 +54,10 @@ final class LocalOptions {
 
   /** Returns the setup, in which {@code --set} overrides {@code defaultSettings}. */
   LocalSetup createSetup(Map<String, String> defaultSettings) {
-    Map<String, String> merged = new LinkedHashMap<>(defaultSettings);
+    Map<String, String> merged = new LinkedHashMap<>();
+    // A backup's copying would count in the figures.
+    merged.put("backup.interval_millis", "0");
+    merged.putAll(defaultSettings);
     merged.putAll(settings);
     return new LocalSetup(
         directory,

@@ -31,7 +31,9 @@ public final class TortureCommand extends LocalBenchmarkCommand {
           "replay.checkpoint_writes",
           "64",
           "pipeline.durable_millis",
-          "1000");
+          "1000",
+          "backup.interval_millis",
+          "15000");
 
   @Option(names = "--sites", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int siteCount = 5;
@@ -41,6 +43,12 @@ public final class TortureCommand extends LocalBenchmarkCommand {
       paramLabel = "DURATION",
       description = "Of the faults. Default: 3m.")
   Duration duration = Duration.ofMinutes(3);
+
+  @Option(
+      names = "--restores",
+      paramLabel = "N",
+      description = "Destroys and restores the commit group N times, in place of its other faults.")
+  int restoreCount;
 
   @Mixin WorkloadOptions workloadOptions = new WorkloadOptions();
 
@@ -57,6 +65,6 @@ public final class TortureCommand extends LocalBenchmarkCommand {
   @Override
   BenchmarkReport createReport() throws IOException {
     LoadPlan load = loadOptions.createPlan(siteCount, workloadOptions);
-    return runScript(load, new TortureScript(load, duration));
+    return runScript(load, new TortureScript(load, duration, restoreCount));
   }
 }

@@ -1,0 +1,249 @@
+package io.oxbow.commit;
+
+import io.oxbow.commit.BackupDirectory.StoredBackup;
+import io.oxbow.commit.execution.ExecutionPipeline;
+import io.oxbow.commit.settings.BackupSettings;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.consensus.ReplicatedLog;
+import io.oxbow.engine.Histories;
+import io.oxbow.engine.Restores;
+import io.oxbow.runtime.Clock;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.Metrics;
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.UnusableDirectoryException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has the leader keep the {@link BackupDirectory} current, and tells the log behind which entry the
+ * witnesses may truncate. The directory is the only state, so a new leader continues. No commit
+ * waits for it: while it fails or hangs, the backup becomes overdue.
+ *
+ * <p>Owned by the main loop. One step at a time runs on a loop of its own.
+ */
+final class BackupSchedule {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupSchedule.class);
+  private static final String CHECKPOINT_DIRECTORY = "oxbow.checkpoint.scheduled";
+  private static final long POLL_MILLIS = 1000;
+
+  /** Also the least time between two backups that the witnesses ask for. */
+  private static final long RETRY_DELAY_MILLIS = 30_000;
+
+  /** What the schedule works with. */
+  record Components(
+      Disk disk,
+      CommitState state,
+      ExecutionPipeline pipeline,
+      ReplicatedLog log,
+      BooleanSupplier isReadyLeader) {}
+
+  private final Environment environment;
+  private final Clock clock;
+  private final EventLoop loop;
+  private final EventLoop backupLoop;
+  private final BackupSettings settings;
+  private final Components components;
+  private final Metrics.Counter failures;
+  private boolean isStepRunning;
+  private long nextAttemptMillis = Long.MIN_VALUE;
+
+  /** The wall clock when this member's schedule began, or 0 while it does not run. */
+  private long activeSinceMillis;
+
+  private @Nullable StoredBackup newest;
+  private @Nullable String lastError;
+
+  BackupSchedule(Environment environment, BackupSettings settings, Components components) {
+    this.environment = environment;
+    this.clock = environment.getClock();
+    this.loop = environment.getMainLoop();
+    this.backupLoop = environment.createLoop("commit-backup-schedule");
+    this.settings = settings;
+    this.components = components;
+    components.disk().delete(CHECKPOINT_DIRECTORY);
+    Metrics metrics = environment.getMetrics();
+    failures = metrics.getCounter("commit_backup_failures", "Failed steps of the backup schedule");
+    metrics.registerGauge(
+        "commit_backup_age_seconds",
+        "At the leader, the age of the newest verified backup",
+        () -> getAgeMillis() / 1e3);
+    metrics.registerGauge(
+        "commit_backup_failing",
+        "1 at the leader if its last scheduled backup failed",
+        () -> lastError == null ? 0 : 1);
+    metrics.registerGauge(
+        "commit_backup_overdue",
+        "1 at the leader if no backup was verified within twice backup.interval_millis",
+        () -> isOverdue() ? 1 : 0);
+  }
+
+  void scheduleTick(Supplier<@Nullable Path> directory) {
+    loop.schedule(
+        POLL_MILLIS,
+        () -> {
+          scheduleTick(directory);
+          runTick(directory.get());
+        });
+  }
+
+  /** Adds the schedule's state to a status, if this member runs it. */
+  void describe(Map<String, Object> details) {
+    if (activeSinceMillis == 0) {
+      return;
+    }
+    Map<String, Object> backup = new LinkedHashMap<>();
+    if (newest != null) {
+      backup.put("path", newest.path().toString());
+      backup.put("csn", newest.csn());
+      backup.put("age_seconds", getAgeMillis() / 1000);
+    }
+    backup.put("overdue", isOverdue());
+    if (lastError != null) {
+      backup.put("error", lastError);
+    }
+    details.put("backup", backup);
+  }
+
+  private long getAgeMillis() {
+    return activeSinceMillis == 0
+        ? 0
+        : clock.getWallClockMillis() - (newest == null ? activeSinceMillis : newest.timeMillis());
+  }
+
+  private boolean isOverdue() {
+    return getAgeMillis() > 2 * settings.intervalMillis();
+  }
+
+  private void runTick(@Nullable Path directory) {
+    if (directory == null
+        || settings.intervalMillis() == 0
+        || !components.isReadyLeader().getAsBoolean()) {
+      activeSinceMillis = 0;
+      lastError = null;
+      return;
+    }
+    if (activeSinceMillis == 0) {
+      activeSinceMillis = clock.getWallClockMillis();
+    }
+    if (!isStepRunning) {
+      isStepRunning = true;
+      var _ =
+          CompletableFuture.supplyAsync(() -> listOwnBackups(directory), backupLoop)
+              .thenComposeAsync(backups -> continueStep(directory, backups), loop)
+              .whenCompleteAsync((_, failure) -> finishStep(failure), loop);
+    }
+  }
+
+  /** Leaves out other fleets' backups, and those of lost commits, which are never pruned. */
+  private List<StoredBackup> listOwnBackups(Path directory) {
+    Restores restores = components.state().getApplied().catalog().getRestores();
+    long historyId = components.log().getStatus().historyId();
+    return BackupDirectory.listBackups(directory).stream()
+        .filter(backup -> Histories.haveCommonAncestor(backup.historyId(), historyId))
+        .filter(backup -> restores.containsPosition(backup.historyId(), backup.csn()))
+        .toList();
+  }
+
+  private CompletableFuture<Void> continueStep(Path directory, List<StoredBackup> backups) {
+    // The witnesses' log need not lead from a backup across a gap.
+    Restores restores = components.state().getApplied().catalog().getRestores();
+    List<StoredBackup> restorable =
+        backups.stream().filter(backup -> restores.isExactSince(backup.csn())).toList();
+    newest = restorable.isEmpty() ? null : restorable.getLast();
+    if (newest != null) {
+      components.log().reportBackups(restorable.getFirst().index(), newest.index());
+    }
+    // A backup from a wrong clock's future must not suspend the schedule.
+    if (newest != null
+        && Math.abs(getAgeMillis()) < settings.intervalMillis()
+        && !components.log().getProtection().needsBackup()) {
+      lastError = null;
+    } else if (clock.getMonotonicMillis() >= nextAttemptMillis) {
+      return takeBackup(directory);
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private CompletableFuture<Void> takeBackup(Path directory) {
+    long timeMillis = clock.getWallClockMillis();
+    long historyId = components.log().getStatus().historyId();
+    return CompletableFuture.runAsync(() -> prepareDirectory(directory), backupLoop)
+        .thenCompose(_ -> components.pipeline().createCheckpoint(CHECKPOINT_DIRECTORY))
+        .thenAcceptAsync(
+            position ->
+                storeBackup(
+                    directory,
+                    new StoredBackup(
+                        BackupDirectory.createPath(directory, position.csn(), timeMillis),
+                        historyId,
+                        position.csn(),
+                        position.index(),
+                        timeMillis)),
+            backupLoop)
+        .whenCompleteAsync(
+            (_, _) ->
+                nextAttemptMillis =
+                    clock.getMonotonicMillis()
+                        + Math.min(RETRY_DELAY_MILLIS, settings.intervalMillis()),
+            loop);
+  }
+
+  private void prepareDirectory(Path directory) {
+    CommitState state = components.state();
+    long stateBytes =
+        state.useStore(
+            store -> store.getKeyValueStore().getSizeBytes() + state.getWriteLog().getSizeBytes());
+    try {
+      BackupDirectory.deleteIncompleteBackups(directory);
+      BackupDirectory.checkFreeSpace(directory, stateBytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void storeBackup(Path directory, StoredBackup backup) {
+    try {
+      BackupDirectory.addBackup(components.disk(), CHECKPOINT_DIRECTORY, backup);
+      LOG.info("wrote and verified the backup {}", backup.path());
+      List<StoredBackup> backups = listOwnBackups(directory);
+      for (int index = 0; index < backups.size() - settings.retainedCount(); index++) {
+        BackupDirectory.deleteBackup(backups.get(index));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      components.disk().delete(CHECKPOINT_DIRECTORY);
+    }
+  }
+
+  /** An I/O error may be the directory's, so only damage to the member's own data stops it. */
+  private void finishStep(@Nullable Throwable failure) {
+    isStepRunning = false;
+    if (failure == null) {
+      return;
+    }
+    Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+    if (!(cause instanceof UncheckedIOException || cause instanceof UnusableDirectoryException)) {
+      environment.stopNode(cause);
+      return;
+    }
+    failures.increment();
+    if (!Objects.equals(cause.getMessage(), lastError)) {
+      lastError = String.valueOf(cause.getMessage());
+      LOG.error("the scheduled backup failed: {}", lastError);
+    }
+  }
+}

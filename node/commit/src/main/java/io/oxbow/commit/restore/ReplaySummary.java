@@ -1,0 +1,8 @@
+package io.oxbow.commit.restore;
+
+/**
+ * What a restore or a drill has replayed from the witnesses.
+ *
+ * @param digestCount the verdict digests that it compared, all of which were equal
+ */
+public record ReplaySummary(long csnCount, long digestCount, long durationMillis) {}

@@ -1,0 +1,41 @@
+package io.oxbow.commit.restore;
+
+import io.oxbow.commit.PendingRestore;
+import java.util.List;
+
+/**
+ * The result of a {@link GroupRestore}.
+ *
+ * @param forkCsn the last commit that the new history keeps
+ * @param gapReasons why commits may be lost. With any, the sites wait for {@code confirm-gap}
+ * @param uncheckedSets the replica sets whose positions it could not compare
+ * @param isChecked whether the absence of a gap follows from the settings, or from the positions of
+ *     a majority of the replica sets
+ */
+public record RestoreReport(
+    long historyId,
+    long forkCsn,
+    ReplaySummary replay,
+    List<String> gapReasons,
+    List<String> uncheckedSets,
+    boolean isChecked) {
+  /** Returns the report of a restore that had no two witnesses, for {@code reason}. */
+  public static RestoreReport createUnwitnessed(
+      PendingRestore restore, ReplaySummary replay, String reason) {
+    return new RestoreReport(
+        restore.historyId(),
+        restore.forkCsn(),
+        replay,
+        List.of(reason),
+        List.of(),
+        /* isChecked= */ false);
+  }
+
+  public boolean hasGap() {
+    return !gapReasons.isEmpty();
+  }
+
+  public boolean isExact() {
+    return isChecked && !hasGap();
+  }
+}

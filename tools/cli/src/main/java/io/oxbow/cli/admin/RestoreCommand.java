@@ -1,0 +1,186 @@
+package io.oxbow.cli.admin;
+
+import io.oxbow.cli.CommandException;
+import io.oxbow.cli.Output;
+import io.oxbow.commit.Backups;
+import io.oxbow.commit.PendingRestore;
+import io.oxbow.commit.archive.ArchiveReplay;
+import io.oxbow.commit.restore.GroupRestore;
+import io.oxbow.commit.restore.ReplaySummary;
+import io.oxbow.commit.restore.RestoreReport;
+import io.oxbow.engine.Histories;
+import io.oxbow.fleet.GroupFounder;
+import io.oxbow.fleet.NodeDirectory;
+import io.oxbow.server.RestoreTasks;
+import io.oxbow.server.config.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code oxbow admin restore}. */
+@Command(
+    name = "restore",
+    description = "Rebuilds a lost commit group on one member, from a backup and the witnesses.")
+final class RestoreCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "BACKUP", description = "A scheduled backup, or one of `admin backup`.")
+  private Path backupDirectory;
+
+  @Option(
+      names = "--accept-gap",
+      description = "Restores even without two witnesses, although commits may then be lost.")
+  private boolean acceptsGap;
+
+  @Option(
+      names = "--archive",
+      paramLabel = "DIR",
+      description = "Takes the commits that the witnesses lack from write_log.archive_directory.")
+  private @Nullable Path archiveDirectory;
+
+  @Option(
+      names = "--archive-end",
+      paramLabel = "CSN",
+      description = "The last commit to take from an archive that is damaged after it.")
+  private long archiveEndCsn;
+
+  @Option(
+      names = "--generation",
+      paramLabel = "N",
+      description =
+          "Lets --accept-gap start without a majority of the sites. N must exceed every earlier restore's generation, or CSNs repeat.")
+  private int generation;
+
+  @Option(
+      names = "--wait-seconds",
+      paramLabel = "N",
+      description = "How long to wait for the positions of most sites. Default: ${DEFAULT-VALUE}.")
+  private int siteWaitSeconds = 15;
+
+  @Mixin private GroupCommands.Founder founder;
+  @Mixin private MemberIdentity identity;
+  @Mixin private Output output;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    checkOptions();
+    Topology topology = founder.readTopology();
+    if (topology.listWitnesses().isEmpty() && !acceptsGap) {
+      throw new CommandException(
+          "the topology has no witnesses, so commits after the backup may be lost; to restore"
+              + " anyway, pass --accept-gap");
+    }
+    NodeDirectory node = founder.getNodeDirectory();
+    Path dataDirectory =
+        Backups.holdsIncompleteRestore(node.getDataDirectory())
+            ? node.getDataDirectory()
+            : founder.getEmptyDataDirectory("stop the node and move the directory away first");
+    MemberIdentity.redirectLog(output);
+    printReport(
+        topology.listWitnesses().isEmpty()
+            ? restoreWithoutWitnesses(topology, dataDirectory)
+            : RestoreTasks.restoreGroup(
+                identity.createConfiguration(founder.getTopologyFile(), node, dataDirectory),
+                new GroupRestore.Request(
+                    backupDirectory.toAbsolutePath(),
+                    createArchiveReplay(),
+                    acceptsGap,
+                    generation,
+                    siteWaitSeconds * 1000L)));
+    return ExitCode.OK;
+  }
+
+  private void checkOptions() {
+    checkDirectory(backupDirectory);
+    checkDirectory(archiveDirectory);
+    if (generation < 0 || generation > Histories.MAX_GENERATION) {
+      throw new CommandException(
+          "--generation is " + generation + ", expected 1 to " + Histories.MAX_GENERATION);
+    }
+    if (archiveEndCsn < 0 || (archiveEndCsn > 0 && archiveDirectory == null)) {
+      throw new CommandException("--archive-end needs --archive, and a CSN of at least 1");
+    }
+    if (siteWaitSeconds < 0) {
+      throw new CommandException("--wait-seconds is " + siteWaitSeconds + ", expected 0 or more");
+    }
+  }
+
+  private @Nullable ArchiveReplay createArchiveReplay() {
+    return archiveDirectory == null ? null : new ArchiveReplay(archiveDirectory, archiveEndCsn);
+  }
+
+  static void checkDirectory(@Nullable Path directory) {
+    if (directory != null && !Files.isDirectory(directory)) {
+      throw new CommandException(directory + " is not a directory");
+    }
+  }
+
+  private RestoreReport restoreWithoutWitnesses(Topology topology, Path dataDirectory)
+      throws IOException {
+    PendingRestore restore =
+        GroupFounder.restoreMember(
+            topology,
+            dataDirectory,
+            backupDirectory.toAbsolutePath(),
+            createArchiveReplay(),
+            generation);
+    return RestoreReport.createUnwitnessed(
+        restore, new ReplaySummary(0, 0, 0), "the fleet has no witnesses");
+  }
+
+  private void printReport(RestoreReport report) {
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("history_id", HexFormat.of().toHexDigits(report.historyId()));
+    fields.put("fork_csn", report.forkCsn());
+    fields.put("exact", report.isExact());
+    fields.put("gap", report.hasGap());
+    fields.put("gap_reasons", report.gapReasons());
+    fields.put("unchecked_replica_sets", report.uncheckedSets());
+    output.printResult(
+        String.join(
+            "\n",
+            "Restored %s to CSN %d. %s"
+                .formatted(
+                    founder.getNodeName(),
+                    report.forkCsn(),
+                    describeReplay(report.replay(), fields)),
+            describeOutcome(report),
+            "Start it, and the other commit nodes with empty data directories."
+                + (report.hasGap()
+                    ? " Then read `oxbow admin gap-report`, repeat the lost catalog changes, and"
+                        + " run `oxbow admin confirm-gap`."
+                    : "")),
+        fields);
+  }
+
+  private static String describeOutcome(RestoreReport report) {
+    if (report.hasGap()) {
+      return "Later commits may be lost: " + String.join("; ", report.gapReasons()) + ".";
+    }
+    String outcome =
+        report.isExact()
+            ? "The restore is exact."
+            : "Too few sites answered to rule out commits that the group made without witnesses.";
+    return report.uncheckedSets().isEmpty()
+        ? outcome
+        : "%s The replica sets %s are checked when they connect."
+            .formatted(outcome, report.uncheckedSets());
+  }
+
+  /** Adds {@code replay} to {@code fields}, and returns it as a sentence. */
+  static String describeReplay(ReplaySummary replay, Map<String, Object> fields) {
+    fields.put("replayed_csns", replay.csnCount());
+    fields.put("replay_millis", replay.durationMillis());
+    fields.put("compared_digests", replay.digestCount());
+    return "The witnesses supplied %d CSNs, which took %d ms; %d verdict digests matched."
+        .formatted(replay.csnCount(), replay.durationMillis(), replay.digestCount());
+  }
+}

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.within;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.runtime.Channel;
+import io.oxbow.runtime.LinkProtocol;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.ScanRequest;
@@ -22,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A slow uplink is told from a dead one by its progress, not by how long a transfer takes. */
 final class SlowUplinkTest {
@@ -116,6 +121,33 @@ final class SlowUplinkTest {
     }
     assertThat(simulation.getCounterTotal("site_verdict_upload_nanos"))
         .isGreaterThan(simulation.getCounterTotal("site_verdict_commit_nanos"));
+  }
+
+  /** A member of release 0.6.0 would close the feed link on a report. */
+  @ParameterizedTest
+  @ValueSource(ints = {LinkProtocol.PREVIOUS, LinkProtocol.CURRENT})
+  void reportUsesTheFeedLinkOnlyWithTheCurrentProtocol(int protocolVersion) {
+    for (String member : SimulatedCluster.COMMIT_NODES) {
+      simulation.getNode(member).setProtocolVersion(protocolVersion);
+      NODES.forEach(node -> simulation.getNetwork().resetLinks(node, member));
+    }
+    simulation.runFor(2_000);
+    List<Envelope> messages = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .interceptMessages(
+            Channel.FEED,
+            (message, send) -> {
+              messages.add(TailMergeTest.parseEnvelope(message));
+              send.accept(message);
+            });
+    throttleUplink(64_000);
+
+    submitRecords(1, RECORDS_PER_WRITE, 3000);
+    simulation.runFor(4_500);
+
+    assertThat(messages.stream().anyMatch(Envelope::hasSiteReport))
+        .isEqualTo(protocolVersion == LinkProtocol.CURRENT);
   }
 
   @Test

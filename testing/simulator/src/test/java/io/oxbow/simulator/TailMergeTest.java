@@ -131,7 +131,7 @@ final class TailMergeTest extends SessionTestBase {
     assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_writes")).isOne();
   }
 
-  private static Envelope parseEnvelope(byte[] message) {
+  static Envelope parseEnvelope(byte[] message) {
     try {
       return Envelope.parseFrom(message);
     } catch (InvalidProtocolBufferException e) {

@@ -50,6 +50,9 @@ public final class LocalRun {
     /** Applies load and faults, and adds its figures. It must leave every node running. */
     void runScript(LocalRun run) throws IOException;
 
+    /** Runs once the history is complete, while the cluster is still up. */
+    default void runAfterAudit(LocalRun run) {}
+
     default ClusterOptions configureCluster(ClusterOptions options) {
       return options;
     }
@@ -168,6 +171,7 @@ public final class LocalRun {
       script.runScript(this);
       new FinalAudit(driver).completeHistory(getSiteIndexes(), refetchedCount);
       LoadFigures.putTotals(report, driver.collectMeasurements());
+      script.runAfterAudit(this);
     } finally {
       MeasurementFiles.writeTimeline(
           directory.resolve("timeline.csv"), driver.collectMeasurements(), timelineOriginMicros);

@@ -129,6 +129,14 @@ public record TortureScript(LoadPlan load, Duration duration, int restoreCount)
     report.putField("leader_changes", coverage.getLeaderChangeCount());
   }
 
+  @Override
+  public void runAfterAudit(LocalRun run) {
+    if (run.getCluster().hasWitnesses()) {
+      new GapCheck(run.getCluster(), new SplittableRandom(load.shape().seed()))
+          .runCheck(run.getReport());
+    }
+  }
+
   private Map<String, Long> injectFaults(LocalRun run, RevertChecks reverts) {
     SplittableRandom random = new SplittableRandom(~load.shape().seed());
     long endMicros = WallClock.getMicros() + duration.toMillis() * 1_000;

@@ -115,3 +115,6 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 | `ExpiryRightsTest`'s order of an unknown partition | It is imported with `allow_unknown_partition` | The rule rejects it otherwise |
 | The freight pack's `UpgradeTest` | It finalizes the upgrade before it registers the pack, and requires each registration to commit | The pack has program format 6 |
 | `check-dashboard.ts`, `check-exception-actions.ts` | A retry's result is expected in words, and a retry after a lost reply shows its outcome. The layout check opens the details | The page showed JSON, and a failure for a retry that had worked |
+| `ConfigurationTest.explainsBadFiles` | The refused topology format is 4, not 3 | Format 3 exists |
+| The system tests' clusters, the benchmarks and `torture` | They also run three witnesses, unless a test restores without them | That is the default |
+| The simulator's runs under faults | An admin also reverts writes, so every seed draws another run | A new mechanism |

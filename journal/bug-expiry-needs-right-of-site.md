@@ -7,7 +7,7 @@
   Its record lists the ones that the scheduling write lacked too, which stay denied. Only a program of format 5 has the option, so logged commands keep their effects, and no command version is needed.
 - **Rejected.** With the rights of headquarters, a site could import an order whose lines name any partition, and so add stock where it may not write.
   The CSN of the scheduling write would be shorter than a list, but a recovery repeats a removal at another CSN.
-- **What stays.** A partition that another replica set now owns is not written, since its owner is promised that nobody else changes its predictions. That expiry is listed as before.
+- **What stays.** A partition that another replica set now owns is not written, since its owner is promised that nobody else changes its predictions. That expiry is listed as before, which `ExpiryRightsTest.expiryDoesNotWriteAPartitionThatAnotherSiteNowOwns` checks.
 - **Cost.** Program format 5 and link protocol 6. A call that an earlier pack scheduled has no list, and gets all former rights of its site. Expiries that were already rejected do not run again.
 - **Why the checks missed it.** It was the documented behaviour.
 - **Tests.** `ScheduledCallTest.holdExpiresAfterItsSiteIsRetiredOrLosesTheRight`, `holdOfACutSiteThatLostTheRightWaitsForItsPick` and `ExpiryRightsTest`.

@@ -12,8 +12,7 @@ acknowledgement, and send it with every retry. The copy then observes nothing it
 
 Not resending an acknowledged write would stop a roaming scanner until the cut site returns. Nodes share no key with which to sign the field, and the manual already required that an observation grant nothing.
 
-**What remains.** If the acknowledgement is lost, the client was told nothing, and the next node observes anew. So does one that resolves a version with another `observe` or `choose`, since the values would mean something else there. Any other version takes them. A scanner whose new token is not valid at the first site gets
-`not_holder` for that site's holdings, as for a new write.
+**What remains.** If the acknowledgement is lost, the client was told nothing, and the next node observes anew. So does one that resolves a version with another `observe` or `choose`, since the values would mean something else there. Any other version takes them.
 
 **Cost.** About 40 bytes in such a reply, and one more outbox write for each acknowledged batch. Write format 3 has two more context flags.
 

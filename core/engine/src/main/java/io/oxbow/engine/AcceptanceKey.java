@@ -16,12 +16,13 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * The secret with which a site node authenticates the time of a write's first acknowledgement. A
- * client returns that proof with a resend, so that {@code revoke --since} judges a copy at another
- * site by the first time. A thief cannot make one for another write. Immutable and thread-safe.
+ * The secret with which a site node authenticates the time and the site of a write's first
+ * acknowledgement. A client returns that proof with a resend, so that {@code revoke --since} judges
+ * a copy at another site by the first time. A thief cannot make one for another write. Immutable
+ * and thread-safe.
  *
- * <p>All nodes share the key. That trusts them no further, since each vouches for the times of its
- * own writes.
+ * <p>All nodes share the key. That trusts them no further, since each vouches for the times and the
+ * first sites of its own writes.
  */
 final class AcceptanceKey {
   /** The length of a proof: the time, and a truncated HMAC. */
@@ -63,20 +64,25 @@ final class AcceptanceKey {
   }
 
   byte[] createProof(Write accepted) {
-    return createProof(accepted, getFirstAcceptTimeMillis(accepted));
+    return createProof(accepted, accepted.getFirstSite(), getFirstAcceptTimeMillis(accepted));
   }
 
-  /** Returns {@code copy} with the time in {@code proof}, or unchanged if that is not its proof. */
-  Write applyProof(Write copy, byte[] proof) {
-    return MessageDigest.isEqual(proof, createProof(copy, ByteBuffer.wrap(proof).getLong()))
-        ? copy.withExtension(WriteExtension.FIRST_ACCEPT_TIME, Arrays.copyOf(proof, Long.BYTES))
-        : copy;
+  /** Returns whether {@code proof} shows that {@code firstSite} has acknowledged {@code copy}. */
+  boolean isProof(Write copy, String firstSite, byte[] proof) {
+    return MessageDigest.isEqual(
+        proof, createProof(copy, firstSite, ByteBuffer.wrap(proof).getLong()));
+  }
+
+  /** Returns {@code copy} with the time in {@code proof}, which has been verified. */
+  static Write applyProof(Write copy, byte[] proof) {
+    return copy.withExtension(WriteExtension.FIRST_ACCEPT_TIME, Arrays.copyOf(proof, Long.BYTES));
   }
 
   /** It covers the content itself, since a client can find collisions of the content hash. */
-  private byte[] createProof(Write write, long timeMillis) {
+  private byte[] createProof(Write write, String firstSite, long timeMillis) {
     ByteWriter header = new ByteWriter(96);
     header.writeLong(timeMillis);
+    header.writeString(firstSite);
     header.writeBytes(write.getSessionKey().getEncoded());
     header.writeVarint(write.getSequence());
     Mac current = mac.get();

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param observed an encoded list, or null if the node observed nothing
  * @param choice the write's {@link WriteExtension#CHOICE}, or null
- * @param proof the {@link AcceptanceKey}'s proof of the first accept time, or null without a key
+ * @param proof the {@link AcceptanceKey}'s proof of the site and the first accept time, or null
+ *     without a key
  */
 public record FirstAcceptance(
     String site,
@@ -104,16 +105,18 @@ public record FirstAcceptance(
 
   /**
    * Returns {@code copy}, a write that has just been created, with these facts. The site counts
-   * only if {@code caller} could have sent the write there, or for a retry, whose site is read from
-   * its stored original. The values count only for a version that observes and chooses as theirs
-   * does.
+   * only with its proof, if {@code caller} could have sent the write there, or for a retry, whose
+   * site is read from its stored original. The values count only for a version that observes and
+   * chooses as theirs does.
    */
   public Write applyTo(Write copy, Catalog catalog, Caller caller) {
-    boolean isSiteValid =
-        catalog.getSite(site) != null && (copy.getRetry() != null || caller.isValidAt(site));
-    Write marked = copy.withFirstCopy(isSiteValid ? site : copy.getSite(), wasDeferred);
     AcceptanceKey key = catalog.getAcceptanceKey();
-    marked = key == null || proof == null ? marked : key.applyProof(marked, proof);
+    boolean isProven = key != null && proof != null && key.isProof(copy, site, proof);
+    boolean isSiteValid =
+        catalog.getSite(site) != null
+            && (isProven || copy.getRetry() != null || caller.isValidAt(site));
+    Write marked = copy.withFirstCopy(isSiteValid ? site : copy.getSite(), wasDeferred);
+    marked = isProven ? AcceptanceKey.applyProof(marked, Objects.requireNonNull(proof)) : marked;
     if (procedureVersion != copy.getProcedureVersion() && !hasSameInputs(catalog, copy)) {
       return marked;
     }

@@ -93,19 +93,7 @@ final class AdmissionTest {
   @Test
   void backlogDrainsBetweenTheCallsOfACostlySite() {
     group = new TestGroup(7, settings);
-    group.runAdminWrite(
-        "register_procedure",
-        Map.of(
-            "definition",
-            Map.of(
-                "name",
-                "costly",
-                "let",
-                Map.of("days", "utc_days('2027-01-01T00:00:00Z', '2028-10-01T00:00:00Z')"),
-                "check",
-                "days.all(a, days.all(b, b != ''))",
-                "update",
-                List.of())));
+    registerCostlyProcedure();
     ScriptedSite costlySite = group.addSite("costly");
     ScriptedSite cheapSite = group.addSite("cheap");
     String leader = group.getLeader();
@@ -124,6 +112,43 @@ final class AdmissionTest {
     cheapSite.waitUntilDrained();
 
     assertThat(costlySite.getCommittedTimestamp()).isBetween(10L, callCount - 10L);
+  }
+
+  /** A follower's sites get their verdicts only after every costly call that it still lacks. */
+  @Test
+  void costlyCallsWaitForSlowFollowers() {
+    group = new TestGroup(7, settings);
+    registerCostlyProcedure();
+    ScriptedSite site = group.addSite("costly");
+    String leader = group.getLeader();
+    site.moveUpload(leader);
+    List<String> slow =
+        TestGroup.MEMBERS.stream().filter(name -> !name.equals(leader)).limit(2).toList();
+    slow.forEach(name -> group.simulation.getNode(name).setBackgroundDelayMillis(10));
+    for (int sequence = 1; sequence <= 100; sequence++) {
+      site.addEntry(site.createWrite("s", sequence, "costly", Map.of()));
+    }
+    long startCsn = getCsn(leader);
+
+    group.waitUntil(() -> getCsn(leader) > startCsn + 80);
+
+    assertThat(getCsn(leader) - Math.max(getCsn(slow.get(0)), getCsn(slow.get(1)))).isLessThan(4);
+  }
+
+  private void registerCostlyProcedure() {
+    group.runAdminWrite(
+        "register_procedure",
+        Map.of(
+            "definition",
+            Map.of(
+                "name",
+                "costly",
+                "let",
+                Map.of("days", "utc_days('2027-01-01T00:00:00Z', '2028-10-01T00:00:00Z')"),
+                "check",
+                "days.all(a, days.all(b, b != ''))",
+                "update",
+                List.of())));
   }
 
   @Test

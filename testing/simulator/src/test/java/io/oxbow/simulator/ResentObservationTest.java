@@ -135,10 +135,20 @@ class ResentObservationTest {
   }
 
   @Test
-  void firstSiteNeedsACredentialThatIsValidThere() {
+  void firstSiteNeedsItsProofOrACredentialThatIsValidThere() {
     commitCall(NODE_A, "reserve_stock", RESERVE);
     WriteSubmission pick = acknowledgeAtIsolatedNode("pick_stock", "'reservation_id':'r'");
-    assertThat(getCode(resendWrite(OTHER_NODE, pick, OTHER_SITE))).isEqualTo("not_holder");
+    WriteSubmission otherPick =
+        new WriteSubmission(
+            createCall("pick_stock", "'reservation_id':'r'"),
+            1,
+            false,
+            WriteSubmission.Attempt.UNKNOWN,
+            null,
+            pick.firstAcceptance());
+
+    assertThat(getCode(resendWrite(OTHER_NODE, otherPick, OTHER_SITE))).isEqualTo("not_holder");
+    assertThat(resendWrite(OTHER_NODE, pick, OTHER_SITE).outcome()).isEqualTo(Outcome.APPLIED);
   }
 
   @ParameterizedTest
@@ -176,9 +186,18 @@ class ResentObservationTest {
   @ParameterizedTest
   @CsvSource({OTHER_NODE + "," + OTHER_SITE, "hq-1,hq"})
   void acknowledgedWriteThatANodeCannotAcceptHasAnUnknownOutcome(String node, String audience) {
-    // The credential is not valid at the first site, so the copy cannot act for it.
+    // Without a proof, as before an upgrade, this credential cannot act for the first site.
     String fields = node.equals(OTHER_NODE) ? RESERVE_FOR_SITE : RESERVE_WITH_EXPIRY;
-    WriteSubmission reservation = acknowledgeAtIsolatedNode("reserve_stock", fields);
+    WriteSubmission acknowledged = acknowledgeAtIsolatedNode("reserve_stock", fields);
+    FirstAcceptance facts = acknowledged.firstAcceptance();
+    WriteSubmission reservation =
+        new WriteSubmission(
+            acknowledged.request(),
+            1,
+            false,
+            WriteSubmission.Attempt.UNKNOWN,
+            null,
+            new FirstAcceptance(SITE, facts.procedureVersion(), false, facts.observed()));
 
     assertThat(requestResult(node, reservation, audience, 0))
         .isInstanceOfSatisfying(

@@ -37,6 +37,12 @@ final class Proposer {
    */
   private static final int ROUNDS_IN_FLIGHT = 5;
 
+  /**
+   * A follower's sites wait for the costly commands that it lacks. With a limit of one, the lane
+   * would be idle during each report's round trip.
+   */
+  private static final int MAX_UNRELEASED_COSTLY_COUNT = 2;
+
   /** A round's commands have no site in common, so members speculate them in parallel. */
   private static final int COMMANDS_PER_LIVE_ROUND = 8;
 
@@ -96,6 +102,9 @@ final class Proposer {
   private long virtualSteps;
 
   private boolean isCostlyCommandInFlight;
+
+  /** The costly commands that two or more members have not reported as executed. */
+  private int unreleasedCostlyCount;
 
   private long roundIntervalMillis = MIN_ROUND_INTERVAL_MILLIS;
   private long fleetRoundIntervalMillis;
@@ -197,8 +206,9 @@ final class Proposer {
   }
 
   /**
-   * Releases the backlog that the members have executed. The delay that the budget controls is the
-   * one at the second slowest member, and the slowest bounds the pace. Live writes do not wait.
+   * Releases the backlog and the costly commands that the members have executed. The delay that the
+   * budget controls is the one at the second slowest member, and the slowest bounds the pace. Live
+   * writes do not wait.
    */
   void releaseThrough(FollowerProgress.Progress progress) {
     boolean hasReleased = false;
@@ -214,13 +224,16 @@ final class Proposer {
         budget.addLaggingBytes(proposal.costBytes());
         awaitingSlowest.add(executed);
         hasReleased = true;
+      } else if (proposal.lane() == Lane.COSTLY) {
+        unreleasedCostlyCount--;
+        hasReleased = true;
       }
     }
     while (!awaitingSlowest.isEmpty() && awaitingSlowest.element().csn() <= progress.slowestCsn()) {
       budget.addLaggingBytes(-awaitingSlowest.remove().proposal().costBytes());
       hasReleased = true;
     }
-    if (hasReleased && !backlogLane.isEmpty()) {
+    if (hasReleased && !(backlogLane.isEmpty() && costlyLane.isEmpty())) {
       scheduleDispatch();
     }
   }
@@ -329,7 +342,10 @@ final class Proposer {
   }
 
   private void dispatchCostly() {
-    if (costlyLane.isEmpty() || isCostlyCommandInFlight || proposals.size() >= maxCommandCount) {
+    if (costlyLane.isEmpty()
+        || isCostlyCommandInFlight
+        || unreleasedCostlyCount >= MAX_UNRELEASED_COSTLY_COUNT
+        || proposals.size() >= maxCommandCount) {
       return;
     }
     if (isStorageLagging.getAsBoolean()) {
@@ -344,6 +360,7 @@ final class Proposer {
     queue.virtualSteps += sectionBytes;
     reenterLane(queue);
     isCostlyCommandInFlight = true;
+    unreleasedCostlyCount++;
     closeCommand(Lane.COSTLY);
   }
 

@@ -119,3 +119,4 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 | The system tests' clusters, the benchmarks and `torture` | They also run three witnesses, unless a test restores without them | That is the default |
 | The simulator's runs under faults | An admin also reverts writes, so every seed draws another run | A new mechanism |
 | `ResentObservationTest.firstSiteNeedsACredentialThatIsValidThere` | The acknowledged pick now commits. Another pick with the same `observations` gets the `not_holder`. `acknowledgedWriteThatANodeCannotAcceptHasAnUnknownOutcome` resends without the proof | The acknowledgement proves its site |
+| `AccessControlTest`'s edited topology | It keeps the cluster's `backup_directory` | A topology with witnesses needs one |

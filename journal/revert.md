@@ -37,7 +37,7 @@ The run announces all reverts at once, so thousands need one seal. The price is 
 
 | Scenario | Now |
 | --- | --- |
-| Reservations and picks after an expiry, and readers of a later index, were rejected | No later write runs again. `RevertTest.expiryOfARevertedReservationDoesNothing`; the simulator reverts among expiries and index readers |
+| Reservations and picks after an expiry, and readers of a later index, were rejected | No later write runs again. `RevertCommandTest.keepsLaterWritesThatFollowAnExpiryOrReadANewIndex` |
 | An interrupted undo could not be repeated | The simulator and `torture` kill members during runs, and repeat them (`RevertCase`) |
 | Undoing a registration renumbered later versions | Refused: `RevertCommandTest.refusesACatalogChangeAndKeepsTheWritesAroundIt` |
 | A retried copy of an undone write took effect | `RevertCommandTest.showsItsPlanRevertsOnceAndKeepsTheIdUsed` |

@@ -356,7 +356,10 @@ class AccessControlTest extends SecureScenarios {
             List.of(SECOND_SITE, FIRST_SITE, "region-01"));
     Path file = directory.resolve("edited-topology.json");
     new Topology(
-            applied.clusterId(), applied.nodes(), List.of(applied.getSite(FIRST_SITE), changed))
+            applied.clusterId(),
+            applied.backupDirectory(),
+            applied.nodes(),
+            List.of(applied.getSite(FIRST_SITE), changed))
         .withRevision(applied.revision())
         .write(file);
 

@@ -12,6 +12,7 @@ import io.oxbow.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -116,6 +117,30 @@ final class RevertCommandTest {
     assertThat(readStock("D")).isEqualTo(1);
     assertThat(runForJson("procedure list --dir %s", cluster.getDirectory()).toString())
         .contains("\"note\"");
+  }
+
+  @Test
+  void keepsLaterWritesThatFollowAnExpiryOrReadANewIndex() {
+    commit("receive_stock sku=E quantity=10");
+    long mistake = commit("receive_stock sku=F quantity=999");
+    runForJson("index register --freight --dir %s", cluster.getDirectory());
+    commit("reserve_stock sku=E quantity=10 reservation_id=cart expires_at=" + Instant.now());
+    waitUntil("the reservation has expired", () -> readStock("E") == 10);
+    commit("reserve_stock sku=E quantity=10 reservation_id=order");
+    commit("pick_stock reservation_id=order");
+    commit("create_pallet pallet_id=E location=x sku=E");
+    waitUntil(
+        "the indexes are ready", () -> !runAtSite("index list").toString().contains("building"));
+    long claim = commit("reserve_oldest_pallet sku=E holder=ana");
+    long last = commit("receive_stock sku=F quantity=1");
+
+    assertThat(listStatuses(runRevert(mistake + "," + last + " --yes", 0)))
+        .containsExactly("reverted", "reverted");
+
+    assertThat(readStock("E")).isZero();
+    assertThat(runAtSite("get " + SITE + " pallet/E --view latest").path("version").asLong())
+        .isEqualTo(claim);
+    assertThat(runAtSite("scan " + SITE + " --view latest").toString()).doesNotContain("stock/F");
   }
 
   @Test

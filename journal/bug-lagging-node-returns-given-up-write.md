@@ -1,6 +1,6 @@
 # A given-up write returns from a node that lagged at the authorization
 
-This bug is fixed in part.
+This bug is obsolete: with [resubmission](resubmission.md), no admin gives up a write that a site holds. The rest describes release 0.6.0.
 
 - **Found by** simulator seed 116 of the restore scenario, at 6293182f.
 - **Symptom.** A node holds a write as tentative while its peers see it commit. `authorize-history` gives it up, and a later write of its origin commits before the node follows. The next recovery ran the write again, also from a backup after the authorization, and listed it as `unknown`.

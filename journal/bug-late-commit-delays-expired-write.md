@@ -1,6 +1,6 @@
 # A recovery ran an expired write after another site's write that had seen it
 
-This bug is fixed in part.
+An exact restore keeps this order. After a gap, [resubmission](resubmission.md) does not promise it, and lists each affected write. The rest describes release 0.6.0.
 
 - **Found by** an independent tester (a model) of recoveries, on real processes: 3 of 3 runs, and with release 0.4.0 too.
 - **Symptom.** Node c returned with a backlog and an upload of 32 kbit/s. Meanwhile its peer committed a reservation of 6 of 10 units, and another site saw that and got 4. The rest of the backlog committed later.

@@ -1,6 +1,6 @@
 # A given-up write returns if it was pending at the fork point
 
-This bug is open.
+This bug is obsolete: with [resubmission](resubmission.md), no admin gives up a write that a site holds. The rest describes release 0.6.0.
 
 - **Found by** a developer (a model), as a limit of [a fix](bug-older-backup-returns-given-up-writes.md), and reproduced in the simulator.
 - **Symptom.** A write is accepted before the fork point of an `authorize-history`, and commits after it. Its site misses the authorization, and its verdict expires. A recovery from an older backup runs it again, and lists it as `unknown`. It also returns, unlisted, if [an earlier recovery had given it a new CSN](bug-missed-authorization-omits-kept-write.md). A node that followed [a restore of release 0.4.0 or earlier](bug-earlier-release-abandons-kept-writes.md) can report such a write too.

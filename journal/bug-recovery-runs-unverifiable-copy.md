@@ -1,4 +1,6 @@
-# A recovery can run a copy that was listed as `duplicate_unverifiable` (open)
+# A recovery can run a copy that was listed as `duplicate_unverifiable`
+
+This bug is fixed by [resubmission](resubmission.md), and its test passes. The rest describes release 0.6.0.
 
 - **Found by** a review (by a model) of the [fix for expired commits](bug-recovery-rejects-expired-commit.md).
 - **Symptom.** A write is rejected at one site. Another site holds a copy, and stays cut until that verdict has expired. Its upload is listed as `duplicate_unverifiable`. A supervisor resolves that, and the exception expires. A recovery from a backup that predates all this can run the copy, and lists it as `unknown`.

@@ -1,6 +1,6 @@
 # A second recovery closes an exception with the resolution of its old verdict
 
-This bug is open. Release 0.5.0 has it too.
+This bug is fixed by [resubmission](resubmission.md), and its test passes. The rest describes release 0.6.0. Release 0.5.0 has it too.
 
 - **Found by** an independent tester (a model) of [a fix](bug-undo-drops-recovered-exceptions.md), on real processes.
 - **Symptom.** A reservation got 4 units, and its exception was resolved. A recovery gave it 2, and listed it as open. After a second recovery from the same backup, or an undo, the entry has the old resolution.

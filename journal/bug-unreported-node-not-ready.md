@@ -1,6 +1,6 @@
 # A node that missed a recovery is not ready while its site is cut
 
-This bug is open.
+This is now a documented rule of [resubmission](resubmission.md), tested by `RecoveryOrderTest.forkedNodeOfACutSiteServesOnlyOnceItsPeersDoNot`. The rest describes release 0.6.0.
 
 - **Found by** a review (by a model) of the manual's limits.
 - **Symptom.** It starts after its peers have followed the restored history, and answers `not_ready` until it reaches the leader. It becomes ready if its peers stop, so the site stays writable.

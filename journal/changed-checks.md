@@ -1,5 +1,39 @@
 # Checks that were relaxed
 
+## Release 0.7.0: the replaced recovery
+
+[Resubmission](resubmission.md) promises less than the former recovery where no witness survives. These tests were carried over with another expectation:
+
+| Check | Change | Reason |
+| --- | --- | --- |
+| `RestoreTest`, `ArchiveTest`, `CommitServiceTest`, `FleetOperationsTest`, `PostgresMirrorTest` | They confirm the gap, and expect the sites' writes to return | `authorize-history` is gone |
+| `RecoveryCommandsTest` | Replaced by `GapCommandsTest` | New commands |
+| Three cases of `ExpiredOrderTest`, and two of `RecoveryOrderTest` | They require that a reordered write is listed, where they required its position. The variant with replaced disks is gone | Lost CSNs are only a hint |
+| `RecoveryOrderTest`'s expected failure of a node that is not ready | It requires that the node serves once its peers stop | It is a documented rule |
+| `SiteRecoveryTest` of the simulator | A rejection of an older generation stands, older copies are listed, a missing CSN is `write_lost`, and a step's bytes are not bounded | One rule for all generations; no staging |
+| `SiteRecoveryTest` of the system tests | It compares only the verdicts that had reached the site | The others are `unknown` |
+| `RecoveryEnvironmentTest` (record rules, owners, redefined indexes), `ScheduledRightRecoveryTest` | A write meets the catalog that the admin has repeated, and a changed verdict is listed | Catalog changes are not replayed at their lost positions |
+| `RetiredSiteRecoveryTest`, `RetiredSiteExpiryRecoveryTest`, `RetiredPeerExpiryRecoveryTest` | They repeat the retirement after the confirmation | It is refused before |
+| `RecoveryRetentionTest`, `ExceptionIdentityTest.lateSiteBringsBackItsExceptionAndItsRetry` | No disk is replaced before the restore, and nothing waits for the late site | Nothing is copied or held |
+| `RecoveryEquivalence` | It draws no undo and no disk replacement, and a retirement only with one restore | The same. A retired site follows no history, so its CSNs stay in the first generation |
+| `RestoreLedger` and the checker | They know no abandoned write, and take only the lost verdicts that a site held. No order is required within a late node's writes | Every held write must now take effect |
+| The checker's comparison of one write's verdicts | A withheld rejection equals one with the same code and empty details, if its prediction is withheld too | A node withholds both together. It showed with `rejected_before_restore` for a copy that another site had predicted to apply |
+| The checker's model of `book_next_slot` | It looks for the booking in the way on the day that the rejection names | A booking that spans midnight may be in the way on its second day only |
+
+These tests were deleted with their mechanism:
+
+| Tests | Reason |
+| --- | --- |
+| `ArchiveTest`: `undoOfACsnWithoutACommittedWriteIsAnError`; `CutoffExceptionRecoveryTest`: `undoOfARecoveredWriteKeepsTheOtherExceptions`; `ExceptionIdentityTest`: `reopeningSparesAnUnseenResolutionAndCanBeUndone`; `RecoveryEnvironmentTest`: `undoneWriteCannotBeRepeatedBeforeTheRecovery`, `undoneRegistrationKeepsItsVersionNumber`, `undoWaitsForTheIndexThatLaterWritesRead`, `undoneRegistrationKeepsItsVersionNumberThroughFurtherUndos`, `undoOfARecoveredWriteKeepsThePositionOfARepeatedRevocation`; `RecoveryRetentionTest`: `undoKeepsTheSessionOrderOfALateSite`, `undoneWriteOfAnAbsentSiteDoesNotReturnAfterTheRetention`, `undoKeepsTheArchivedOrderOfExpiredWrites`; `RetiredSiteRecoveryTest`: `undoRejectsTheWriteOfASiteThatMissedThePreviousRestore`, `undoneWriteDoesNotReturnFromASiteThatMissesAnotherRecovery`, `undoneWriteDoesNotReturnAtLaterRestores`; `SiteRecoveryTest`: `undoRejectsTheChosenWritesAndRunsAllLaterOnesAgain`; `UndoOfRetirementTest`: `restoreRefusesToUndoARetirement`; `UndoOrderTest` | `--undo` is gone. `admin revert` has its own tests |
+| `ExpiredOrderTest`: `abandonedCopyOfALaterCommitKeepsTheOrderOfTwoSites`; `HeadquartersOrderTest`: `waitAfterALaterAuthorizationEndsWithTheLateSite`, `uploadWaitsForALateSiteAfterALaterAuthorization`, `writeWaitsForALateSiteAfterALaterAuthorization`; `RecoveryOrderTest`: `siteThatMissedARecoveryReportsAfterARestoreWithoutOne`; `RecoveryRetentionTest`: `givenUpWriteDoesNotReturnFromALaggingNode`, `givenUpWriteOfASiteThatMissedTheAuthorizationDoesNotReturn`, `writeThatALaterAuthorizationGaveUpDoesNotReturn`, `givenUpWriteThatWasPendingAtTheForkPointDoesNotReturn`, `recoveredWriteThatAMissedAuthorizationKeptIsRecovered`, `absentSiteReportsOnlyTheWritesThatALostAuthorizationKept`, `writesThatAnEarlierReleaseGaveUpDoNotReturn`, `expiredWriteThatAnAuthorizationOfAnEarlierReleaseKeptIsRecovered`, `keptPartOfAnUnmarkedBatchIsRecovered`, `splitBatchOfAnEarlierReleaseIsRecoveredAndListed`, `onlyTheKeptPartOfASplitBatchIsRecovered`, `expiredWriteOfABatchThatAnAuthorizationKeptIsRecovered`, `expiredWriteThatAnAuthorizationKeptIsRecovered`, `recoveredWriteThatWasGivenUpDoesNotReturn`; `RepairRetentionTest`: `writesThatWereGivenUpDoNotReturnAfterARepairOfEveryNode`; `RetiredSiteRecoveryTest`: `restoreThatNoNodeFollowedDoesNotOutlastTheWait`, `writeThatALaterRestoreBroughtBackIsRecoveredFromAnAbsentSite`, `givenUpWriteDoesNotReturnIfTheOtherSitesAreLate`, `givenUpWriteDoesNotReturnWhicheverSiteReportsFirst`, `givenUpWriteDoesNotReturnFromAnAbsentSite`; `SiteRecoveryTest`: `writeThatAnAdminGaveUpDoesNotReturnFromASiteThatMissedThatRestore`, `writesThatAnAdminGaveUpDoNotReturnInALaterRecovery` | `authorize-history` is gone: no write that a site holds is given up |
+| `HeadquartersOrderTest`: `unacknowledgedCopyAtALateSiteRunsOnceAndIsListed`, `writeWaitsForAPredecessorWhoseMarkWasEvicted`, `clientOfHeadquartersContinuesMoreSessionsThanItsTokenHasMarks`, `clientOfHeadquartersContinuesAlthoughASiteIsLate`, `writeWaitsForAnEarlierSessionAtALateSite`, `writeWaitsForItsPredecessorAtAHeldSite`, `writeWaitsForItsPredecessorAtALateSite`; `HeldScheduledCallTest`: `callOfASiteThatFollowsRunsAlthoughAnotherIsHeld`, `callOfASiteWithADelayedUploadFollowsItsWrites`, `callOfAHeldSiteThatBecomesDueFollowsItsWrites`, `callThatHadRunFollowsTheHeldWrites`; `RecoveryEnvironmentTest`: `redefinitionOfAnIndexWaitsForAHeldWrite`; `RecoveryOrderTest`: `heldUploadContinuesOnceTheLateSiteIsGivenUp`, `nodeWithAnEmptyDiskDoesNotReopenACompleteRecovery`, `siteThatIsAddedAfterACompleteRecoveryHoldsNoUpload`, `newWriteAtHeadquartersDoesNotOvertakeASessionThatOnlyALateSiteKnows`, `newWriteAtHeadquartersWaitsForALateSite`, `newWriteAtAnotherSiteDoesNotOvertakeALateSite`, `heldSetFollowsOnceTheMissingNodeOfAnotherSetIsReplaced`, `writeOfAThirdSetWaitsForTheHeldWriteThatItRead`, `roamingSessionKeepsItsOrderAlthoughASiteIsLate`, `heldSetFollowsOnceTheMissingNodeIsReplacedOrGivenUp`, `newWriteDoesNotOvertakeThePredecessorThatOnlyAMissingNodeHolds`, `writeWaitsForThePredecessorThatOnlyAMissingNodeHolds` | No site or write is held for a late site. `LostWriteTest` and `RecoveryOrderTest` require that the late write runs once, and that changed verdicts are listed |
+| `BriefPeerOutageTest`: `writeThatCommittedMeanwhileOutlivesTheAcceptingDisk`; `ExpiredOrderTest`: `removedNodesCopyKeepsTheOrder`, `copyOfATentativeSingleDiskWriteKeepsItsOrder`, `singleDiskWriteFollowsATentativeWriteThatItsNodeHadSeen`; `RecoveryRetentionTest`: `singleDiskWritesOutliveTheirDiskOnceAPeerHasReturned`, `writesOutliveTheReplacementOfEveryDisk`; `RemovalDuringCutTest`: `writesOfNodesThatAreRemovedDuringACutAreRecovered`; `RemovedNodeRecoveryTest`: `copyFromAnotherHistoryDoesNotStandForTheCommit`, `copyOfATentativeWriteDoesNotStandForItsCommit`, `removalDoesNotDuplicateRecoveredWrites`, `removalDoesNotDuplicateWritesOfPrunedOrigins`, `remainingNodeIsListedForWritesThatRemovedNodesDropped`, `writesThatTheRemainingNodeMissedAreRecovered`, `writesOutliveTheReplacementOfEveryNode`, `writesThatOnlyTheRemovedNodeAcceptedAreRecovered`; `RepairRetentionTest`: `removedNodeCopiesTheCommittedWritesOfItsRepair`; `RetainedWriteCoverageTest`: `backlogThatANodeAcceptedAloneIsRetainedOnceByItsPeer`, `writesThatWereCopiedWhileTentativeOutliveFurtherReplacements`, `replacedDisksKeepEveryWriteThatFitsTheQuota` | Nodes no longer copy retained writes. A removed node resubmits for itself, which the restore seeds require. A write without a surviving disk is `write_lost` (`LostWriteTest`) |
+| `RetiredSiteRecoveryTest`: `positionOfAWriteIsKeptAlthoughTheRetirementIsNotRepeated`, `retiredSiteWaitsForTheSetsThatKeepItsNotes`, `noteOfARetiredSitesWriteOutlivesCutSites`, `positionOfAWriteOutlivesACutSite` | Position notes are gone |
+| `RecoveryRetentionTest`: `verdictThatOnlyALostDiskKnewIsListedAsUnknown`; `SiteRecoveryTest`: `verdictOfALaterGenerationDoesNotHideAnUnknownOne`, `writeThatWasUploadedAfterAnOutageIsListedAfterARestart`, `uploadedWriteWithoutAVerdictAtItsSiteIsListedButALaterOneIsNot` | The upload horizon is gone. Open stamps decide what is `unknown` (`LostWriteTest`) |
+| `RecoveryOrderTest`: `retiredSiteKeepsItsPositionThroughFurtherRestores`, `lateWriteOfAnOlderGenerationPrecedesItsPostponedSuccessors` | No order is promised between the generations of two gaps |
+| `RestoreCheckTest`: `abandonedWriteNeedsNoVerdict`, `lateWritesOfOneReportKeepTheirOrder` | The checker has no abandoned writes, and no order within a late report |
+| `CsnEstimatesTest` | CSN estimates are gone |
+
 ## Release 0.6.0
 
 A model that had written none of the changes read each one. No limit, workload or seed of a fault test was relaxed, and the wait of one directed test was. These checks demand less than before, or something else:

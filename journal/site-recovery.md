@@ -1,5 +1,7 @@
 # Recovery from the sites
 
+Release 0.7.0 replaced this design with [exact restores](exact-restore.md) and [resubmission](resubmission.md).
+
 ## Problem
 
 A restore lost every commit after its fork point, although clients had been told their verdicts and the sites had accepted those writes.

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -127,15 +126,6 @@ public final class RecoveredExecutor {
         copy.getBuffer(), copy.getOffset(), copy.getOffset() + copy.getLength());
   }
 
-  /** Returns the hash of the definition in a procedure's record, and nothing for another record. */
-  public static OptionalLong findDefinitionHash(RecordKey key, byte[] value) {
-    if (!key.getKey().startsWith(Catalog.PROCEDURE_PREFIX)) {
-      return OptionalLong.empty();
-    }
-    byte[] definition = Objects.requireNonNull(MapValues.splitMap(value).get("definition"));
-    return OptionalLong.of(ByteHashing.computeHash(definition, 0, definition.length));
-  }
-
   /** Returns whether a replay must pause, because its next write may have read an unready index. */
   public static boolean awaitsIndex(Catalog catalog) {
     return catalog.getIndexes().stream()
@@ -181,13 +171,6 @@ public final class RecoveredExecutor {
 
   public static boolean isRegistration(Write write) {
     return write.getProcedure().equals(BuiltInProcedure.REGISTER_PROCEDURE);
-  }
-
-  /** Returns the name of the site that {@code change} retired, or null for another change. */
-  public static @Nullable String findRetiredSite(String change) {
-    return change.startsWith(Catalog.RETIRED_SITE_PREFIX)
-        ? change.substring(Catalog.RETIRED_SITE_PREFIX.length())
-        : null;
   }
 
   /**

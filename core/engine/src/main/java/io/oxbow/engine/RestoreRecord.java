@@ -56,11 +56,6 @@ public record RestoreRecord(
     return recoveryTimeoutSeconds >= 0;
   }
 
-  /** Returns whether an admin gave up the commits after the fork point. */
-  public boolean abandonsLostWrites() {
-    return kind == Kind.LEGACY && authorized && !isRecovered();
-  }
-
   /** Returns this record with the admin's consent to a gap, after which it is not exact. */
   public RestoreRecord authorize() {
     return new RestoreRecord(

@@ -269,7 +269,7 @@ public final class SegmentLog implements AutoCloseable {
   }
 
   /** Syncs the queued records, and leaves the last segment empty. It blocks. */
-  public void sealRecords() {
+  private void sealRecords() {
     changeFiles(
         () -> {
           syncQueue();

@@ -3,11 +3,15 @@ package io.oxbow.simulator;
 import static io.oxbow.simulator.RecoveryCluster.NODE_A;
 import static io.oxbow.simulator.RecoveryCluster.NODE_B;
 import static io.oxbow.simulator.RecoveryCluster.NODE_C;
+import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static io.oxbow.simulator.RestoreRunbook.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.commit.CommitNode;
+import io.oxbow.engine.Seal;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.runtime.Channel;
 import io.oxbow.service.ReadView;
 import java.util.List;
 import java.util.Map;
@@ -116,6 +120,46 @@ final class LostWriteTest extends RecoveryTestBase {
     assertThat(listWrites()).containsExactly("verdict_changed a 2");
     assertThat(listCauseCodes(NODE_B))
         .containsExactly(List.of("verdict_changed"), List.of("late_write"));
+  }
+
+  /**
+   * Node a is not forked, and holds the receipt as tentative. Its peers' vector then covers the
+   * stamp, so only its search for open stamps can bring the write back.
+   */
+  @Test
+  void nodeThatIsNotForkedSubmitsItsOpenStampsBeforeItsSealMarker() {
+    fleet.killNodes(List.of(NODE_B, NODE_C));
+    fleet.simulation.runFor(10_000);
+
+    MEMBERS.forEach(member -> network.cutOneWay(member, NODE_A));
+    fleet.submitWrite(NODE_A, RECEIPT, 0);
+    fleet.waitUntil(() -> fleet.readStock("hq-1", ReadView.LATEST) == 150);
+    fleet.killNodes(List.of(NODE_A));
+    MEMBERS.forEach(member -> network.resetLinks(member, NODE_A));
+    network.healAll();
+    fleet.startNodes(List.of(NODE_B, NODE_C));
+    fleet.waitUntil(() -> fleet.readStock(NODE_C, ReadView.COMMITTED) == 150);
+    recoverGroup(3);
+    commitCall("hq-1", "revoke", Map.of("principal", "ana", "all_pending_writes", false));
+    fleet.waitUntil(() -> readSeal().markerCsns().size() == 2);
+    network.interceptMessages(Channel.RECOVERY, (_, _) -> {});
+
+    fleet.cluster.startNode(NODE_A);
+    fleet.simulation.runFor(20_000);
+
+    assertThat(fleet.getStatus(NODE_A).details()).containsEntry("has_open_stamps", true);
+    assertThat(readSeal().markerCsns()).containsOnlyKeys(NODE_B, NODE_C);
+    assertThat(readSeal().round()).isZero();
+    network.interceptMessages(Channel.RECOVERY, (message, send) -> send.accept(message));
+    MEMBERS.forEach(member -> network.resetLinks(member, NODE_A));
+    fleet.waitUntil(() -> readSeal().round() > 0);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(150);
+    assertThat(listWrites()).isEmpty();
+  }
+
+  private Seal readSeal() {
+    return ((CommitNode) fleet.cluster.findService("hq-1"))
+        .readState(view -> Seal.readFrom(view::readValue, SITE));
   }
 
   private void assertListedAsLost() {

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recovered write meets the catalog, the indexes and the scheduled calls of its first run. */
 final class RecoveryEnvironmentTest extends RecoveryTestBase {
-  private static final RequestContext ANA =
+  static final RequestContext ANA =
       new RequestContext(RunContext.createCaller("ana"), SessionToken.EMPTY);
 
   @ParameterizedTest

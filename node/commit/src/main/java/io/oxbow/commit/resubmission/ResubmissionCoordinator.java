@@ -52,8 +52,6 @@ final class ResubmissionCoordinator {
   /** How long a late node waits for the other nodes of its replica set. */
   private static final long LATE_WAIT_MILLIS = 8000;
 
-  private static final int MAX_STEPS_IN_FLIGHT = 16;
-
   /** No replica set has this name. */
   private static final String FLEET_GROUP = "";
 
@@ -74,7 +72,12 @@ final class ResubmissionCoordinator {
   private final Set<String> readyGroups = new TreeSet<>();
 
   private boolean mergesFleet;
-  private int stepsInFlight;
+
+  /**
+   * The groups with a step of writes in flight. A second step would overtake one that a budget
+   * interrupts.
+   */
+  private final Set<String> executingGroups = new HashSet<>();
 
   /** Changes when a step that changes the {@link GapRecords} is submitted, and when it has run. */
   private long progressCount;
@@ -317,15 +320,16 @@ final class ResubmissionCoordinator {
         linksByGroup.computeIfAbsent(getGroup(link), _ -> new ArrayList<>()).add(link);
       }
     }
-    for (List<NodeLink> group : linksByGroup.values()) {
-      while (stepsInFlight < MAX_STEPS_IN_FLIGHT) {
-        PendingStep step = mergeGroup(group);
-        if (step.isEmpty()) {
-          break;
-        }
-        submitStep(step);
-      }
-    }
+    linksByGroup.keySet().removeAll(executingGroups);
+    linksByGroup.forEach(
+        (group, groupLinks) -> {
+          PendingStep step = mergeGroup(groupLinks);
+          if (!step.isEmpty()) {
+            executingGroups.add(group);
+            step.addCallback(() -> executingGroups.remove(group));
+            submitStep(step);
+          }
+        });
   }
 
   private static PendingStep mergeGroup(List<NodeLink> group) {
@@ -362,12 +366,11 @@ final class ResubmissionCoordinator {
   }
 
   private void submitStep(PendingStep step) {
-    stepsInFlight++;
+
     admission.submitResubmission(
         term,
         step.getMessage().build().toByteArray(),
         () -> {
-          stepsInFlight--;
           step.runCallbacks();
           loop.execute(this::mergeChunks);
         });

@@ -1,6 +1,7 @@
 package io.oxbow.site.uplink;
 
 import com.google.protobuf.ByteString;
+import io.oxbow.engine.Histories;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.ResubmissionCodec;
@@ -91,8 +92,7 @@ final class Resubmitter implements MessageLink.Handler {
 
   void handleTick() {
     Purpose current = findPurpose();
-    if (current != purpose
-        || (purpose == Purpose.RELEASE && !offeredPosition.equals(commitLog.getPosition()))) {
+    if (current != purpose || isOfferOutdated()) {
       restartOffer(current);
     }
     connection.setEnabled(purpose != Purpose.NONE);
@@ -147,6 +147,17 @@ final class Resubmitter implements MessageLink.Handler {
   @Override
   public void onClose(MessageLink link) {
     transfer = null;
+  }
+
+  private boolean isOfferOutdated() {
+    return switch (purpose) {
+      case NONE -> false;
+      case RELEASE -> !offeredPosition.equals(commitLog.getPosition());
+      // The store enters a later generation only after the node has been released.
+      case OPEN_STAMPS ->
+          Histories.getGeneration(offeredPosition.getCsn())
+              != Histories.getGeneration(replica.getPrefix().getPosition().getCsn());
+    };
   }
 
   private Purpose findPurpose() {

@@ -130,9 +130,17 @@ public sealed interface HistoryEvent {
           session, sequence, csn, isCommitted, outcome, marked, isRetryResponse, change);
     }
 
-    /** Returns whether this verdict is marked as unreadable, and may have {@code fullDetail}. */
+    /**
+     * Returns whether this verdict may rightly hide {@code fullDetail}: it is marked as unreadable,
+     * or is a rejection without details that was withheld together with its prediction.
+     */
     public boolean mayHideDetail(Map<String, Object> fullDetail) {
-      return detail.containsKey(UNREADABLE)
+      boolean hidesOnlyPrediction =
+          isWithheld()
+              && change != null
+              && change.predictedResult().containsKey("withheld")
+              && Map.of().equals(fullDetail.get("details"));
+      return (detail.containsKey(UNREADABLE) || hidesOnlyPrediction)
           && (isCommitted || Objects.equals(detail.get("code"), fullDetail.get("code")));
     }
   }

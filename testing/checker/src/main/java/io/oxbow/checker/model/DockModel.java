@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -106,7 +107,7 @@ final class DockModel {
     // A rejection has the interval of the booking in the way, which is in its own way too.
     Fields choice = holders.findChoice("dock_unavailable");
     if (choice != null && choice.findText("dock") != null) {
-      return bookChosenSlot(arguments, docks, window, parseSlot(choice));
+      return bookChosenSlot(arguments, docks, window, clipToReportedDay(choice));
     }
     Slot best = null;
     for (Object dock : docks) {
@@ -128,6 +129,20 @@ final class DockModel {
     return best == null
         ? createRejection("no_free_slot", partition, DOCK_PREFIX, "dock_count", (long) docks.size())
         : grantSlot(arguments, null, best, true);
+  }
+
+  /** A booking that spans midnight may be in the way only on the day that a rejection names. */
+  private Slot clipToReportedDay(Fields choice) {
+    Slot slot = parseSlot(choice);
+    int dayIndex = slot.getDayKeys().indexOf(String.valueOf(choice.findText("key")));
+    Instant start = slot.interval().start();
+    return dayIndex <= 0
+        ? slot
+        : new Slot(
+            slot.dock(),
+            new Interval(
+                start.truncatedTo(ChronoUnit.DAYS).plus(Duration.ofDays(dayIndex)),
+                slot.interval().end()));
   }
 
   private ModelResult bookChosenSlot(Fields arguments, List<?> docks, Interval window, Slot slot) {

@@ -127,6 +127,7 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 | `ExceptionApiTest`, `CommandLineTest`, `InterfaceFidelityTest` | They pass a digest with a filter, and check the refusal without one | A filter needs a digest |
 | `CommandLineTest`'s rerun and `BookingImportTest`'s resumed move | The obstacle appears between the import's check and its first write, through `InterceptingProxy`. The move's error names the day that exists, not its booking | The check now refuses such a file before it sends anything |
 | `BookingImportTest`'s files without versions, `ChunkUploaderTest` | They overwrite explicitly | An import only creates by default |
+| `CommandLineTest.stopEndsPausedNodesAndStartKeepsData` | Expects 11 processes, not 8 | The cluster has three witnesses |
 | `HintTest.lateHintsChangeNoRecord` | It delays every eighth hint | It had relied on its seed for a late hint, and a group's founding write shifted the run |
 | `LinkTest.acceptsANodeThatWasAddedToTheTopologyOnline` | The new member speaks protocol 7, and is also refused with 6 | Members refuse the previous protocol from each other |
 | `CommitServiceTest.retryWithALowerRoleIsNotRefusedWhileItsFirstCopyIsForwarded` | It delays the forwarded first copy by 200 ms | It had relied on its seed for the retry's look-up to precede that copy's commit. In the other order the retry rightly gets the verdict |

@@ -205,7 +205,7 @@ class CommandLineTest {
             .toList();
     runForJson("fault pause site-001-b --dir %s", directory);
     runForJson("cluster stop --dir %s", directory);
-    assertThat(processes).hasSize(8).noneMatch(ProcessGroup::isRunning);
+    assertThat(processes).hasSize(11).noneMatch(ProcessGroup::isRunning);
     startDetachedCluster("--set log.retention_bytes=100000000");
     JsonNode pallet =
         runForJson("get global/pallet/P1 --view latest --site site-001 --dir %s", directory);

@@ -155,3 +155,4 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 | The simulator's runs under faults | An admin also reverts writes, so every seed draws another run | A new mechanism |
 | `ResentObservationTest.firstSiteNeedsACredentialThatIsValidThere` | The acknowledged pick now commits. Another pick with the same `observations` gets the `not_holder`. `acknowledgedWriteThatANodeCannotAcceptHasAnUnknownOutcome` resends without the proof | The acknowledgement proves its site |
 | `AccessControlTest`'s edited topology | It keeps the cluster's `backup_directory` | A topology with witnesses needs one |
+| `ViewOracle` | A copy that was accepted before the CSN that it awaits need not run while its predecessor is in the view and has not run | A retry logs such a copy again with its new prediction and its old CSNs. In seed 33 the retry's node had CSN 3763, the copy named 3610, and a view at 3748 rightly deferred it behind a predecessor that needed 3763 |

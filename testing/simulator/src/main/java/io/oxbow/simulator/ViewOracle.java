@@ -80,7 +80,13 @@ final class ViewOracle {
         WriteId id = new WriteId(write.getSessionKey().getSession(), write.getSequence());
         Prediction prediction = published.view().getPrediction(entry.getStamp(index));
         WriteId predecessor = write.getPredecessor();
-        if (mustRun(write, sighting) && !published.isOnlyInRebase().test(write)) {
+        boolean mayWaitForPredecessor =
+            isLoggedAgain(write)
+                && viewIds.contains(predecessor)
+                && !executedIds.contains(predecessor);
+        if (mustRun(write, sighting)
+            && !mayWaitForPredecessor
+            && !published.isOnlyInRebase().test(write)) {
           expectedIds.add(id);
         }
         if (prediction == null) {
@@ -190,6 +196,14 @@ final class ViewOracle {
     Outcome outcome = copy.getPredictedOutcome();
     return (outcome == Outcome.APPLIED || outcome == Outcome.MERGED)
         && Math.max(copy.getAcceptedCsn(), copy.getRequiredCsn()) <= sighting.csn();
+  }
+
+  /**
+   * Returns whether {@code copy} was accepted before the CSN that it awaits. A prediction in it is
+   * then that of a retry, which logged it again at a CSN that the copy does not name.
+   */
+  private static boolean isLoggedAgain(Write copy) {
+    return copy.getAwaitedCsn() > copy.getAcceptedCsn();
   }
 
   /** Returns whether the view lacks what {@code copy} needs, or must not show its conflict. */

@@ -156,3 +156,7 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 | `ResentObservationTest.firstSiteNeedsACredentialThatIsValidThere` | The acknowledged pick now commits. Another pick with the same `observations` gets the `not_holder`. `acknowledgedWriteThatANodeCannotAcceptHasAnUnknownOutcome` resends without the proof | The acknowledgement proves its site |
 | `AccessControlTest`'s edited topology | It keeps the cluster's `backup_directory` | A topology with witnesses needs one |
 | `ViewOracle` | A copy that was accepted before the CSN that it awaits need not run while its predecessor is in the view and has not run | A retry logs such a copy again with its new prediction and its old CSNs. In seed 33 the retry's node had CSN 3763, the copy named 3610, and a view at 3748 rightly deferred it behind a predecessor that needed 3763 |
+| The restores in `FleetOperationsTest`, `PostgresMirrorTest`, the system test `SiteRecoveryTest` and `site_recovery.py` | They pass `--accept-gap`, and `--archive-end` for `--to-csn`, which `ArchiveTest` expects in a message | A restore without witnesses needs consent, and the option has a new name |
+| The simulator's runs under faults | All have scheduled backups, and three in eight lose and restore the group. During such a restore, no witness's disk is rolled back, and no member later gets a disk of the lost group | A new mechanism. Only a leader detects a witness's old disk, and a member's would belong to another group |
+| `PostgresMirrorTest.mirrorHasEachWriteOnce` | Its cluster has no witnesses | It checks the mirror after lost commits, and with witnesses a restore loses none |
+| `torture` | The commit group's faults include a restore, and the witnesses' faults wait for it | A new mechanism, which is exact only while the group has two witnesses |

@@ -20,6 +20,8 @@ Sites of 0.6.0 refuse every token with tentative writes once they see a record `
 
 The first test asserted that no site takes a snapshot. That was wrong: only the restored member has the feed log from before the start record, and the others redirect to it only once they have heard of that. Until then they send an incremental snapshot, which is nearly empty.
 
+A site that is redirected stays with the restored member until its link ends, so after a restore that member may feed most sites. This is not measured, and nothing rebalances it.
+
 ## Who writes the start record
 
 The restored group could log it as its first entry, behind a gate without a timeout. Instead the command appends it at two witnesses, and founds the Raft group after it. No member then exists that could serve too early, and the gate has no special case.

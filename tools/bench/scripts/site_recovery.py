@@ -30,6 +30,7 @@ def commit_receipts(cluster: Cluster, batch_index: int) -> None:
 def restore_group(cluster: Cluster, backup: str) -> None:
     cluster.run_command("fault", "kill", "hq")
     cluster.run_command("fault", "wipe", "hq")
+    cluster.run_command("fault", "wipe", "witness")
     options = ["--topology", f"{cluster.directory}/topology.json", "--data", cluster.directory, "--node", "hq-1"]
     subprocess.check_output([cluster.command, "admin", "restore", backup, "--accept-gap", *options, "--json"])
     cluster.run_command("fault", "restart", "hq")

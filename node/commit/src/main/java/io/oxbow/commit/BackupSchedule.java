@@ -15,6 +15,7 @@ import io.oxbow.storage.Disk;
 import io.oxbow.storage.UnusableDirectoryException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -236,7 +237,9 @@ final class BackupSchedule {
       return;
     }
     Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-    if (!(cause instanceof UncheckedIOException || cause instanceof UnusableDirectoryException)) {
+    if (!(cause instanceof UncheckedIOException
+        || cause instanceof DirectoryIteratorException
+        || cause instanceof UnusableDirectoryException)) {
       environment.stopNode(cause);
       return;
     }

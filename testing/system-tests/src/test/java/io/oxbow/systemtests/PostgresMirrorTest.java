@@ -66,6 +66,7 @@ class PostgresMirrorTest {
         LocalCluster.start(
             TestClusters.createOptions(data, 1)
                 .setSitesStarted(false)
+                .setWitnesses(false)
                 .putSetting("write_log.archive_directory", archive.toString()));
     try (PostgresServer postgres = new PostgresServer(postgresDirectory)) {
       runForJson("admin backup %s --node hq-2 --dir %s", directory.resolve("full"), data);

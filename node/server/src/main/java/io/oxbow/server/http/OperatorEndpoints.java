@@ -144,9 +144,12 @@ final class OperatorEndpoints {
       Values.toJavaMap(RequestJson.readBody(exchange, Values::readJson))
           .forEach((name, value) -> arguments.compute(name, (_, _) -> value));
     }
-    arguments.put(
-        RevertCommands.ORIGIN_ARGUMENT,
-        new RevertCommands.Origin(exchange.getCaller(), api.topology().get().backupDirectory()));
+    if (command.equals(RevertCommands.PLAN_COMMAND)
+        || command.equals(RevertCommands.APPLY_COMMAND)) {
+      arguments.put(
+          RevertCommands.ORIGIN_ARGUMENT,
+          new RevertCommands.Origin(exchange.getCaller(), api.topology().get().backupDirectory()));
+    }
     LOG.info("{} runs the admin command {}", exchange.getCaller().principal(), command);
     exchange.<Map<String, Object>>callService(
         responder -> commands.runAdminCommand(command, arguments, responder),

@@ -160,3 +160,4 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 | The simulator's runs under faults | All have scheduled backups, and three in eight lose and restore the group. During such a restore, no witness's disk is rolled back, and no member later gets a disk of the lost group | A new mechanism. Only a leader detects a witness's old disk, and a member's would belong to another group |
 | `PostgresMirrorTest.mirrorHasEachWriteOnce` | Its cluster has no witnesses | It checks the mirror after lost commits, and with witnesses a restore loses none |
 | `torture` | The commit group's faults include a restore, and the witnesses' faults wait for it | A new mechanism, which is exact only while the group has two witnesses |
+| `ViewOracle` | A write that was resent as `after_conflict` no longer shows that the view must hold its predecessors | Such a write is rejected with `conflict_reported` in any state, and reads nothing. One seed reported three of them, behind deferred copies, as a view that omits a write. Other conflicts, binding ones included, are checked as before |

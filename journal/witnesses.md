@@ -55,3 +55,27 @@ Instead the leader compares each witness's last entry with its own, by term and 
 
 Appends first used Raft's batches of 4 MiB. On a link of 400 kB/s, a witness that caught up then acknowledged nothing for 5 s, and the leader took it for stalled. Appends are now at most 256 KiB.
 Witnesses that keep up share one encoded message, so the leader copies a command once for all three, and never compresses it again.
+
+## Cost on one machine
+
+`bench commit --workload standard --sites 8 --writes 3000000 --live-sites 8 --live-rate 222 --outage 2s --seed 1`, without TLS, three alternating rounds. All processes shared one disk and 32 cores with other work, at a load average of 60 to 100.
+The bytes and CPU times are therefore meaningful, and the times only as a warning.
+
+| | No witnesses | Witnesses at 0 ms | At 10 ms |
+| --- | --- | --- | --- |
+| Heal, s | 12.7, 11.5, 10.3 | 14.3, 20.5, 14.3 | 13.6, 18.8, 17.9 |
+| Live verdict p50, ms | 99, 101, 99 | 103, 113, 104 | 117, 126, 127 |
+| Live verdict p99, ms | 192, 186, 179 | 208, 248, 247 | 201, 267, 250 |
+| CPU of a member, µs per write | 9.0, 9.3, 8.6 | 8.3, 9.6, 8.8 | 8.7, 9.5, 9.1 |
+| CPU of the busiest Raft loop in the whole run, s | 2.0, 2.0, 1.9 | 2.6, 2.8, 2.6 | 2.4, 2.7, 2.5 |
+| CPU of a witness, µs per write | | 0.8, 1.1, 0.9 | 0.8, 0.9, 0.9 |
+
+A witness's log held 30 bytes for each backlog write, with the initial records and the live writes included. The sites uploaded 28. The leader sends that three times.
+
+Here the targets of 5% and of the round trip plus 3 ms were missed in every round: the heal took 8% to 79% longer. The members' CPU time per write did not change measurably, so the likely cause is waiting. A command now passes
+a witness's two threads and a second sync on the same disk, each behind a long run queue, and the backlog's budget shrinks with that delay. This was not verified. [witness-cost.md](witness-cost.md) is the measurement on separate machines.
+
+## Faults
+
+Of 400 simulator seeds with witness faults, two failed `WitnessedBeforeExecution`, both by the checkpoint gap above, and none of the 200 that followed its fix.
+`WitnessStorageTest` passed 1,500 seeds of power losses, new disks and four restores each, in which every witnessed entry must be found.

@@ -12,6 +12,7 @@ import io.oxbow.replay.TentativeValue;
 import io.oxbow.replay.TentativeView;
 import io.oxbow.replay.TextbookView;
 import io.oxbow.replication.Entry;
+import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.replica.TentativeRunner;
 import io.oxbow.site.replica.ViewInputs;
 import io.oxbow.site.replica.VirtualRecords;
@@ -287,7 +288,12 @@ final class ViewOracle {
     }
     absentPredecessors.put(id, absent);
     if (execution.getOutcome() != Outcome.DEFERRED) {
-      absent.ifPresent(predecessor -> recordAbsence(predecessor, sighting));
+      // A write that was resent after a binding conflict is rejected in any state.
+      byte[] reason = write.getBindingReason();
+      if (reason == null
+          || !WriteSubmission.CONFLICT_REPORTED.equals(Recorder.toJava(reason).get("code"))) {
+        absent.ifPresent(predecessor -> recordAbsence(predecessor, sighting));
+      }
       boolean changesRecords =
           execution.getEffectCount() > 0 && !execution.getEffectKey(0).isInternal();
       if (contents.size() == 1 && changesRecords && !mayFollowExpiry(id, write)) {

@@ -60,3 +60,7 @@ Small commands are much slower: under `torture`, with live writes, costly proced
 **Ten restores on real processes.** `oxbow torture --sites 4 --restores 10 --duration 4m --seed 1`: 223,341 acknowledged writes and no violation. Three restores did not report "exact", because other faults had cut off most sites.
 
 **Release 0.6.0.** A backup of that release was restored twice through witnesses that were added after the upgrade, under load at one site of 0.6.0 and one mixed site. Both restores were exact, and no client got `history_forked`.
+
+## A failure before the copy
+
+The command opens the data directory before it listens. If the port was in use, the lock file remained, and the next attempt refused the directory as not empty. The command now marks the directory as incomplete first. `WitnessRestoreTest` occupies the port for one attempt.

@@ -119,7 +119,7 @@ public final class Backups {
     } else if (disk.exists(CommitState.STORE_NAME)) {
       throw new UnusableDirectoryException("a restore needs an empty data directory");
     }
-    disk.replaceSmallFile(INCOMPLETE_RESTORE_FILE, FORMAT_VERSION, new byte[0]);
+    markRestoreIncomplete(disk);
     try (Disk backup = LocalDisk.openReadOnly(backupDirectory)) {
       installFiles(backup, disk);
     }
@@ -136,6 +136,11 @@ public final class Backups {
     restore.write(disk);
     markRestoreComplete(disk);
     return restore;
+  }
+
+  /** Lets a repeated restore delete whatever {@code disk} gets from now on. */
+  public static void markRestoreIncomplete(Disk disk) {
+    disk.replaceSmallFile(INCOMPLETE_RESTORE_FILE, FORMAT_VERSION, new byte[0]);
   }
 
   public static void markRestoreComplete(Disk disk) {

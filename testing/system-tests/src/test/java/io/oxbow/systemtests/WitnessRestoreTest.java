@@ -10,6 +10,9 @@ import io.oxbow.client.ProcedureCall;
 import io.oxbow.client.View;
 import io.oxbow.cluster.LocalCluster;
 import io.oxbow.commit.BackupDirectory;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -25,7 +28,7 @@ final class WitnessRestoreTest {
   private LocalCluster cluster;
 
   @Test
-  void scheduledBackupPassesTheDrillAndRestoresEveryCommit() {
+  void scheduledBackupPassesTheDrillAndRestoresEveryCommit() throws IOException {
     try (LocalCluster started =
         LocalCluster.start(TestClusters.createOptions(directory, 1).setSecure(true))) {
       cluster = started;
@@ -44,10 +47,14 @@ final class WitnessRestoreTest {
       cluster.kill("hq");
       cluster.wipe("hq");
       cluster.heal(SITE);
-      JsonNode restore =
-          runForJson(
-              "admin restore %s --topology %s --data %s --node hq-3",
-              backup, cluster.getTopologyFile(), directory);
+      String command =
+          "admin restore %s --topology %s --data %s --node hq-3"
+              .formatted(backup, cluster.getTopologyFile(), directory);
+      int port = cluster.getTopology().getNode("hq-3").nodePort();
+      try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        assertThat(Commands.runForError(command)).contains(String.valueOf(port));
+      }
+      JsonNode restore = runForJson(command);
       cluster.restart("hq");
       cluster.waitUntilReady("hq", Commands.TIMEOUT);
 

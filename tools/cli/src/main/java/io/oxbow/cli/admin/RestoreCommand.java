@@ -13,6 +13,8 @@ import io.oxbow.fleet.GroupFounder;
 import io.oxbow.fleet.NodeDirectory;
 import io.oxbow.server.RestoreTasks;
 import io.oxbow.server.config.Topology;
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,6 +85,10 @@ final class RestoreCommand implements Callable<Integer> {
         Backups.holdsIncompleteRestore(node.getDataDirectory())
             ? node.getDataDirectory()
             : founder.getEmptyDataDirectory("stop the node and move the directory away first");
+    // Even a failure to listen leaves files, which must not refuse the next attempt.
+    try (Disk disk = LocalDisk.open(dataDirectory)) {
+      Backups.markRestoreIncomplete(disk);
+    }
     MemberIdentity.redirectLog(output);
     printReport(
         topology.listWitnesses().isEmpty()

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A scanner continues its session at a node whose view lacks its earlier writes. */
 final class LaggingNodeTest extends SessionTestBase {
@@ -101,6 +103,20 @@ final class LaggingNodeTest extends SessionTestBase {
     assertThat(scanner.logWrite(NODE_C, createReceipt("s", 4, 100)).outcome())
         .isEqualTo(Outcome.APPLIED);
     assertThat(readStock(NODE_C)).isEqualTo(100L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void conflictIsNotBindingAfterDroppedGuarantees(int interveningWriteCount) {
+    isolateNodes(List.of(NODE_C));
+    scanner.decideWrite(NODE_A, createReceipt("s", 2, 10));
+    scanner.token = scanner.token.dropReadGuarantees();
+    for (int index = 0; index < interveningWriteCount; index++) {
+      assertThat(scanner.logWrite(NODE_C, createReceipt("s", 3 + index, 1)).outcome())
+          .isEqualTo(Outcome.APPLIED);
+    }
+
+    assertDeferredThenApplied(NODE_C, createReservation("s", 3 + interveningWriteCount, 10));
   }
 
   @Test

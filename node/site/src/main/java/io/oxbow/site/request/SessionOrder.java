@@ -1,6 +1,7 @@
 package io.oxbow.site.request;
 
 import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Stamp;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteLink;
 import io.oxbow.engine.WriteRequest;
@@ -133,6 +134,27 @@ final class SessionOrder {
             && (predecessor == null
                 || published.findFallbackPrediction(key, predecessor.sequence()) == null);
     return isWaiting || published.hasDeferredWrite(key);
+  }
+
+  /**
+   * Returns whether the view lacks a decided write of the session, and the session's later writes
+   * do not wait for it because the client has dropped its read guarantees.
+   *
+   * @param closeEntry puts the accepted writes in the log, from which one may have to be read
+   */
+  boolean skipsDecidedWrite(SessionState session, WriteRequest request, Runnable closeEntry) {
+    long sequence =
+        Math.max(
+            context.token().getVerdictSequence(session.getKey()), request.acknowledgedSequence());
+    if (session.holdsWrite(sequence)) {
+      return false;
+    }
+    if (request.sequence() == sequence + 1) {
+      return context.token().csn() == 0;
+    }
+    closeEntry.run();
+    Stamp successor = session.findStamp(sequence + 1);
+    return successor != null && published.readWrite(successor).getAwaitedCsn() == 0;
   }
 
   private boolean isPredecessorDecidedInRebase(SessionState session, WriteRequest request) {

@@ -403,6 +403,9 @@ public final class WriteAcceptance {
   private void executeWrite(SessionState session, WriteSubmission submission)
       throws WriteRefusedException {
     WriteRequest request = submission.request();
+    boolean skipsDecidedWrite =
+        request.rejectOnPredictedConflict()
+            && order.skipsDecidedWrite(session, request, queue::closeEntry);
     // The view may include an earlier copy whose marks have expired.
     boolean mayBeExpired =
         submission.resendAgeMillis() > support.settings().retentionVerdictMillis();
@@ -438,7 +441,9 @@ public final class WriteAcceptance {
         nextWait = Wait.VIEW;
         return;
       }
-      if (hasUncoveredConflict || order.hasDeferredPredecessor(session, request)) {
+      if (hasUncoveredConflict
+          || skipsDecidedWrite
+          || order.hasDeferredPredecessor(session, request)) {
         long awaitedCsn =
             Math.max(context.token().csn(), order.getPredecessorsAwaitedCsn(session, request));
         write =

@@ -161,3 +161,5 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 | `PostgresMirrorTest.mirrorHasEachWriteOnce` | Its cluster has no witnesses | It checks the mirror after lost commits, and with witnesses a restore loses none |
 | `torture` | The commit group's faults include a restore, and the witnesses' faults wait for it | A new mechanism, which is exact only while the group has two witnesses |
 | `ViewOracle` | A write that was resent as `after_conflict` no longer shows that the view must hold its predecessors | Such a write is rejected with `conflict_reported` in any state, and reads nothing. One seed reported three of them, behind deferred copies, as a view that omits a write. Other conflicts, binding ones included, are checked as before |
+
+`RestoreCheck.repeatsRejection` also accepts a withheld rejection with the lost one's code, since [a site may store only that](bug-repeated-rejection-shows-prediction.md).

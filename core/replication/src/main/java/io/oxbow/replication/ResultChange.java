@@ -23,9 +23,12 @@ public record ResultChange(@Nullable Outcome predictedOutcome, byte @Nullable []
     if (!write.hasFeature(WriteFeature.RESULT_CHANGES)) {
       return null;
     }
-    return write.differsFromPrediction(outcome, detail)
-        ? new ResultChange(write.getPredictedOutcome(), write.getPredictedResult())
-        : NONE;
+    if (!write.differsFromPrediction(outcome, detail)) {
+      return NONE;
+    }
+    ResultChange change = new ResultChange(write.getPredictedOutcome(), write.getPredictedResult());
+    // A duplicate or a resubmission can repeat a verdict that its site stores withheld.
+    return Verdict.isWithheld(outcome, detail) ? change.withholdResult() : change;
   }
 
   /** Of the changes of two copies of one write, returns one that is changed, if there is one. */

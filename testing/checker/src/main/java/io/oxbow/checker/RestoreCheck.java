@@ -7,6 +7,7 @@ import io.oxbow.checker.history.HistoryEvent.Verdict;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,8 @@ final class RestoreCheck {
     return !lost.isCommitted()
         && !surviving.isCommitted()
         && (lost.detail().equals(surviving.detail())
+            || (surviving.isWithheld()
+                && Objects.equals(lost.detail().get("code"), surviving.detail().get("code")))
             || "rejected_before_restore".equals(surviving.detail().get("code")));
   }
 

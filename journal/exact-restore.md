@@ -64,3 +64,9 @@ Small commands are much slower: under `torture`, with live writes, costly proced
 ## A failure before the copy
 
 The command opens the data directory before it listens. If the port was in use, the lock file remained, and the next attempt refused the directory as not empty. The command now marks the directory as incomplete first. `WitnessRestoreTest` occupies the port for one attempt.
+
+## What "exact" can mean
+
+The report first said "The restore is exact" once most sites were within the log. A group that is cut off from witnesses and sites alike can commit headquarters' writes that nobody else sees. The report now names that condition and the time of the last entry.
+It also skipped the sites if its own settings were synchronous, which says nothing of the lost group. It now always asks them.
+Two full witnesses would have let the command fence the old group, and then wait for the start record. It now refuses before the claim.

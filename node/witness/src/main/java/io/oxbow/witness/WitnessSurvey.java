@@ -42,6 +42,14 @@ public final class WitnessSurvey {
             >= WitnessShipper.QUORUM_SIZE;
   }
 
+  /** Returns whether two intact witnesses that have answered are not full. */
+  public boolean hasQuorumWithSpace() {
+    return statuses.values().stream()
+            .filter(status -> status.getIsIntact() && !status.getIsFull())
+            .count()
+        >= WitnessShipper.QUORUM_SIZE;
+  }
+
   /** Returns whether a witness has promised the claimed generation, or a higher, to another. */
   public boolean isRefused() {
     return claim != null
@@ -129,7 +137,8 @@ public final class WitnessSurvey {
             .collect(Collectors.joining(" and "));
     return "%shas promised generation %d, and has %s"
         .formatted(
-            status.getIsIntact() ? "" : "has a new disk, ",
+            (status.getIsIntact() ? "" : "has a new disk, ")
+                + (status.getIsFull() ? "is full, " : ""),
             status.getPromise().getGeneration(),
             ranges.isEmpty() ? "no entries" : "entries " + ranges);
   }

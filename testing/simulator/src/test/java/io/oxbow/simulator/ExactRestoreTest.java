@@ -212,6 +212,28 @@ final class ExactRestoreTest {
   }
 
   @Test
+  void fullWitnessesRefuseTheRestoreBeforeAnyClaim() {
+    startFleet(Map.of());
+    Path backup = steps.takeBackup();
+    steps.addStock("hq-2", 1);
+    steps.destroyGroup();
+    for (String name : List.of("witness-1", "witness-2")) {
+      fleet.getDisk(name).setCapacityBytes(fleet.getDisk(name).getUsedBytes("") + 4096);
+    }
+    fleet.simulation.runFor(1000);
+
+    assertThatThrownBy(() -> steps.runRestore(backup, null, /* acceptsGap= */ false))
+        .hasMessageContaining("witness-1 is full");
+    assertThat(listPromises()).containsOnly(0);
+
+    WITNESSES.forEach(name -> fleet.getDisk(name).clearFaults());
+    fleet.simulation.runFor(1000);
+    RestoreReport report = steps.runRestore(backup, null, /* acceptsGap= */ false);
+    assertThat(report.isExact()).isTrue();
+    assertThat(report.replay().lastEntryMillis()).isPositive();
+  }
+
+  @Test
   void backupOfLostCommitsIsRefusedBeforeAnyClaim() {
     startFleet(Map.of());
     Path backup = steps.takeBackup();

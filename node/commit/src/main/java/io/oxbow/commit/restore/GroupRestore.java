@@ -10,7 +10,6 @@ import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.commit.execution.CommandReplayer;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.StoredPosition;
-import io.oxbow.consensus.GateSettings;
 import io.oxbow.consensus.RaftGroup;
 import io.oxbow.engine.Histories;
 import io.oxbow.engine.StartRecord;
@@ -60,7 +59,6 @@ public final class GroupRestore {
 
   private final Environment environment;
   private final Disk disk;
-  private final CommitSettings settings;
   private final RestoreFleet fleet;
   private final Request request;
   private final StoredPosition backup;
@@ -77,7 +75,6 @@ public final class GroupRestore {
       Request request) {
     this.environment = environment;
     this.disk = disk;
-    this.settings = settings;
     this.fleet = fleet;
     this.request = request;
     var _ = Backups.installBackup(request.backupDirectory(), disk);
@@ -108,6 +105,12 @@ public final class GroupRestore {
   private CompletableFuture<RestoreReport> handleInspection(WitnessSurvey survey) {
     if (!survey.hasQuorum()) {
       return restoreWithGap(survey);
+    }
+    if (!survey.hasQuorumWithSpace()) {
+      throw new UnusableDirectoryException(
+          ("two witnesses must store the start record, but %s. Enlarge their disks or raise"
+                  + " witness.max_log_bytes, and restore again")
+              .formatted(survey.describe()));
     }
     return replay
         .replayToEnd(survey)
@@ -179,20 +182,12 @@ public final class GroupRestore {
       gapReasons.add("the gap of the previous restore is still open");
     }
     return GenerationClaimant.claimGeneration(
-            environment,
-            historyId,
-            generation,
-            fleet.replicaSetsBySite(),
-            isSynchronous() ? 0 : request.siteWaitMillis())
+            environment, historyId, generation, fleet.replicaSetsBySite(), request.siteWaitMillis())
         .thenCompose(
             sites ->
                 sites.generation() > generation
                     ? claimGeneration(sites.generation())
                     : startGeneration(survey, end, sites));
-  }
-
-  private boolean isSynchronous() {
-    return settings.consensus().gate().maxWaitMillis() == GateSettings.SYNCHRONOUS;
   }
 
   private CompletableFuture<RestoreReport> startGeneration(
@@ -225,7 +220,7 @@ public final class GroupRestore {
                   replay.getSummary(),
                   List.copyOf(gapReasons),
                   sites.missingSets(),
-                  sites.hasMajority() || isSynchronous());
+                  sites.hasMajority());
             });
   }
 

@@ -47,6 +47,7 @@ final class LogReplay {
   private PipelineReplay.Totals totals = PipelineReplay.Totals.ZERO;
   private long replayMillis;
   private long progressMillis;
+  private long lastEntryMillis;
 
   LogReplay(
       Environment environment,
@@ -64,7 +65,8 @@ final class LogReplay {
 
   /** Returns what has been replayed from the witnesses so far. */
   ReplaySummary getSummary() {
-    return new ReplaySummary(totals.csnCount(), totals.digestCount(), replayMillis);
+    return new ReplaySummary(
+        totals.csnCount(), totals.digestCount(), replayMillis, lastEntryMillis);
   }
 
   /** Returns the branch of {@code survey}'s log that the state follows, or null if it has none. */
@@ -186,6 +188,10 @@ final class LogReplay {
       progressMillis = nowMillis;
       LOG.info("replaying entry {} of {}", entries.getFirst().index(), survey.getLastIndex());
     }
+    entries.reversed().stream()
+        .filter(entry -> entry.command().length > 0)
+        .findFirst()
+        .ifPresent(entry -> lastEntryMillis = Command.decode(entry.command()).timeMillis());
     return entries.stream()
         .map(entry -> new CommittedEntry(entry.index(), entry.term(), entry.command()))
         .toList();

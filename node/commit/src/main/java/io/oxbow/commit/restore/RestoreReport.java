@@ -9,8 +9,8 @@ import java.util.List;
  * @param forkCsn the last commit that the new history keeps
  * @param gapReasons why commits may be lost. With any, the sites wait for {@code confirm-gap}
  * @param uncheckedSets the replica sets whose positions it could not compare
- * @param isChecked whether the absence of a gap follows from the settings, or from the positions of
- *     a majority of the replica sets
+ * @param isChecked whether it compared the positions of a majority of the replica sets. Commits
+ *     that no witness and no site has seen leave no evidence
  */
 public record RestoreReport(
     long historyId,

@@ -18,6 +18,7 @@ import io.oxbow.storage.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -139,7 +140,7 @@ final class RestoreCommand implements Callable<Integer> {
             createArchiveReplay(),
             generation);
     return RestoreReport.createUnwitnessed(
-        restore, new ReplaySummary(0, 0, 0), "the fleet has no witnesses");
+        restore, new ReplaySummary(0, 0, 0, 0), "the fleet has no witnesses");
   }
 
   private void printReport(RestoreReport report) {
@@ -173,18 +174,26 @@ final class RestoreCommand implements Callable<Integer> {
     }
     String outcome =
         report.isExact()
-            ? "The restore is exact."
+            ? "The restore is exact as far as the witnesses and the sites can tell."
             : "Too few sites answered to rule out commits that the group made without witnesses.";
-    return report.uncheckedSets().isEmpty()
-        ? outcome
-        : "%s The replica sets %s are checked when they connect."
-            .formatted(outcome, report.uncheckedSets());
+    if (!report.uncheckedSets().isEmpty()) {
+      outcome +=
+          " The replica sets %s are checked when they connect.".formatted(report.uncheckedSets());
+    }
+    long lastEntryMillis = report.replay().lastEntryMillis();
+    return ("%s\nThe log ends at %s. If the group ran on after that, cut off from its witnesses and"
+            + " sites, repeat what headquarters accepted since, above all revocations.")
+        .formatted(
+            outcome, lastEntryMillis == 0 ? "the backup" : Instant.ofEpochMilli(lastEntryMillis));
   }
 
   /** Adds {@code replay} to {@code fields}, and returns it as a sentence. */
   static String describeReplay(ReplaySummary replay, Map<String, Object> fields) {
     fields.put("replayed_csns", replay.csnCount());
     fields.put("replay_millis", replay.durationMillis());
+    if (replay.lastEntryMillis() > 0) {
+      fields.put("last_entry_at", Instant.ofEpochMilli(replay.lastEntryMillis()).toString());
+    }
     fields.put("compared_digests", replay.digestCount());
     return "The witnesses supplied %d CSNs, which took %d ms; %d verdict digests matched."
         .formatted(replay.csnCount(), replay.durationMillis(), replay.digestCount());

@@ -8,4 +8,4 @@
 - **Not chosen.** `oxbow machine` could keep a removed node running until it has drained. A new node may reuse that node's ports, and a node that cannot drain would never stop.
 - **Cost.** Such a replacement takes two applies. A direct call of `put_site` or `apply_topology` is not checked, since that would change stored commands' verdicts.
 - **Why the checks missed it.** In the simulator every node can reach every name.
-- **Test.** `NodeReplacementTest`.
+- **Test.** `NodeReplacementTest`, until witnesses replaced the copies. The refusal and its test went with them.

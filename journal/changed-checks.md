@@ -164,3 +164,9 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 | `ViewOracle` | A write that was resent as `after_conflict` no longer shows that the view must hold its predecessors | Such a write is rejected with `conflict_reported` in any state, and reads nothing. One seed reported three of them, behind deferred copies, as a view that omits a write. Other conflicts, binding ones included, are checked as before |
 
 `RestoreCheck.repeatsRejection` also accepts a withheld rejection with the lost one's code, since [a site may store only that](bug-repeated-rejection-shows-prediction.md).
+
+| Check | Change | Reason |
+| --- | --- | --- |
+| `NodeReplacementTest` | Deleted | It tested a refusal that protected the copying of retained writes, which is gone |
+| `FleetOperationsTest` | Creates its partition before the first write to it | A write to an unknown partition is rejected |
+| `site_recovery.py` | Also wipes the witnesses | It measures a gap |

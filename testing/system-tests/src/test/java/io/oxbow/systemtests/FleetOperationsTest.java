@@ -92,6 +92,8 @@ class FleetOperationsTest {
   }
 
   private void changeSubscription() throws Exception {
+    runAdmin(
+        "write put_records partition=hq records={\"note\":{}} allow_unknown_partition=true --wait 60s");
     receiveStock("hq", 7, "60s");
     sites = List.of(new Topology.Site(SITE, SITE, List.of(SITE, "hq"), List.of(SITE)));
     writeTopology();

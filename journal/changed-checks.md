@@ -18,7 +18,6 @@
 | `RecoveryEquivalence` | It draws no undo and no disk replacement, and a retirement only with one restore | The same. A retired site follows no history, so its CSNs stay in the first generation |
 | `RestoreLedger` and the checker | They know no abandoned write, and take only the lost verdicts that a site held. No order is required within a late node's writes | Every held write must now take effect |
 | The checker's comparison of one write's verdicts | A withheld rejection equals one with the same code and empty details, if its prediction is withheld too | A node withholds both together. It showed with `rejected_before_restore` for a copy that another site had predicted to apply |
-| The checker, for a write that was rejected before a gap | It accepts the repeated rejection with withheld details and the same code, beside a visible prediction | A site may hold only a withheld verdict, and a gap repeats what the site resubmits |
 | The checker's model of `book_next_slot` | It looks for the booking in the way on the day that the rejection names | A booking that spans midnight may be in the way on its second day only |
 
 These tests were deleted with their mechanism:

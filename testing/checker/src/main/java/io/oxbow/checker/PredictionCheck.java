@@ -45,18 +45,15 @@ final class PredictionCheck {
     verdicts.add(verdict);
   }
 
-  /**
-   * Checks the events of {@code write}, and forgets them. If {@code wasRejectedBeforeGap}, a site
-   * may have resubmitted a withheld rejection, which is repeated beside that site's own prediction.
-   */
-  void finishWrite(Write write, boolean wasRejectedBeforeGap) {
+  /** Checks the events of {@code write}, and forgets them. */
+  void finishWrite(Write write) {
     // An unanswered sending may have left a copy with any prediction.
     boolean knowsAllCopies = submissionCount > 0 && predictions.size() == submissionCount;
     Verdict complete =
         verdicts.stream().filter(verdict -> !isWithheld(verdict)).findFirst().orElse(null);
     for (Verdict verdict : verdicts) {
       Change change = verdict.change();
-      if (change != null && isWithheld(verdict) && showsResult(change) && !wasRejectedBeforeGap) {
+      if (change != null && isWithheld(verdict) && showsResult(change)) {
         result.addViolation(Check.CHANGE_IS_REPORTED, "only the result is withheld in " + verdict);
       }
       if (change != null && complete != null) {

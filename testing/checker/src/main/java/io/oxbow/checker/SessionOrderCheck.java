@@ -268,10 +268,9 @@ final class SessionOrderCheck implements AutoCloseable {
         addExecution(openWrite, openVerdict, Objects.requireNonNull(encodedVerdict));
       }
       lostVerdicts.forEach(lost -> restoreCheck.checkRecovery(lost, openVerdict));
-      Write write = (Write) openWrite.event();
-      predictionCheck.finishWrite(
-          write, lostVerdicts.stream().anyMatch(lost -> !lost.isCommitted()));
       lostVerdicts.clear();
+      Write write = (Write) openWrite.event();
+      predictionCheck.finishWrite(write);
       boolean isSkipped = linkCheck.isSkipped(session.name, write.sequence());
       if (openVerdict == null && !isSkipped && write.sequence() <= session.acknowledgedSequence) {
         result.addViolation(Check.EXACTLY_ONE_VERDICT, "no verdict for acknowledged " + write);

@@ -169,3 +169,4 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 | `NodeReplacementTest` | Deleted | It tested a refusal that protected the copying of retained writes, which is gone |
 | `FleetOperationsTest` | Creates its partition before the first write to it | A write to an unknown partition is rejected |
 | `site_recovery.py` | Also wipes the witnesses | It measures a gap |
+| `ScheduledRightRecoveryTest` | Weaker: the admin repeats both the grant and the removal | With only the final topology, the lost expiry is rejected. The README lists that |

@@ -50,6 +50,19 @@ final class RevertTest {
     site.assertRecord("site", "stock/A", "{'available':6}");
   }
 
+  /** Such is a retired site's partition. */
+  @Test
+  void receiptIsRevertedInAPartitionOfNoSite() throws Exception {
+    site.records.put(RecordKey.of("retired", "stock/A"), Values.fromJava(Map.of("available", 1)));
+    WriteRequest receipt =
+        WriteRequest.createCall(
+            "admin", 1, "receive_stock", Map.of("partition", "retired", "sku", "A", "quantity", 5));
+    Commit mistake = record(admin, () -> admin.executeRequest(receipt));
+
+    assertThat(revert(mistake)).isEqualTo("APPLIED");
+    assertThat(site.getRecord("retired", "stock/A")).containsEntry("available", 1L);
+  }
+
   @Test
   void receiptConflictsOnceItsUnitsAreTakenOrCounted() throws Exception {
     Commit receipt = commit("receive_stock", "'sku':'A','quantity':10");

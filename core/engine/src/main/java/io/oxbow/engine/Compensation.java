@@ -64,7 +64,9 @@ final class Compensation implements RecordReader {
                 records.getWriteId(),
                 caller,
                 "put_records",
-                Values.fromJava(Map.of())));
+                Values.fromJava(
+                    Map.of(
+                        "partition", RevertRecords.PARTITION, "allow_unknown_partition", true))));
     context.beginNestedCall(
         catalog,
         new NestedCall(

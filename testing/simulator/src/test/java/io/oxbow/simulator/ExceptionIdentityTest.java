@@ -308,6 +308,24 @@ final class ExceptionIdentityTest {
     assertThat(runbook.waitForCommonStock()).isEqualTo(40);
   }
 
+  @Test
+  void reopeningSparesAnUnseenResolutionAndCanBeUndone() {
+    List<ListedException> entries = createExceptions(2);
+    commitChange(ExceptionProcedures.RESOLVE, entries, true);
+    List<ListedException> resolved = listEntries();
+    List<Long> csns = entries.stream().map(ListedException::getCsn).toList();
+    commitChange(ExceptionProcedures.REOPEN, entries.subList(1, 2), true);
+    commitCall(ExceptionProcedures.RESOLVE, Map.of("csns", csns, "note", "unseen"));
+
+    List<String> digests =
+        resolved.stream().map(each -> ExceptionProcedures.formatDigest(each.resolution())).toList();
+    commitCall(ExceptionProcedures.REOPEN, Map.of("csns", csns, "resolution_digests", digests));
+    assertThat(listStates()).containsExactly("open", "resolved: unseen");
+    commitCall(ExceptionProcedures.RESOLVE, Map.of("csns", csns, "restore", true));
+
+    assertThat(listEntries().getFirst().resolution()).isEqualTo(resolved.getFirst().resolution());
+  }
+
   /** Lists transfers of 10 that lose to another site, and then restocks to 50. */
   private List<ListedException> createExceptions(int count) {
     fleet.cutSite(SITE);

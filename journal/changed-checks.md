@@ -170,3 +170,4 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 | `FleetOperationsTest` | Creates its partition before the first write to it | A write to an unknown partition is rejected |
 | `site_recovery.py` | Also wipes the witnesses | It measures a gap |
 | `ScheduledRightRecoveryTest` | Weaker: the admin repeats both the grant and the removal | With only the final topology, the lost expiry is rejected. The README lists that |
+| `CommandLineTest.procedureRoundTripsThroughShowAndRegister` | Writes to a partition that exists | A write to an unknown partition is rejected |

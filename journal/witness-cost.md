@@ -52,3 +52,14 @@ One run each, with the witnesses 2 ms away and 40,000 live writes/s:
 | Warehouse, 6,000,000 writes, `--records 10000`, caches of 256 and 96 MiB | 44.5 | 135,000 | 544 | 27 to 36 |
 
 The targets are 40 s, and 840,000 verdicts/s. The warehouse run flatters the group: its store is small, and the page cache served the reads.
+
+## Against release 0.6.0, on one machine
+
+Three alternating runs on an otherwise idle 32-core virtual machine, of `bench commit --workload standard --sites 30 --writes 3000000 --live-sites 30 --live-rate 222 --outage 2s`:
+
+| Commit | Backlog verdicts/s | Live verdict p99, ms | The members' CPU time, s |
+| --- | --- | --- | --- |
+| 7ad00afd | 542,000, 566,000, 536,000 | 148, 165, 154 | 129, 123, 125 |
+| 7d067051, with three witnesses on the same disk | 520,000, 470,000, 477,000 | 178, 205, 193 | 128, 136, 134 |
+
+The median rate is 12% lower. The witnesses were not separated from the other changes, and the host delayed the two slower runs' processors more than any other's.

@@ -221,7 +221,8 @@ class CommandLineTest {
     waitUntil(
         "the procedure is listed",
         () -> runCommand("procedure list --dir %s", directory).output().contains("restock"));
-    runForJson("write restock partition=other sku=A quantity=1 --wait 60s --dir %s", directory);
+    runForJson(
+        "write restock partition=global sku=restocked quantity=1 --wait 60s --dir %s", directory);
   }
 
   @Test

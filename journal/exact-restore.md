@@ -68,5 +68,11 @@ The command opens the data directory before it listens. If the port was in use, 
 ## What "exact" can mean
 
 The report first said "The restore is exact" once most sites were within the log. A group that is cut off from witnesses and sites alike can commit headquarters' writes that nobody else sees. The report now names that condition and the time of the last entry.
-It also skipped the sites if its own settings were synchronous, which says nothing of the lost group. It now always asks them.
+Its JSON still had `"exact": true`, which a script would take as proof. It now has `exact_through_csn`, which is true in every case.
+
+No restore can detect that loss. Take two runs in which headquarters loses all of its links at the same moment. In one its disks burn at once, and in the other it first commits a write. Every surviving disk is the same in both.
+Only refusing that write removes the difference, which is what `witness.max_wait_millis=-1` does. A middle way would commit unprotected only once a majority of the sites has recorded that fact.
+It makes every gap detectable, but stops headquarters whenever its own uplink is down, which is far more frequent than a loss during that outage. So the limit is a fault bound in guarantees.md.
+
+The command also skipped the sites if its own settings were synchronous, which says nothing of the lost group. It now always asks them.
 Two full witnesses would have let the command fence the old group, and then wait for the start record. It now refuses before the claim.

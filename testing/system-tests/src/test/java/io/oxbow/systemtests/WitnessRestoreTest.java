@@ -58,8 +58,9 @@ final class WitnessRestoreTest {
       cluster.restart("hq");
       cluster.waitUntilReady("hq", Commands.TIMEOUT);
 
-      assertThat(restore.path("exact").asBoolean()).isTrue();
-      assertThat(restore.path("fork_csn").asLong()).isGreaterThanOrEqualTo(csn);
+      assertThat(restore.path("fork_csn").asLong())
+          .isGreaterThanOrEqualTo(csn)
+          .isEqualTo(restore.path("exact_through_csn").asLong());
       assertThat(receiveStock(SITE, 8)).isGreaterThan(1L << 45);
       // The scanner's token names a write that was tentative before the restore.
       assertThat(scanner.getRecord("global", "stock/A", View.TENTATIVE).toString())

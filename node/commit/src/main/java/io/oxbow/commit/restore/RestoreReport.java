@@ -35,6 +35,10 @@ public record RestoreReport(
     return !gapReasons.isEmpty();
   }
 
+  /**
+   * Returns whether no survivor has a commit after {@code forkCsn}. That does not rule out commits
+   * of a group that was isolated from all of them.
+   */
   public boolean isExact() {
     return isChecked && !hasGap();
   }

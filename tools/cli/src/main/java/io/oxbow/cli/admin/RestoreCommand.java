@@ -147,7 +147,9 @@ final class RestoreCommand implements Callable<Integer> {
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("history_id", HexFormat.of().toHexDigits(report.historyId()));
     fields.put("fork_csn", report.forkCsn());
-    fields.put("exact", report.isExact());
+    if (report.isExact()) {
+      fields.put("exact_through_csn", report.forkCsn());
+    }
     fields.put("gap", report.hasGap());
     fields.put("gap_reasons", report.gapReasons());
     fields.put("unchecked_replica_sets", report.uncheckedSets());
@@ -174,7 +176,7 @@ final class RestoreCommand implements Callable<Integer> {
     }
     String outcome =
         report.isExact()
-            ? "The restore is exact as far as the witnesses and the sites can tell."
+            ? "The restore is exact through that CSN, and no site that answered has a later one."
             : "Too few sites answered to rule out commits that the group made without witnesses.";
     if (!report.uncheckedSets().isEmpty()) {
       outcome +=

@@ -47,7 +47,7 @@ final class CommandLogger {
       loop.execute(
           () ->
               checksums
-                  .compareDigest(logged)
+                  .compareDigest(logged, fromCsn)
                   .ifPresent(isEqual -> host.reportComparison(logged, isEqual)));
     }
     if (outcome.csn() > fromCsn) {

@@ -48,10 +48,15 @@ final class VerdictChecksums {
         new VerdictDigest(from.getKey(), to.getKey(), lastIndex, to.getValue() - from.getValue()));
   }
 
-  /** Returns whether the verdicts match {@code logged}, or nothing if it starts too early. */
-  Optional<Boolean> compareDigest(VerdictDigest logged) {
+  /**
+   * Returns whether the verdicts match {@code logged}, or nothing unless this member has itself
+   * executed every command from the start of that range through {@code currentCsn}.
+   */
+  Optional<Boolean> compareDigest(VerdictDigest logged, long currentCsn) {
     takenCsn = Math.max(takenCsn, logged.toCsn());
-    if (checksumsByCsn.isEmpty() || logged.fromCsn() < checksumsByCsn.firstKey()) {
+    if (checksumsByCsn.isEmpty()
+        || logged.fromCsn() < checksumsByCsn.firstKey()
+        || checksumsByCsn.lastKey() != currentCsn) {
       return Optional.empty();
     }
     Long from = checksumsByCsn.get(logged.fromCsn());

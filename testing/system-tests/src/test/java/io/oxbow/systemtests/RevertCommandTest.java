@@ -70,8 +70,11 @@ final class RevertCommandTest {
       commit("receive_stock sku=B quantity=7");
     }
 
+    JsonNode dryRun = runRevert("--after " + csn + " --dry-run --backup " + backup, 0);
     JsonNode report = runRevert("--after " + csn + " --yes --wait 2m --backup " + backup, 0);
 
+    assertThat(listStatuses(dryRun)).containsOnly("ready");
+    assertThat(dryRun.path("remaining_through_csn").asLong()).isGreaterThan(csn);
     assertThat(listStatuses(report)).hasSize(12).containsOnly("reverted");
     assertThat(readStock("B")).isEqualTo(10);
     assertThat(runAtSite("scan " + SITE + " --view latest").toString())

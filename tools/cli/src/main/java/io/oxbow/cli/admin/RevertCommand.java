@@ -89,8 +89,10 @@ final class RevertCommand implements Callable<Integer> {
       report = planAndApply(member, arguments);
       total = addReport(total, report);
       arguments.put("through", report.path("remaining_through_csn").asLong());
-      // An older write may depend on one that waits.
-    } while (report.has("remaining_through_csn") && countWrites(report, "waiting") == 0);
+      // A plan starts from the committed state, so the newer plans must have committed.
+    } while (report.has("remaining_through_csn")
+        && !isDryRun
+        && countWrites(report, "waiting") == 0);
     output.printResult(summarizeReport(total), total);
     boolean isComplete = countWrites(total, "waiting", "conflict", "refused") == 0;
     return isDryRun || isComplete ? ExitCode.OK : ExitCode.SOFTWARE;
@@ -238,6 +240,12 @@ final class RevertCommand implements Callable<Integer> {
       text.append(
           " Waiting for a site: %d. Once it is connected, run the command again with --through %s."
               .formatted(countWrites(report, "waiting"), report.path("through_csn")));
+    }
+    if (isDryRun && report.has("remaining_through_csn")) {
+      text.append(
+          (" The plan is full. The writes through CSN %s are not listed, since their outcomes"
+                  + " depend on it; a real run plans them next.")
+              .formatted(report.path("remaining_through_csn")));
     }
     return text.toString();
   }

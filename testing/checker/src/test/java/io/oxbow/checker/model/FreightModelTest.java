@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.Operation;
 import io.oxbow.checker.history.RecordedOutcome;
 import java.io.IOException;
@@ -81,6 +82,28 @@ final class FreightModelTest {
     assertThat(state.getValue("p", "dock/D/2030-01-02")).isNull();
     executeCall("cancel_booking", "'booking_id':'x'");
     assertThat(state.getDigest("p").getRecordCount()).isZero();
+  }
+
+  @Test
+  void aChosenSlotConflictsWithABookingAcrossMidnightOnTheReportedDay() throws IOException {
+    String interval = "'dock':'D','start':'2030-01-01T23:30:00Z','end':'2030-01-02T01:00:00Z'";
+    executeCall("book_dock", "'booking_id':'x'," + interval);
+    Operation call =
+        new Operation(
+            "book_next_slot",
+            parseFields(
+                "'partition':'p','booking_id':'y','docks':['D'],'minutes':90,"
+                    + "'earliest_start':'2030-01-01T23:30:00Z','latest_end':'2030-01-02T02:30:00Z'"));
+    for (String day : List.of("2030-01-01", "2030-01-02")) {
+      ModelResult rejection =
+          createRejection(
+              "dock_unavailable",
+              "'key':'dock/D/" + day + "','holder':'x','site':null," + interval);
+      Verdict verdict =
+          new Verdict("ann", 1, 2, false, RecordedOutcome.CONFLICT, rejection.detail(), false);
+
+      assertThat(model.executeOperation(call, null, verdict)).isEqualTo(rejection);
+    }
   }
 
   private ModelResult executeCall(String procedure, String arguments) throws IOException {

@@ -80,6 +80,7 @@ final class RocksConfiguration implements AutoCloseable {
         // Write-back in small steps keeps a table file from delaying the log's syncs.
         .setBytesPerSync(1 << 20)
         .setAllowFAllocate(false)
+        .setUseDirectReads(settings.usesDirectReads())
         .setStatsDumpPeriodSec(0)
         .setStatsPersistPeriodSec(0)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)

@@ -9,6 +9,7 @@ package io.oxbow.storage;
  * @param level0FileCount the new table files that start a compaction; an ingestion adds several
  * @param writePath how most data enters the store
  * @param backgroundThreadCount threads for flushes and compactions, at least 2
+ * @param usesDirectReads whether reads of table files bypass the page cache
  */
 public record StoreOptions(
     long cacheBytes,
@@ -16,7 +17,8 @@ public record StoreOptions(
     long baseLevelBytes,
     int level0FileCount,
     WritePath writePath,
-    int backgroundThreadCount) {
+    int backgroundThreadCount,
+    boolean usesDirectReads) {
   public static final int COMMIT_NODE_LEVEL0_FILE_COUNT = 32;
 
   private static final long MIN_COMMIT_NODE_BYTES = 16 << 20;
@@ -50,6 +52,34 @@ public record StoreOptions(
                   level0FileCount,
                   backgroundThreadCount));
     }
+  }
+
+  public StoreOptions(
+      long cacheBytes,
+      long memtableBytes,
+      long baseLevelBytes,
+      int level0FileCount,
+      WritePath writePath,
+      int backgroundThreadCount) {
+    this(
+        cacheBytes,
+        memtableBytes,
+        baseLevelBytes,
+        level0FileCount,
+        writePath,
+        backgroundThreadCount,
+        /* usesDirectReads= */ false);
+  }
+
+  public StoreOptions withDirectReads(boolean usesDirectReads) {
+    return new StoreOptions(
+        cacheBytes,
+        memtableBytes,
+        baseLevelBytes,
+        level0FileCount,
+        writePath,
+        backgroundThreadCount,
+        usesDirectReads);
   }
 
   /** Returns options with 14 MiB of cache and memtables, for many nodes on one machine. */

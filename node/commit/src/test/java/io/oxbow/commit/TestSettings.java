@@ -48,7 +48,8 @@ final class TestSettings {
             20,
             1 << random.nextInt(10),
             Math.min(maxPreparedBlockBytes, 1 << random.nextInt(11)),
-            hintAuditInterval);
+            hintAuditInterval,
+            /* usesDirectReads= */ false);
     FeedSettings feed =
         new FeedSettings(2 << 10, maxFrameBytes, 8 << 10, 50, 1000, random.nextInt(500), 2);
     return new CommitSettings(

@@ -152,7 +152,8 @@ final class RandomSettings {
         defaults.maxEpochMillis(),
         drawLimit(1, defaults.smallSectionBytes()),
         drawLimit(1, defaults.preparedBlockBytes()),
-        drawLimit(2, defaults.hintAuditInterval()));
+        drawLimit(2, defaults.hintAuditInterval()),
+        defaults.usesDirectReads());
   }
 
   private FeedSettings drawFeedSettings() {

@@ -32,6 +32,9 @@ import io.oxbow.runtime.Setting;
  *     it, which sends the others a hint
  * @param hintAuditInterval a member executes one in this many of the others' hints again, and stops
  *     on a difference
+ * @param usesDirectReads whether reads of the store bypass the page cache. It is off because that
+ *     cache is free memory, and a hit costs half the CPU time. Turn it on to measure a store that
+ *     is far larger than the memory; see journal/warehouse-benchmark.md
  */
 public record PipelineSettings(
     @Setting("pipeline.worker_thread_count") int workerThreadCount,
@@ -50,14 +53,15 @@ public record PipelineSettings(
     @Setting("pipeline.max_epoch_millis") int maxEpochMillis,
     @Setting("pipeline.small_section_bytes") int smallSectionBytes,
     @Setting("pipeline.prepared_block_bytes") int preparedBlockBytes,
-    @Setting("pipeline.hint_audit_interval") int hintAuditInterval) {
+    @Setting("pipeline.hint_audit_interval") int hintAuditInterval,
+    @Setting("pipeline.direct_reads") boolean usesDirectReads) {
 
   private static final long MIN_HINT_STORE_BYTES = 256 << 10;
 
   public static final PipelineSettings DEFAULTS =
       new PipelineSettings(
           8, 32, 4, 1 << 30, 512 << 20, 256 << 20, 8 << 20, 5_000, 4 << 20, 60_000, 16L << 30,
-          30_000, 2, 10, 2 << 10, 4 << 10, 256);
+          30_000, 2, 10, 2 << 10, 4 << 10, 256, false);
 
   public PipelineSettings {
     checkRange("pipeline.worker_thread_count", workerThreadCount, 1, 1024);
@@ -98,7 +102,8 @@ public record PipelineSettings(
         maxEpochMillis,
         smallSectionBytes,
         preparedBlockBytes,
-        hintAuditInterval);
+        hintAuditInterval,
+        usesDirectReads);
   }
 
   /** Returns the size of the filter of existing keys. */

@@ -77,7 +77,8 @@ public final class CommitState implements AutoCloseable {
     return new CommittedStore(
         disk.openStore(
             STORE_NAME,
-            StoreOptions.forCommitNode(settings.storeMemoryBytes(), settings.flushThreadCount())));
+            StoreOptions.forCommitNode(settings.storeMemoryBytes(), settings.flushThreadCount())
+                .withDirectReads(settings.usesDirectReads())));
   }
 
   /** Durably moves a backup's state to the start of the history that {@code restore} describes. */

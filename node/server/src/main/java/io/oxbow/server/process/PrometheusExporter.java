@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Formats samples as Prometheus text. Owned by one worker, apart from the latency histogram. */
 public final class PrometheusExporter {
@@ -32,6 +33,7 @@ public final class PrometheusExporter {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Map<NodeMetrics.Series, Double> values = new HashMap<>();
   private final Map<NodeMetrics.Series, Meter> meters = new HashMap<>();
+  private final ThreadCpuTimes threadTimes = new ThreadCpuTimes(Path.of("/proc/self/task"));
   private final Timer acknowledgementLatency;
 
   public PrometheusExporter() {
@@ -55,7 +57,8 @@ public final class PrometheusExporter {
 
   public String formatSamples(List<NodeMetrics.Sample> samples) {
     values.clear();
-    for (NodeMetrics.Sample sample : samples) {
+    for (NodeMetrics.Sample sample :
+        Stream.concat(samples.stream(), threadTimes.readSamples()).toList()) {
       switch (sample) {
         case NodeMetrics.Value(NodeMetrics.Series series, double value) -> {
           values.put(series, value);

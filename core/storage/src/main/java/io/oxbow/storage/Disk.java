@@ -35,6 +35,14 @@ public interface Disk extends AutoCloseable {
   /** Creates {@code target} as a hard link to a file, with the durability of {@link #openFile}. */
   void linkFile(String source, String target);
 
+  /**
+   * Like {@link #linkFile}, for a file of another disk. Returns false, and creates nothing, unless
+   * both are on one file system that permits the link.
+   */
+  default boolean tryLinkFile(Disk sourceDisk, String source, String target) {
+    return false;
+  }
+
   /** Makes the creations, deletions and renames in {@code directory} durable. */
   void syncDirectory(String directory);
 

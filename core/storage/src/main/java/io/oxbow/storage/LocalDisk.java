@@ -173,6 +173,20 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public boolean tryLinkFile(Disk sourceDisk, String source, String target) {
+    if (!(sourceDisk instanceof LocalDisk other)) {
+      return false;
+    }
+    createDirectory(Disk.getParent(target));
+    try {
+      Files.createLink(resolvePath(target), other.resolvePath(source));
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  @Override
   public void syncDirectory(String directory) {
     applyOperation("sync", directory, LocalDisk::forceDirectory);
   }

@@ -48,18 +48,27 @@ public final class Backups {
    * @throws DamagedDataException if the checkpoint is damaged, which the manifest would conceal
    */
   public static long writeBackup(Disk source, String directory, Path target, @Nullable Path base) {
+    return writeBackup(source, directory, target, base, Backups::copyFile);
+  }
+
+  /** Writes a backup that shares the checkpoint's table files, of a store that is then deleted. */
+  public static void writeLinkedBackup(Disk source, String directory, Path target) {
+    var _ = writeBackup(source, directory, target, null, Backups::linkOrCopyFile);
+  }
+
+  private static long writeBackup(Disk source, String directory, Path target, @Nullable Path base, FileTransfer transfer) {
     if (base != null && !Files.exists(base.resolve(MANIFEST_FILE))) {
       throw new UnusableDirectoryException("base " + base + " holds no complete backup");
     }
     try (Disk backup = LocalDisk.open(target)) {
-      return writeFiles(source, directory, backup, target, base);
+      return writeFiles(source, directory, backup, target, base, transfer);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write the backup: " + e, e);
     }
   }
 
   private static long writeFiles(
-      Disk source, String directory, Disk backup, Path target, @Nullable Path base)
+      Disk source, String directory, Disk backup, Path target, @Nullable Path base, FileTransfer transfer)
       throws IOException {
     if (backup.exists(MANIFEST_FILE) || backup.exists(FILES_DIRECTORY)) {
       throw new UnusableDirectoryException("the directory already holds a backup");
@@ -81,7 +90,7 @@ public final class Backups {
         Files.createLink(target.resolve(path), base.resolve(path));
         manifest.writeVarint(checksum.getAsLong());
       } else {
-        manifest.writeVarint(copyFile(source, sourcePath, backup, path));
+        manifest.writeVarint(transfer.transferFile(source, sourcePath, backup, path));
         copiedBytes += Files.size(target.resolve(path));
       }
     }
@@ -112,6 +121,18 @@ public final class Backups {
    * position. No member starts on {@code disk} before {@link #markRestoreComplete}.
    */
   public static Position installBackup(Path backupDirectory, Disk disk) {
+    return installBackup(backupDirectory, disk, Backups::copyFile);
+  }
+
+  /**
+   * Like {@link #installBackup}, but shares the table files if the backup is on the same file
+   * system. Damage to one then reaches both, so this is only for a backup that can be built again.
+   */
+  public static Position installLinkedBackup(Path backupDirectory, Disk disk) {
+    return installBackup(backupDirectory, disk, Backups::linkOrCopyFile);
+  }
+
+  private static Position installBackup(Path backupDirectory, Disk disk, FileTransfer transfer) {
     if (disk.exists(INCOMPLETE_RESTORE_FILE)) {
       disk.listFiles("").stream()
           .filter(name -> !name.equals(INCOMPLETE_RESTORE_FILE))
@@ -121,7 +142,7 @@ public final class Backups {
     }
     markRestoreIncomplete(disk);
     try (Disk backup = LocalDisk.openReadOnly(backupDirectory)) {
-      installFiles(backup, disk);
+      installFiles(backup, disk, transfer);
     }
     return StoredPosition.read(disk).toPosition();
   }
@@ -191,9 +212,9 @@ public final class Backups {
     }
   }
 
-  private static void installFiles(Disk backup, Disk disk) {
+  private static void installFiles(Disk backup, Disk disk, FileTransfer transfer) {
     checkFiles(
-        backup, (path, name) -> copyFile(backup, path, disk, RESTORE_DIRECTORY + "/" + name));
+        backup, (path, name) -> transfer.transferFile(backup, path, disk, RESTORE_DIRECTORY + "/" + name));
     disk.syncDirectory(RESTORE_DIRECTORY);
     disk.installCheckpoint(RESTORE_DIRECTORY, CommitState.STORE_NAME);
   }
@@ -252,6 +273,13 @@ public final class Backups {
     }
   }
 
+  /** Only table files never change. */
+  private static long linkOrCopyFile(Disk from, String fromPath, Disk to, String toPath) {
+    return fromPath.endsWith(".sst") && to.tryLinkFile(from, fromPath, toPath)
+        ? readFile(to, toPath, (_, _, _) -> {})
+        : copyFile(from, fromPath, to, toPath);
+  }
+
   /** Copies and syncs a file, and returns its checksum. */
   private static long copyFile(Disk from, String fromPath, Disk to, String toPath) {
     try (DiskFile target = to.openFile(toPath)) {
@@ -279,6 +307,11 @@ public final class Backups {
       }
     }
     return checksum.getValue();
+  }
+
+  private interface FileTransfer {
+    /** Returns the file's checksum. */
+    long transferFile(Disk from, String fromPath, Disk to, String toPath);
   }
 
   private interface BufferConsumer {

@@ -65,7 +65,7 @@ public final class GroupFounder {
 
   private static void createLoadedGroup(
       Path backupDirectory, LocalDisk disk, List<String> members, long historyId) {
-    Position position = Backups.installBackup(backupDirectory, disk);
+    Position position = Backups.installLinkedBackup(backupDirectory, disk);
     if (position.getHistoryId() != LOADED_HISTORY_ID) {
       throw new ClusterException(
           backupDirectory

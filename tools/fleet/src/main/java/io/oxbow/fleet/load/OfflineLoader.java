@@ -105,9 +105,7 @@ public final class OfflineLoader implements AutoCloseable {
     inputIds.keySet().forEach(this::applyInternalEffects);
     disk.delete(BACKUP_DIRECTORY);
     var _ = store.getKeyValueStore().createCheckpoint(CHECKPOINT_DIRECTORY);
-    var _ =
-        Backups.writeBackup(
-            disk, CHECKPOINT_DIRECTORY, workDirectory.resolve(BACKUP_DIRECTORY), null);
+    Backups.writeLinkedBackup(disk, CHECKPOINT_DIRECTORY, workDirectory.resolve(BACKUP_DIRECTORY));
     Files.move(workDirectory.resolve(BACKUP_DIRECTORY), backupDirectory);
     isFinished = true;
   }

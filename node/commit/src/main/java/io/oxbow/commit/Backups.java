@@ -56,7 +56,8 @@ public final class Backups {
     var _ = writeBackup(source, directory, target, null, Backups::linkOrCopyFile);
   }
 
-  private static long writeBackup(Disk source, String directory, Path target, @Nullable Path base, FileTransfer transfer) {
+  private static long writeBackup(
+      Disk source, String directory, Path target, @Nullable Path base, FileTransfer transfer) {
     if (base != null && !Files.exists(base.resolve(MANIFEST_FILE))) {
       throw new UnusableDirectoryException("base " + base + " holds no complete backup");
     }
@@ -68,7 +69,12 @@ public final class Backups {
   }
 
   private static long writeFiles(
-      Disk source, String directory, Disk backup, Path target, @Nullable Path base, FileTransfer transfer)
+      Disk source,
+      String directory,
+      Disk backup,
+      Path target,
+      @Nullable Path base,
+      FileTransfer transfer)
       throws IOException {
     if (backup.exists(MANIFEST_FILE) || backup.exists(FILES_DIRECTORY)) {
       throw new UnusableDirectoryException("the directory already holds a backup");
@@ -214,7 +220,8 @@ public final class Backups {
 
   private static void installFiles(Disk backup, Disk disk, FileTransfer transfer) {
     checkFiles(
-        backup, (path, name) -> transfer.transferFile(backup, path, disk, RESTORE_DIRECTORY + "/" + name));
+        backup,
+        (path, name) -> transfer.transferFile(backup, path, disk, RESTORE_DIRECTORY + "/" + name));
     disk.syncDirectory(RESTORE_DIRECTORY);
     disk.installCheckpoint(RESTORE_DIRECTORY, CommitState.STORE_NAME);
   }

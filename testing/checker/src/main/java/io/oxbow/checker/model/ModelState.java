@@ -3,9 +3,11 @@ package io.oxbow.checker.model;
 import io.oxbow.checker.history.RecordDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ public final class ModelState {
   private static final class Partition {
     final Map<String, Version> records = new HashMap<>();
     final Map<String, String> holderSites = new HashMap<>();
+    final Set<String> deletedInitialKeys = new HashSet<>();
     @Nullable RecordDigest cachedDigest;
 
     /** The records under each prefix that has been scanned. Workloads scan only a few prefixes. */
@@ -61,12 +64,38 @@ public final class ModelState {
   }
 
   private final Map<String, Partition> partitions = new HashMap<>();
+  private final InitialRecords initialRecords;
   private List<Change> lastChanges = new ArrayList<>();
   private long currentCsn;
 
-  public @Nullable Map<String, Object> getValue(String partition, String key) {
-    Version version = getPartition(partition).records.get(key);
-    return version == null ? null : version.value();
+  public ModelState() {
+    this(InitialRecords.NONE);
+  }
+
+  /** Only {@link #getValue} and {@link #visitWrittenRecords} account for {@code initialRecords}. */
+  ModelState(InitialRecords initialRecords) {
+    this.initialRecords = initialRecords;
+  }
+
+  public @Nullable Map<String, Object> getValue(String partitionName, String key) {
+    Partition partition = getPartition(partitionName);
+    Version version = partition.records.get(key);
+    if (version != null) {
+      return version.value();
+    }
+    return partition.deletedInitialKeys.contains(key)
+        ? null
+        : initialRecords.findValue(partitionName, key);
+  }
+
+  /** Visits the records that writes have stored, and with null the deleted initial ones. */
+  void visitWrittenRecords(
+      String partitionName, BiConsumer<String, @Nullable Map<String, Object>> visitor) {
+    Partition partition = getPartition(partitionName);
+    partition.records.forEach((key, version) -> visitor.accept(key, version.value()));
+    partition.deletedInitialKeys.stream()
+        .filter(key -> !partition.records.containsKey(key))
+        .forEach(key -> visitor.accept(key, null));
   }
 
   /** Returns the CSN that last wrote the record, or 0 if it is absent. */
@@ -124,6 +153,9 @@ public final class ModelState {
   void putValue(String partitionName, String key, @Nullable Map<String, Object> value) {
     Version version = value == null ? null : new Version(currentCsn, value);
     Version previous = getPartition(partitionName).replaceRecord(key, version);
+    if (value == null && initialRecords.findValue(partitionName, key) != null) {
+      getPartition(partitionName).deletedInitialKeys.add(key);
+    }
     lastChanges.add(new Change(partitionName, key, previous == null ? null : previous.value()));
   }
 

@@ -4,9 +4,11 @@ import io.oxbow.checker.history.HistoryEvent.SessionSite;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.Operation;
 import io.oxbow.checker.history.RecordDigest;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -16,19 +18,39 @@ import org.jspecify.annotations.Nullable;
  * <p>A write that spans partitions runs in the model of each. Each model assumes that the other
  * partitions permit the write, and skips a rejection whose reason names another partition. That
  * partition's model checks exactly those assumptions, so together they check the whole write. A
- * pallet that changes its partition must be free and have details, as in the warehouse workload.
+ * pallet that changes its partition must be free, as in the warehouse workload.
  */
 public final class PartitionModel {
+  private static final Map<String, Object> DELETION = Map.of("", "deleted");
+
   private final String partition;
-  private final ModelState state = new ModelState();
-  private final FreightModel model = new FreightModel(state);
+  private final InitialRecords initialRecords;
+  private final ModelState state;
+  private final FreightModel model;
 
   public PartitionModel(String partition) {
-    this.partition = partition;
+    this(partition, InitialRecords.NONE);
   }
 
+  public PartitionModel(String partition, InitialRecords initialRecords) {
+    this.partition = partition;
+    this.initialRecords = initialRecords;
+    state = new ModelState(initialRecords);
+    model = new FreightModel(state);
+  }
+
+  /** Returns the digest of the records that differ from the initial ones. */
   public RecordDigest getDigest() {
-    return state.getDigest(partition);
+    RecordDigest digest = new RecordDigest();
+    state.visitWrittenRecords(partition, (key, value) -> addIfChanged(digest, key, value));
+    return digest;
+  }
+
+  /** Adds a final record, or with a null {@code value} its absence, as {@link #getDigest} does. */
+  public void addIfChanged(RecordDigest digest, String key, @Nullable Map<String, Object> value) {
+    if (!Objects.equals(value, initialRecords.findValue(partition, key))) {
+      digest.addRecord(key, value == null ? DELETION : value);
+    }
   }
 
   /** Returns the partitions that {@code operation} uses if it runs next. */
@@ -99,8 +121,11 @@ public final class PartitionModel {
     if (source.equals(partition)) {
       state.putValue(target, key, null);
     } else {
-      state.putValue(
-          source, key, Map.of("location", move.getText("from"), FreightModel.DETAILS_MARKER, true));
+      Map<String, Object> pallet = new HashMap<>(Map.of("location", move.getText("from")));
+      if (initialRecords.hasDetails(move.getText("pallet_id"))) {
+        pallet.put(FreightModel.DETAILS_MARKER, true);
+      }
+      state.putValue(source, key, pallet);
     }
   }
 }

@@ -90,6 +90,7 @@ final class AnswerCheck {
   }
 
   private final BenchmarkReport report;
+  private final LoadedStore store;
   private final Map<String, ChunkFile> chunkFiles;
   private final Map<String, Queue<EncodedWrite>> writesBySharedPartition =
       new ConcurrentHashMap<>();
@@ -98,7 +99,8 @@ final class AnswerCheck {
   private final BitSet usedCsns = new BitSet();
   private final LongAdder rejectedCount = new LongAdder();
 
-  AnswerCheck(BenchmarkReport report, Map<String, ChunkFile> chunkFiles) {
+  AnswerCheck(BenchmarkReport report, Map<String, ChunkFile> chunkFiles, LoadedStore store) {
+    this.store = store;
     this.report = report;
     this.chunkFiles = chunkFiles;
   }
@@ -125,7 +127,7 @@ final class AnswerCheck {
   void checkSite(String site, WriteSources.Source writes, long writeCount) {
     Map<String, Session> sessionsByServerName = readSessions(site);
     Map<String, Session> sessions = new HashMap<>();
-    PartitionModel model = new PartitionModel(site);
+    PartitionModel model = new PartitionModel(site, store);
     LongStream.Builder csns = LongStream.builder();
     Queue<DecidedWrite> foreignWrites =
         headquartersWritesBySite.getOrDefault(site, new ArrayDeque<>());
@@ -174,7 +176,7 @@ final class AnswerCheck {
     ParallelTasks.runOnProcessors(
         new TreeMap<>(writesBySharedPartition).entrySet(),
         writes -> {
-          PartitionModel model = new PartitionModel(writes.getKey());
+          PartitionModel model = new PartitionModel(writes.getKey(), store);
           writes.getValue().stream()
               .sorted(Comparator.comparingLong(EncodedWrite::csn))
               .forEachOrdered(write -> checkVerdict(model, write.decoder().get()));
@@ -242,13 +244,18 @@ final class AnswerCheck {
     RecordDigest digest = new RecordDigest();
     getChunkFile(partition)
         .visitFinalRecords(
+            store::findBody,
             (key, value) ->
-                digest.addRecord(
-                    key.getKey(), PalletDetails.summarizeRecord(key.getKey(), decodeMap(value))));
+                model.addIfChanged(
+                    digest,
+                    key.getKey(),
+                    value == null
+                        ? null
+                        : PalletDetails.summarizeRecord(key.getKey(), decodeMap(value))));
     RecordDigest expected = model.getDigest();
     if (digest.getDigest() != expected.getDigest()) {
       addViolation(
-          "the %d records of %s differ from the model's %d"
+          "the %d changed records of %s differ from the model's %d"
               .formatted(digest.getRecordCount(), partition, expected.getRecordCount()));
     }
   }

@@ -1,5 +1,6 @@
 package io.oxbow.bench.commit;
 
+import io.oxbow.bench.workload.LoadedRecords;
 import io.oxbow.bench.workload.PalletDetails;
 import io.oxbow.bench.workload.WorkloadWrite;
 import io.oxbow.engine.Caller;
@@ -9,6 +10,7 @@ import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.Role;
+import io.oxbow.engine.SplitRecords;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
@@ -47,6 +49,9 @@ final class BlockSource {
   /** The length of the random suffix that a client gives its server-side session. */
   private static final int SESSION_SUFFIX_BYTES = 12;
 
+  /** Stands for a deleted record, which may have been loaded. */
+  private static final byte[] TOMBSTONE = {};
+
   /** A block, and the timestamp of its last entry. */
   record StampedBlock(Block block, long timestamp) {}
 
@@ -67,6 +72,7 @@ final class BlockSource {
   private final Catalog catalog;
   private final Caller caller;
   private final Map<RecordKey, byte[]> sharedRecords;
+  private final @Nullable LoadedRecords loadedRecords;
   private final Map<String, Session> sessions = new HashMap<>();
   private final WriteExecutor executor = WriteExecutor.createForSite();
   private final RecordReader reader = this::readRecord;
@@ -74,9 +80,16 @@ final class BlockSource {
   private Map<RecordKey, byte[]> records = new HashMap<>();
   private long timestamp;
   private long writeCount;
+  private long coldKeyCount;
 
   /** Creates a source whose predictions start from {@code sharedRecords}, a concurrent map. */
-  BlockSource(String site, long originId, Catalog catalog, Map<RecordKey, byte[]> sharedRecords) {
+  BlockSource(
+      String site,
+      long originId,
+      Catalog catalog,
+      Map<RecordKey, byte[]> sharedRecords,
+      @Nullable LoadedRecords loadedRecords) {
+    this.loadedRecords = loadedRecords;
     this.site = site;
     this.ownPrefix = RecordKey.of(site, "");
     this.originId = originId;
@@ -109,6 +122,11 @@ final class BlockSource {
 
   long getWriteCount() {
     return writeCount;
+  }
+
+  /** Returns how many distinct loaded records the site's writes have read. */
+  long getColdKeyCount() {
+    return coldKeyCount;
   }
 
   /** Accepts all of {@code writes} as full batches at {@code csn}, and passes their blocks on. */
@@ -147,7 +165,6 @@ final class BlockSource {
 
   /** Shows the other sites what this one has written outside its own partition. */
   void publishSharedRecords() {
-
     records.forEach(
         (key, value) -> {
           if (!key.startsWith(ownPrefix)) {
@@ -194,7 +211,24 @@ final class BlockSource {
   /** No workload deletes an initial record of a shared partition. */
   private byte @Nullable [] readRecord(RecordKey key) {
     byte[] value = records.get(key);
-    return value != null || key.startsWith(ownPrefix) ? value : sharedRecords.get(key);
+    if (value != null) {
+      return value.length == TOMBSTONE.length ? null : value;
+    }
+    if (!key.startsWith(ownPrefix)) {
+      return sharedRecords.get(key);
+    }
+    value = findLoadedValue(key);
+    if (value != null) {
+      coldKeyCount++;
+      records.put(key, value);
+    }
+    return value;
+  }
+
+  private byte @Nullable [] findLoadedValue(RecordKey key) {
+    return loadedRecords == null || !key.startsWith(ownPrefix) || SplitRecords.isHiddenKey(key)
+        ? null
+        : loadedRecords.findPlainValue(key.getKey());
   }
 
   private Write acceptWrite(WorkloadWrite generated, long csn) {
@@ -211,7 +245,9 @@ final class BlockSource {
     }
     for (int index = 0; index < execution.getEffectCount(); index++) {
       byte[] value = execution.getEffectValue(index);
-      records.compute(execution.getEffectKey(index), (_, _) -> value);
+      records.compute(
+          execution.getEffectKey(index),
+          (key, _) -> value == null && findLoadedValue(key) != null ? TOMBSTONE : value);
     }
     // A pallet's details change no prediction, so the predicted state omits them.
     if (generated.operation().procedure().equals(PalletDetails.PROCEDURE)) {

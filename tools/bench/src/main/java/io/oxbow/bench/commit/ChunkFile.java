@@ -2,6 +2,7 @@ package io.oxbow.bench.commit;
 
 import com.google.protobuf.ByteString;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.SplitRecords;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;
@@ -20,10 +21,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds one partition's received chunks on disk until the check. One thread appends; after {@link
@@ -94,17 +95,25 @@ final class ChunkFile implements AutoCloseable {
     }
   }
 
-  /** Visits the key and the value of each visible record that the chunks leave. */
-  void visitFinalRecords(BiConsumer<RecordKey, byte[]> visitor) {
-    Map<RecordKey, byte[]> records = new HashMap<>();
+  /**
+   * Visits each visible key of the chunks with its final record, or with null if it has none.
+   *
+   * @param loadedBodies gives, by a record's key, a body that no chunk has
+   */
+  void visitFinalRecords(
+      RecordReader loadedBodies, BiConsumer<RecordKey, byte @Nullable []> visitor) {
+    Map<RecordKey, byte @Nullable []> rows = new HashMap<>();
     visitChanges(
-        effect -> records.compute(effect.key(), (_, _) -> effect.value()),
-        range -> records.keySet().removeIf(range::contains));
-    for (RecordKey key : records.keySet()) {
-      if (!SplitRecords.isHiddenKey(key)) {
-        visitor.accept(key, Objects.requireNonNull(SplitRecords.readRecord(records::get, key)));
-      }
-    }
+        effect -> rows.put(effect.key(), effect.value()),
+        range -> rows.keySet().removeIf(range::contains));
+    rows.forEach(
+        (key, row) -> {
+          if (!SplitRecords.isHiddenKey(key)) {
+            RecordReader bodies =
+                bodyKey -> rows.containsKey(bodyKey) ? rows.get(bodyKey) : loadedBodies.read(key);
+            visitor.accept(key, SplitRecords.completeRecord(bodies, key, row));
+          }
+        });
   }
 
   @Override

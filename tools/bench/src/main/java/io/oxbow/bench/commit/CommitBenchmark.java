@@ -4,50 +4,43 @@ import io.oxbow.bench.load.HeadquartersLoad;
 import io.oxbow.bench.load.LoadException;
 import io.oxbow.bench.load.ParallelTasks;
 import io.oxbow.bench.load.ProgressLog;
-import io.oxbow.bench.measure.Measurements.ResourceUse;
-import io.oxbow.bench.measure.ResourceSampler;
 import io.oxbow.bench.report.BenchmarkReport;
-import io.oxbow.bench.report.Figure;
 import io.oxbow.bench.scenario.DirectoryTrees;
 import io.oxbow.bench.scenario.LocalSetup;
 import io.oxbow.bench.workload.HeadquartersWorkload;
+import io.oxbow.bench.workload.LoadedRecords;
 import io.oxbow.bench.workload.WorkloadShape;
 import io.oxbow.bench.workload.WorkloadWrite;
 import io.oxbow.client.http.CertificateTrust;
 import io.oxbow.cluster.ClusterNames;
 import io.oxbow.cluster.ClusterOptions;
 import io.oxbow.cluster.LocalCluster;
-import io.oxbow.cluster.proxy.UplinkTraffic;
 import io.oxbow.fleet.KeyDirectory;
 import io.oxbow.server.config.Topology;
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Drains backlogs into a commit group of real processes. The stand-in sites create their records;
- * then some are disconnected and build backlogs while the others send live writes. The time runs
- * from the reconnection until every site has received its last verdict through the feed.
+ * Drains backlogs into a commit group of real processes. The stand-in sites create the records that
+ * the {@link LoadedStore} lacks; then some are disconnected and build backlogs while the others
+ * send live writes. The time runs from the reconnection until every site has received its last
+ * verdict through the feed.
  */
 public final class CommitBenchmark {
-  private static final String COMMIT_ROLE = "commit";
-  private static final String WITNESS_ROLE = "witness";
-  private static final String DRIVER_ROLE = "driver";
   private static final int TRUNCATION_TIMEOUT_SECONDS = 600;
 
   /** Bounds the memory that one site's initial records take while they are uploaded. */
@@ -59,37 +52,57 @@ public final class CommitBenchmark {
   private final WriteSources sources;
   private final StandInFleet fleet;
   private final AnswerCheck check;
+  private final Drain drain;
   private final List<RunningSite> sites;
   private final List<RunningSite> backlogSites;
   private final Recorder liveLatencyMicros = new Recorder(3);
 
   private CommitBenchmark(
-      CommitPlan plan, CommitGroup group, BenchmarkReport report, StandInFleet fleet)
+      CommitPlan plan,
+      CommitGroup group,
+      BenchmarkReport report,
+      StandInFleet fleet,
+      LoadedStore store)
       throws IOException {
     this.plan = plan;
     this.group = group;
     this.report = report;
     this.fleet = fleet;
     sources = new WriteSources(plan);
-    check = new AnswerCheck(report, fleet.getChunkFiles());
+    check = new AnswerCheck(report, fleet.getChunkFiles(), store);
     sites = fleet.startSites(plan.getTotalSiteCount(), sources);
     backlogSites = sites.subList(0, plan.siteCount());
+    drain = new Drain(plan.drain(), group, fleet, backlogSites, report);
     report.putField("workload", plan.workload().name().toLowerCase(Locale.ROOT));
     report.putField("seed", plan.shape().seed());
     report.putField("sites", plan.siteCount());
     report.putField("writes", countBacklogWrites());
+    if (plan.shape().isWarehouse()) {
+      report.putField("loaded_records", store.getRecordCount());
+      report.putField("body_share", plan.shape().bodyShare());
+    }
     report.putField("processor_count", Runtime.getRuntime().availableProcessors());
   }
 
-  /** Starts a commit group on this machine, and measures it. */
+  /**
+   * Starts a commit group on this machine, and measures it.
+   *
+   * @param storeDirectory where loaded stores are kept between runs, or null
+   */
   public static BenchmarkReport runBenchmark(
-      CommitPlan plan, LocalSetup setup, List<String> jvmOptions)
+      CommitPlan plan, LocalSetup setup, List<String> jvmOptions, @Nullable Path storeDirectory)
       throws IOException, InterruptedException {
     Path directory = setup.createDirectory("commit");
+    Path backup =
+        plan.shape().isWarehouse()
+            ? new LoadedStore(plan.shape())
+                .prepareBackup(storeDirectory == null ? directory : storeDirectory)
+            : null;
     ProgressLog.printMessage("starting a commit group in " + directory);
     ClusterOptions options =
         setup
             .createOptions(directory.resolve("cluster"), plan.getTotalSiteCount())
+            .setLoadedBackup(backup)
             .setSitesStarted(false)
             .setLinksProxied(setup.witnessRoundTrip().isPositive())
             .putSetting("transport.proxied_site", ClusterNames.WITNESSES);
@@ -111,11 +124,14 @@ public final class CommitBenchmark {
               keys,
               cluster.getHttpClient(),
               cluster.getAdminToken(),
-              cluster.getProcessIds());
+              cluster);
       benchmark = runLoad(plan, group, report, directory);
     }
     benchmark.checkAnswers(directory);
     if (benchmark.report.getViolationCount() == 0 && !setup.isEverythingKept()) {
+      if (backup != null && storeDirectory == null) {
+        DirectoryTrees.deleteTree(backup);
+      }
       DirectoryTrees.deleteTree(
           setup.outputDirectory() == null ? directory : directory.resolve("cluster"));
     }
@@ -124,7 +140,8 @@ public final class CommitBenchmark {
 
   /**
    * Measures the running group of {@code topology}. It must have the freight procedures and the
-   * sites of a local cluster, and no site node may ever have run.
+   * sites of a local cluster, and no site node may ever have run. The warehouse workload needs a
+   * group that was founded from its {@link LoadedStore}.
    */
   public static BenchmarkReport runOnGroup(
       CommitPlan plan, Topology topology, KeyDirectory keys, String adminToken, Path directory)
@@ -142,7 +159,7 @@ public final class CommitBenchmark {
       CommitBenchmark benchmark =
           runLoad(
               plan,
-              new CommitGroup(topology, keys, httpClient, adminToken, Map.of()),
+              new CommitGroup(topology, keys, httpClient, adminToken, null),
               report,
               directory);
       benchmark.checkAnswers(directory);
@@ -153,12 +170,30 @@ public final class CommitBenchmark {
   private static CommitBenchmark runLoad(
       CommitPlan plan, CommitGroup group, BenchmarkReport report, Path directory)
       throws IOException, InterruptedException {
+    LoadedStore store = new LoadedStore(plan.shape());
+    checkLastRecordIsLoaded(plan.shape(), store, group);
     try (StandInFleet fleet =
-            new StandInFleet(group, Files.createDirectory(getChunkDirectory(directory)));
+            new StandInFleet(group, store, Files.createDirectory(getChunkDirectory(directory)));
         HeadquartersLoad headquarters = new HeadquartersLoad(group.createFleet())) {
-      CommitBenchmark benchmark = new CommitBenchmark(plan, group, report, fleet);
+      CommitBenchmark benchmark = new CommitBenchmark(plan, group, report, fleet, store);
       benchmark.runPhases(headquarters, directory.resolve("timeline.csv"));
       return benchmark;
+    }
+  }
+
+  private static void checkLastRecordIsLoaded(
+      WorkloadShape shape, LoadedStore store, CommitGroup group) {
+    String site = WorkloadShape.getSiteName(shape.siteCount() - 1);
+    LoadedRecords records = store.findRecords(site);
+    if (records != null) {
+      String path = "/v1/records/" + site + "/" + records.getPalletKey(shape.palletsPerSite() - 1);
+      HttpResponse<String> response =
+          group.fetchPath(group.topology().listCommitNodes().getFirst(), path + "?view=latest");
+      if (response.statusCode() != 200) {
+        throw new LoadException(
+            "%s has status %d; found the group with `oxbow bench store`, from the store %s"
+                .formatted(path, response.statusCode(), store.getName()));
+      }
     }
   }
 
@@ -174,16 +209,18 @@ public final class CommitBenchmark {
     }
     ParallelTasks.runOnProcessors(sites, this::createRecords);
     fleet.waitUntil(sites, site -> site.countTentativeEntries() == 0);
+    ParallelTasks.runOnProcessors(backlogSites, this::sendWarmUpWrites);
+    fleet.waitUntil(sites, site -> site.countTentativeEntries() == 0);
     backlogSites.forEach(site -> site.setConnected(false));
     for (RunningSite site : sites) {
       site.source().acknowledgeAllVerdicts();
       site.loop().execute(() -> site.network().setUplink(plan.uplink()));
     }
-    ProgressLog.printMessage("building the backlogs");
-    ParallelTasks.runOnProcessors(backlogSites, site -> buildBacklog(site, 0));
+    buildBacklogs(0);
     ProgressLog.printMessage("starting the live load");
     List<LiveLoad> liveLoads =
         sites.subList(plan.siteCount(), sites.size()).stream()
+            .filter(_ -> plan.liveWritesPerSecond() > 0)
             .map(site -> new LiveLoad(site, plan.liveWritesPerSecond(), liveLatencyMicros))
             .toList();
     liveLoads.forEach(LiveLoad::start);
@@ -194,9 +231,8 @@ public final class CommitBenchmark {
     }
     runStorm(0, timelineFile);
     for (int stormIndex = 1; stormIndex < plan.stormCount(); stormIndex++) {
-      int nextIndex = stormIndex;
       backlogSites.forEach(site -> site.setConnected(false));
-      ParallelTasks.runOnProcessors(backlogSites, site -> buildBacklog(site, nextIndex));
+      buildBacklogs(stormIndex);
       runStorm(stormIndex, timelineFile);
     }
     liveLoads.forEach(LiveLoad::stop);
@@ -209,22 +245,23 @@ public final class CommitBenchmark {
     }
   }
 
-  /** Each storm's figures replace those of the previous one in the report. */
   private void runStorm(int stormIndex, Path timelineFile)
       throws IOException, InterruptedException {
     long cutNanos = System.nanoTime();
-    Thread.sleep(plan.outage());
+    drain.measureOutage(plan.outage(), liveLatencyMicros);
     if (plan.isTruncated()) {
       awaitTruncation();
     }
     report.putField("outage_seconds", (System.nanoTime() - cutNanos) / 1e9);
     int[] earlierSnapshotCounts = countSnapshots().toArray();
-    drainBacklogs(
-        backlogSites.stream().mapToDouble(site -> countStormWrites(site, stormIndex)).sum(),
-        timelineFile);
+    drain.drainBacklogs(countStormWrites(stormIndex), liveLatencyMicros, timelineFile);
     if (plan.isTruncated()) {
       reportSnapshots(earlierSnapshotCounts);
     }
+  }
+
+  private double countStormWrites(int stormIndex) {
+    return backlogSites.stream().mapToDouble(site -> countStormWrites(site, stormIndex)).sum();
   }
 
   private int countStormWrites(RunningSite site, int stormIndex) {
@@ -277,14 +314,37 @@ public final class CommitBenchmark {
     }
   }
 
-  private void buildBacklog(RunningSite site, int stormIndex) {
+  private void sendWarmUpWrites(RunningSite site) {
+    if (site.writes().warmUpCount() > 0) {
+      acceptLaterWrites(site, site.writes().warmUpCount());
+      site.source().compressState();
+    }
+  }
+
+  private void buildBacklogs(int stormIndex) {
+    ProgressLog.printMessage("building the backlogs");
+    long earlierCount = countColdKeys();
+    ParallelTasks.runOnProcessors(backlogSites, site -> buildBacklog(site, stormIndex));
+    if (plan.shape().isWarehouse()) {
+      report.putField(
+          "cold_keys_per_write", (countColdKeys() - earlierCount) / countStormWrites(stormIndex));
+    }
+  }
+
+  private long countColdKeys() {
+    return backlogSites.stream().mapToLong(site -> site.source().getColdKeyCount()).sum();
+  }
+
+  private void acceptLaterWrites(RunningSite site, int writeCount) {
     site.source().restoreState();
     site.source().acknowledgeAllVerdicts();
     Iterator<WorkloadWrite> writes =
-        Stream.generate(site.writes().laterWrites()::next)
-            .limit(countStormWrites(site, stormIndex))
-            .iterator();
+        Stream.generate(site.writes().laterWrites()::next).limit(writeCount).iterator();
     site.source().buildBlocks(writes, site.getCsn(), site::addBlock);
+  }
+
+  private void buildBacklog(RunningSite site, int stormIndex) {
+    acceptLaterWrites(site, countStormWrites(site, stormIndex));
     if (stormIndex < plan.stormCount() - 1) {
       site.source().compressState();
     } else {
@@ -292,81 +352,8 @@ public final class CommitBenchmark {
     }
   }
 
-  private void drainBacklogs(double writeCount, Path timelineFile) throws IOException {
-    ProgressLog.printMessage("draining the backlogs");
-    Map<Long, String> roles = new HashMap<>();
-    roles.put(ProcessHandle.current().pid(), DRIVER_ROLE);
-    group
-        .processIds()
-        .forEach(
-            (name, processId) -> roles.put(processId, group.topology().getNode(name).getRole()));
-    MemberCounters countersBefore = MemberCounters.fetchCounters(group);
-    UplinkTraffic trafficBefore = sumBacklogTraffic();
-    try (ResourceSampler resources = new ResourceSampler(() -> roles)) {
-      resources.resetCpuTime();
-      var _ = fleet.takeMaxPauseNanos();
-      long startCsn = fleet.findHighestCsn();
-      long startNanos = System.nanoTime();
-      DrainTimeline timeline =
-          new DrainTimeline(timelineFile, fleet::findHighestCsn, liveLatencyMicros);
-      double seconds;
-      try (timeline;
-          LogConsumers consumers = new LogConsumers(group, plan.logConsumerCount())) {
-        backlogSites.forEach(site -> site.setConnected(true));
-        fleet.waitUntil(backlogSites, site -> site.countTentativeEntries() == 0);
-        seconds = (System.nanoTime() - startNanos) / 1e9;
-        if (plan.logConsumerCount() > 0) {
-          report.putField("log_consumed_writes_per_second", consumers.getWriteCount() / seconds);
-        }
-      }
-      ProgressLog.printMessage(
-          String.format(
-              Locale.ROOT,
-              "healed in %.1f s, with a live verdict p99 of %.0f ms",
-              seconds,
-              timeline.getTotalLatencyMicros().getValueAtPercentile(99) / 1e3));
-      double verdictCount = (double) (fleet.findHighestCsn() - startCsn);
-      UplinkTraffic traffic = sumBacklogTraffic().subtractTraffic(trafficBefore);
-      report.putFigure(Figure.HEAL_SECONDS, seconds);
-      report.putFigure(Figure.VERDICTS_PER_SECOND, writeCount / seconds);
-      report.putField("total_verdicts_per_second", verdictCount / seconds);
-      reportLatency(timeline.getTotalLatencyMicros());
-      report.putFigure(Figure.WIRE_BYTES_PER_WRITE, traffic.sentBytes() / writeCount);
-      report.putFigure(Figure.DOWNLOAD_BYTES_PER_WRITE, traffic.receivedBytes() / writeCount);
-      report.putField("driver_max_pause_ms", fleet.takeMaxPauseNanos() / 1e6);
-      reportResources(resources.measureUse());
-      MemberCounters.fetchCounters(group).reportSince(countersBefore, verdictCount, report);
-    }
-  }
-
   private long countBacklogWrites() {
     return backlogSites.stream().mapToLong(site -> site.writes().backlogCount()).sum();
-  }
-
-  private UplinkTraffic sumBacklogTraffic() {
-    return UplinkTraffic.sumTraffic(backlogSites.stream().map(site -> site.network().getTraffic()));
-  }
-
-  private void reportLatency(Histogram latencyMicros) {
-    if (latencyMicros.getTotalCount() > 0) {
-      report.putField("live_verdict_p50_ms", latencyMicros.getValueAtPercentile(50) / 1e3);
-      report.putFigure(Figure.LIVE_VERDICT_P99_MS, latencyMicros.getValueAtPercentile(99) / 1e3);
-    }
-  }
-
-  private void reportResources(Map<String, ResourceUse> use) {
-    report.putField(
-        "driver_cpu_seconds", Objects.requireNonNull(use.get(DRIVER_ROLE)).cpuSeconds());
-    ResourceUse members = use.get(COMMIT_ROLE);
-    if (members != null) {
-      report.putFigure(Figure.CPU_SECONDS, members.cpuSeconds());
-      report.putFigure(Figure.MAX_RSS_BYTES, members.maxRssBytes());
-    }
-    ResourceUse witnesses = use.get(WITNESS_ROLE);
-    if (witnesses != null) {
-      report.putField("witness_cpu_seconds", witnesses.cpuSeconds());
-      report.putField("witness_max_rss_bytes", witnesses.maxRssBytes());
-    }
   }
 
   private void checkAnswers(Path directory) throws IOException {

@@ -1,6 +1,8 @@
 package io.oxbow.bench.commit;
 
 import io.oxbow.bench.load.Fleet;
+import io.oxbow.bench.load.ProgressLog;
+import io.oxbow.cluster.LocalCluster;
 import io.oxbow.fleet.KeyDirectory;
 import io.oxbow.server.config.Topology;
 import java.net.URI;
@@ -8,27 +10,58 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The running commit group under test.
  *
  * @param keys the identities of the site nodes, or null for plaintext
- * @param processIds those of the members and witnesses by name, or none if they run on other
- *     machines
+ * @param localCluster null if the members run on other machines
  */
 record CommitGroup(
     Topology topology,
     @Nullable KeyDirectory keys,
     HttpClient httpClient,
     String adminToken,
-    Map<String, Long> processIds) {
+    @Nullable LocalCluster localCluster) {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
   List<String> listMemberNames() {
     return topology.listCommitNodes().stream().map(Topology.Node::name).toList();
+  }
+
+  /** Returns the roles of the members' and witnesses' processes on this machine, by their ids. */
+  Map<Long, String> findProcessRoles() {
+    Map<Long, String> roles = new HashMap<>();
+    if (localCluster != null) {
+      localCluster
+          .getProcessIds()
+          .forEach((name, processId) -> roles.put(processId, topology.getNode(name).getRole()));
+    }
+    return roles;
+  }
+
+  /** Kills a member of the local cluster, and starts it again as its supervisor would. */
+  void restartMember(String target) {
+    LocalCluster cluster = Objects.requireNonNull(localCluster);
+    String leader = cluster.waitForLeader(REQUEST_TIMEOUT).name();
+    String name =
+        switch (target) {
+          case DrainPlan.LEADER -> leader;
+          case DrainPlan.FOLLOWER ->
+              listMemberNames().stream()
+                  .filter(member -> !member.equals(leader))
+                  .findFirst()
+                  .orElseThrow();
+          default -> target;
+        };
+    ProgressLog.printMessage("killing " + name);
+    cluster.kill(name);
+    cluster.restart(name);
   }
 
   Fleet createFleet() {

@@ -17,7 +17,6 @@ import java.time.Duration;
  * @param outage how long the live load runs between building the backlogs and draining them
  * @param isTruncated whether the outage then goes on until the sites are behind every member's log
  * @param readsLog whether reads of the write log are measured after the drain
- * @param logConsumerCount the clients that follow the write log during the drain
  */
 public record CommitPlan(
     Workload workload,
@@ -33,7 +32,7 @@ public record CommitPlan(
     Duration outage,
     boolean isTruncated,
     boolean readsLog,
-    int logConsumerCount) {
+    DrainPlan drain) {
   private static final int MAX_SKU_BYTES = 128;
 
   /** What the backlogs consist of. */
@@ -64,13 +63,9 @@ public record CommitPlan(
       throw new IllegalArgumentException(
           "skuBytes is %d, expected 0 to %d".formatted(skuBytes, MAX_SKU_BYTES));
     }
-    if (logConsumerCount < 0) {
+    if (liveSiteCount < 0 || liveWritesPerSecond < 0) {
       throw new IllegalArgumentException(
-          "logConsumerCount %d must not be negative".formatted(logConsumerCount));
-    }
-    if (liveSiteCount < 0 || liveWritesPerSecond < 1) {
-      throw new IllegalArgumentException(
-          "liveSiteCount %d must not be negative, and liveWritesPerSecond %d must be positive"
+          "liveSiteCount %d and liveWritesPerSecond %d must not be negative"
               .formatted(liveSiteCount, liveWritesPerSecond));
     }
   }

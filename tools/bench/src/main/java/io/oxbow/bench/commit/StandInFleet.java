@@ -64,6 +64,7 @@ final class StandInFleet implements AutoCloseable {
   }
 
   private final CommitGroup group;
+  private final LoadedStore store;
   private final Path chunkDirectory;
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
@@ -83,7 +84,8 @@ final class StandInFleet implements AutoCloseable {
   private final Map<String, ChunkFile> chunkFiles = new HashMap<>();
   private final List<RunningSite> sites = new ArrayList<>();
 
-  StandInFleet(CommitGroup group, Path chunkDirectory) {
+  StandInFleet(CommitGroup group, LoadedStore store, Path chunkDirectory) {
+    this.store = store;
     this.group = group;
     this.chunkDirectory = chunkDirectory;
     for (int index = 0; index < LOOP_COUNT; index++) {
@@ -205,7 +207,7 @@ final class StandInFleet implements AutoCloseable {
         network,
         new StandInSite(environment, identity, originId, ownFiles),
         sources.openSource(index),
-        new BlockSource(name, originId, catalog, sharedRecords));
+        new BlockSource(name, originId, catalog, sharedRecords, store.findRecords(name)));
   }
 
   private Network createNetwork(Topology.Node self, NodeThreads threads) {
@@ -223,7 +225,7 @@ final class StandInFleet implements AutoCloseable {
     return new SocketNetwork(options, threads, metrics);
   }
 
-  private static Catalog createCatalog(List<SiteRecord> records) {
+  static Catalog createCatalog(List<SiteRecord> records) {
     WriteRequest registration =
         WriteRequest.createCall(
             "bench", 1, "register_procedure", PalletDetails.getRegistrationArguments());
@@ -236,7 +238,7 @@ final class StandInFleet implements AutoCloseable {
     }
   }
 
-  private static SiteRecord createSiteRecord(int index) {
+  static SiteRecord createSiteRecord(int index) {
     String name = WorkloadShape.getSiteName(index);
     PartitionSet partitions =
         new PartitionSet(

@@ -238,8 +238,9 @@ final class StandInSite implements MessageLink.Handler, SnapshotReceiver.Listene
               + tail.getCsn()
               + "; raise log.retention_bytes, or use --truncated");
     }
-    // The group is new, so its log still starts at CSN 0 and replaces the snapshot.
+    // A new group has only its catalog and its loaded records, which the stand-ins compute.
     position = target;
+    tail.setCsn(target.getCsn());
     tail.setHistoryId(target.getHistoryId());
     onOpen(link);
     uploader.setEnabled(true);

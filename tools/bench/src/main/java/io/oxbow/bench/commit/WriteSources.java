@@ -33,10 +33,19 @@ final class WriteSources {
   /** Near the golden ratio of a million, which scatters neighbouring ranks. */
   private static final long RANK_MULTIPLIER = 618_033;
 
-  /** A site's writes: those that warm up and create its records, and then the workload. */
+  /** The most writes of the workload that all backlog sites send before they are cut. */
+  private static final int MAX_LOADED_WARM_UP_WRITES = 1_200_000;
+
+  private static final int BACKLOG_WRITES_PER_WARM_UP_WRITE = 8;
+
+  /**
+   * A site's writes: those that create its records, and then the workload. A loaded store needs few
+   * of the former, so the first {@code warmUpCount} of the latter are not timed.
+   */
   record Source(
       Iterator<WorkloadWrite> initialWrites,
       Iterator<WorkloadWrite> laterWrites,
+      int warmUpCount,
       int backlogCount) {
     WorkloadWrite nextWrite() {
       return initialWrites.hasNext() ? initialWrites.next() : laterWrites.next();
@@ -64,11 +73,19 @@ final class WriteSources {
     boolean isLive = siteIndex >= plan.siteCount();
     boolean isMoving = !isLive && plan.workload() == CommitPlan.Workload.MOVES;
     int backlogCount = isLive ? 0 : plan.writeCount() / plan.siteCount();
+    boolean isLoaded = plan.shape().isWarehouse();
+    int warmUpCount =
+        isLoaded
+            ? Math.min(
+                backlogCount / BACKLOG_WRITES_PER_WARM_UP_WRITE,
+                MAX_LOADED_WARM_UP_WRITES / plan.siteCount())
+            : 0;
     return new Source(
-        workload.createInitialWrites(),
+        isLoaded ? workload.createWritesAfterLoad() : workload.createInitialWrites(),
         Stream.generate(isMoving ? workload::nextOwnMove : workload::nextWrite)
-            .limit(isLive ? Long.MAX_VALUE : backlogCount)
+            .limit(isLive ? Long.MAX_VALUE : (long) warmUpCount + backlogCount)
             .iterator(),
+        warmUpCount,
         backlogCount);
   }
 
@@ -112,6 +129,7 @@ final class WriteSources {
     return new Source(
         IntStream.range(0, initialCount).mapToObj(createWrite).iterator(),
         IntStream.range(initialCount, initialCount + skus.length).mapToObj(createWrite).iterator(),
+        0,
         skus.length);
   }
 

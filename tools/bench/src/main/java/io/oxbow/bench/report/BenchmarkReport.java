@@ -66,11 +66,22 @@ public final class BenchmarkReport {
       }
       output.println(MAPPER.valueToTree(allFields));
     } else {
-      allFields.forEach((name, value) -> output.printf("%-32s %s%n", name, value));
+      allFields.forEach((name, value) -> printField(output, name, value));
       violationMessages.forEach(message -> output.println("  " + message));
     }
     output.flush();
     return violationCount == 0 ? 0 : 1;
+  }
+
+  /** A map of lists is a table, and gets a line for each row. */
+  private static void printField(PrintWriter output, String name, Object value) {
+    if (value instanceof Map<?, ?> rows
+        && rows.values().stream().anyMatch(List.class::isInstance)) {
+      output.println(name);
+      rows.forEach((key, row) -> printField(output, "  " + key, row));
+    } else {
+      output.printf("%-32s %s%n", name, value);
+    }
   }
 
   private static Object roundNumbers(Object value) {

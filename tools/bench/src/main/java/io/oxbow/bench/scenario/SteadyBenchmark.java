@@ -127,7 +127,9 @@ public record SteadyBenchmark(LoadPlan load, Duration duration, Set<Part> parts)
             standard.skusPerSite(),
             standard.sharedRecordCount(),
             standard.sharedRatio(),
-            standard.isWarehouse());
+            standard.isWarehouse(),
+            standard.recordSeed(),
+            standard.bodyShare());
     List<SiteClient> clients =
         IntStream.rangeClosed(1, SINGLE_WRITE_CLIENTS)
             .mapToObj(stream -> SiteWorkload.createStream(shape, 0, stream))

@@ -16,8 +16,7 @@ public final class HeadquartersWorkload {
     this.sites = List.copyOf(sites);
     random = new SplittableRandom(shape.seed() - sites.getFirst().hashCode()).split();
     sessions = new SessionSet("hq-" + sites.getFirst(), 1, null);
-    products =
-        new Inventory(shape, sites.getFirst(), "P", shape.palletsPerSite(), shape.skusPerSite());
+    products = Inventory.createForSite(shape, sites.getFirst(), "P");
   }
 
   public int getWritesPerSecond() {

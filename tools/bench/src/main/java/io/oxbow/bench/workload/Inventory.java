@@ -1,7 +1,9 @@
 package io.oxbow.bench.workload;
 
+import java.math.BigInteger;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 
 /** The pallet ids and SKUs of one partition, by Zipf rank. Every site derives the same ones. */
 final class Inventory {
@@ -12,8 +14,13 @@ final class Inventory {
    */
   private static final long ID_STRIDE = 6_180_339;
 
-  private static final long MIN_BARCODE = 100_000_000_000_000_000L;
+  private static final long INVERSE_ID_STRIDE =
+      BigInteger.valueOf(ID_STRIDE).modInverse(BigInteger.valueOf(ID_SPACE)).longValue();
 
+  private static final String SKU_PREFIX = "A";
+  private static final Pattern SKU = Pattern.compile(SKU_PREFIX + "\\d{7}");
+
+  private final WorkloadShape shape;
   private final String partition;
   private final boolean isWarehouse;
   private final String palletPrefix;
@@ -26,7 +33,8 @@ final class Inventory {
 
   Inventory(
       WorkloadShape shape, String partition, String palletPrefix, int palletCount, int skuCount) {
-    SplittableRandom random = new SplittableRandom(shape.seed() ^ partition.hashCode());
+    SplittableRandom random = new SplittableRandom(shape.recordSeed() ^ partition.hashCode());
+    this.shape = shape;
     this.partition = partition;
     this.isWarehouse = shape.isWarehouse();
     this.palletPrefix = palletPrefix;
@@ -34,10 +42,13 @@ final class Inventory {
     this.skuCount = skuCount;
     this.palletOffset =
         isWarehouse
-            ? random.nextLong() + ((long) palletPrefix.hashCode() << 32)
+            ? Math.floorMod(
+                random.nextLong() + ((long) palletPrefix.hashCode() << 32),
+                Barcodes.SERIAL_COUNT - Integer.MAX_VALUE)
             : random.nextInt(ID_SPACE);
     // Warehouses transfer stock between partitions, so all of them have the same products.
-    this.skuOffset = isWarehouse ? Math.floorMod(shape.seed(), ID_SPACE) : random.nextInt(ID_SPACE);
+    this.skuOffset =
+        isWarehouse ? Math.floorMod(shape.recordSeed(), ID_SPACE) : random.nextInt(ID_SPACE);
     this.palletSampler = new ZipfSampler(palletCount);
     this.skuSampler = new ZipfSampler(skuCount);
   }
@@ -46,8 +57,8 @@ final class Inventory {
     return partition;
   }
 
-  String getCreationProcedure() {
-    return isWarehouse ? PalletDetails.PROCEDURE : "create_pallet";
+  String getCreationProcedure(int rank) {
+    return shape.hasBody(getPalletId(rank)) ? PalletDetails.PROCEDURE : "create_pallet";
   }
 
   int getPalletCount() {
@@ -60,13 +71,36 @@ final class Inventory {
 
   String getPalletId(int rank) {
     return isWarehouse
-        ? Long.toString(
-            new SplittableRandom(palletOffset + rank).nextLong(MIN_BARCODE, 10 * MIN_BARCODE))
+        ? Barcodes.formatSerial(palletOffset + rank)
         : formatId(palletPrefix, palletOffset, rank);
   }
 
   String getSku(int rank) {
-    return formatId("A", skuOffset, rank);
+    return formatId(SKU_PREFIX, skuOffset, rank);
+  }
+
+  /** Returns the rank of a warehouse's pallet, or -1 if the inventory lacks it. */
+  int findPalletRank(String palletId) {
+    long rank = Barcodes.parseSerial(palletId) - palletOffset;
+    return rank >= 0 && rank < palletCount ? (int) rank : -1;
+  }
+
+  boolean hasSku(String sku) {
+    return SKU.matcher(sku).matches()
+        && Math.floorMod(
+                (Long.parseLong(sku.substring(SKU_PREFIX.length())) - skuOffset)
+                    * INVERSE_ID_STRIDE,
+                ID_SPACE)
+            < skuCount;
+  }
+
+  /** Returns the index of the location at which a pallet is created. */
+  int getInitialLocationIndex(int rank) {
+    return new SplittableRandom(palletOffset + rank).nextInt(PalletWorkload.LOCATIONS.size());
+  }
+
+  static Inventory createForSite(WorkloadShape shape, String site, String palletPrefix) {
+    return new Inventory(shape, site, palletPrefix, shape.palletsPerSite(), shape.skusPerSite());
   }
 
   int nextPalletRank(RandomGenerator random) {

@@ -90,7 +90,7 @@ public final class PalletDetails {
     return expected.isEmpty() ? summary : value;
   }
 
-  private static Map<String, Object> generateFields(String palletId) {
+  static Map<String, Object> generateFields(String palletId) {
     SplittableRandom random = new SplittableRandom(palletId.hashCode());
     int sizeBytes =
         random.nextInt(MIN_RECORD_BYTES, MAX_RECORD_BYTES - SMALL_FIELD_BYTES)

@@ -23,21 +23,24 @@ final class PalletWorkload {
   private static final int MAX_EXPORTED_TARGET = 50;
   private static final int MAX_EXPORT_ATTEMPTS = 8;
   private static final String[] SHARED_LOCATIONS = {"yard", "cross-dock"};
-  private static final String[] LOCATIONS =
+  static final List<String> LOCATIONS =
       IntStream.range(0, 4_096)
           .mapToObj(
               index ->
                   String.format(
                       Locale.ROOT, "%c%02d-%d", 'A' + index / 256, index / 4 % 64, index % 4 + 1))
-          .toArray(String[]::new);
+          .toList();
 
   private record Claim(int sessionIndex, Map<String, Object> arguments) {}
 
   private final RandomGenerator random;
   private final SessionSet sessions;
   private final Inventory own;
-  private final String[] locations;
-  private final boolean[] isHeld;
+
+  /** By rank, 1 more than the index of a moved pallet's location, and otherwise 0. */
+  private final char[] movedLocations;
+
+  private final BitSet heldRanks = new BitSet();
   private final FollowUpPool<Claim> sharedClaims = new FollowUpPool<>(1);
   private final BitSet exportedRanks = new BitSet();
   private final FollowUpPool<Integer> exports;
@@ -49,11 +52,7 @@ final class PalletWorkload {
     this.sessions = sessions;
     this.own = own;
     this.exports = new FollowUpPool<>(Math.clamp(own.getPalletCount() / 8, 1, MAX_EXPORTED_TARGET));
-    this.locations = new String[own.getPalletCount()];
-    this.isHeld = new boolean[own.getPalletCount()];
-    for (int rank = 0; rank < locations.length; rank++) {
-      locations[rank] = LOCATIONS[random.nextInt(LOCATIONS.length)];
-    }
+    this.movedLocations = new char[own.getPalletCount()];
   }
 
   Stream<WorkloadWrite> createPallets(Inventory inventory) {
@@ -62,9 +61,9 @@ final class PalletWorkload {
         .mapToObj(
             rank -> {
               Map<String, Object> arguments = createArguments(inventory, rank);
-              arguments.put("location", isOwn ? locations[rank] : SHARED_LOCATIONS[0]);
+              arguments.put("location", isOwn ? getLocation(rank) : SHARED_LOCATIONS[0]);
               return sessions.createWrite(
-                  getOwner(rank), inventory.getCreationProcedure(), arguments, isOwn);
+                  getOwner(rank), inventory.getCreationProcedure(rank), arguments, isOwn);
             });
   }
 
@@ -73,7 +72,7 @@ final class PalletWorkload {
     String palletId = "N" + random.nextLong(100_000_000_000_000L, 1_000_000_000_000_000L);
     Map<String, Object> arguments =
         createMap("partition", inventory.getPartition(), "pallet_id", palletId);
-    arguments.put("location", LOCATIONS[random.nextInt(LOCATIONS.length)]);
+    arguments.put("location", LOCATIONS.get(random.nextInt(LOCATIONS.size())));
     return sessions.createWrite(
         random.nextInt(sessions.getCount()), "create_pallet", arguments, false);
   }
@@ -103,7 +102,7 @@ final class PalletWorkload {
     }
     for (int attempt = 0; attempt < MAX_EXPORT_ATTEMPTS; attempt++) {
       int rank = random.nextInt(own.getPalletCount());
-      if (rank != CHAIN_RANK && !exportedRanks.get(rank) && !isHeld[rank]) {
+      if (rank != CHAIN_RANK && !exportedRanks.get(rank) && !heldRanks.get(rank)) {
         exports.addItem(rank);
         return moveBetweenPartitions(rank, own, region);
       }
@@ -121,10 +120,10 @@ final class PalletWorkload {
 
   private WorkloadWrite moveOwnPallet(int rank, Map<String, Object> arguments) {
     int owner = getOwner(rank);
-    arguments.put("from", locations[rank]);
-    locations[rank] = LOCATIONS[random.nextInt(LOCATIONS.length)];
-    arguments.put("to", locations[rank]);
-    if (isHeld[rank]) {
+    arguments.put("from", getLocation(rank));
+    movedLocations[rank] = (char) (1 + random.nextInt(LOCATIONS.size()));
+    arguments.put("to", getLocation(rank));
+    if (heldRanks.get(rank)) {
       arguments.put("holder", sessions.getName(owner));
     }
     lastMovedRank = rank;
@@ -143,9 +142,9 @@ final class PalletWorkload {
     int rank = nextPresentRank(inventory);
     Map<String, Object> arguments = createArguments(inventory, rank);
     if (inventory == own) {
-      isHeld[rank] = !isHeld[rank];
+      heldRanks.flip(rank);
       arguments.put("holder", sessions.getName(getOwner(rank)));
-      String procedure = isHeld[rank] ? "claim_pallet" : "release_pallet";
+      String procedure = heldRanks.get(rank) ? "claim_pallet" : "release_pallet";
       return sessions.createWrite(getOwner(rank), procedure, arguments, true);
     }
     Claim claim = sharedClaims.pollItem(random);
@@ -175,6 +174,11 @@ final class PalletWorkload {
       rank = inventory.nextPalletRank(random);
     } while (inventory == own && exportedRanks.get(rank));
     return rank;
+  }
+
+  private String getLocation(int rank) {
+    return LOCATIONS.get(
+        movedLocations[rank] == 0 ? own.getInitialLocationIndex(rank) : movedLocations[rank] - 1);
   }
 
   private int getOwner(int rank) {

@@ -67,12 +67,7 @@ public final class SiteWorkload {
     this.sessions =
         new SessionSet(idPrefix, shape.sessionsPerSite(), shape.isWarehouse() ? random : null);
     this.own =
-        new Inventory(
-            shape,
-            WorkloadShape.getSiteName(siteIndex),
-            "P" + streamSuffix,
-            shape.palletsPerSite(),
-            shape.skusPerSite());
+        Inventory.createForSite(shape, WorkloadShape.getSiteName(siteIndex), "P" + streamSuffix);
     this.global =
         new Inventory(shape, WorkloadShape.GLOBAL_PARTITION, "P", sharedCount, sharedCount);
     this.region =
@@ -120,7 +115,15 @@ public final class SiteWorkload {
    * Call once, and take all before {@link #nextWrite}.
    */
   public Iterator<WorkloadWrite> createInitialWrites() {
-    List<Inventory> inventories = new ArrayList<>(List.of(own));
+    return createWrites(new ArrayList<>(List.of(own)));
+  }
+
+  /** Like {@link #createInitialWrites}, for a store that has the site's {@link LoadedRecords}. */
+  public Iterator<WorkloadWrite> createWritesAfterLoad() {
+    return createWrites(new ArrayList<>());
+  }
+
+  private Iterator<WorkloadWrite> createWrites(List<Inventory> inventories) {
     if (isFirstStream && siteIndex % WorkloadShape.SITES_PER_REGION == 0) {
       inventories.add(region);
     }

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * touch; a scan of the kit shows whether a view contains half of an order.
  */
 final class StockWorkload {
-  private static final long INITIAL_OWN_QUANTITY = 500;
+  static final long INITIAL_OWN_QUANTITY = 500;
   private static final long INITIAL_SHARED_QUANTITY = 40;
   private static final long INITIAL_KIT_QUANTITY = 100_000_000;
   private static final double ORDER_RATIO = 0.05;

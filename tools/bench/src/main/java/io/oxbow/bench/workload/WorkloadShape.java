@@ -1,6 +1,7 @@
 package io.oxbow.bench.workload;
 
 import java.util.Locale;
+import java.util.SplittableRandom;
 
 /**
  * The sizes of a workload, and the names of its sites and partitions, which are those of a local
@@ -10,6 +11,8 @@ import java.util.Locale;
  * @param sharedRatio the fraction of writes that go to a regional partition or to {@code global}
  * @param isWarehouse whether records and ids are large, and writes span partitions; see {@link
  *     SiteWorkload}
+ * @param recordSeed decides the initial records, and {@code seed} the writes
+ * @param bodyShare the fraction of a warehouse's pallets that have {@link PalletDetails}
  */
 public record WorkloadShape(
     long seed,
@@ -19,7 +22,9 @@ public record WorkloadShape(
     int skusPerSite,
     int sharedRecordCount,
     double sharedRatio,
-    boolean isWarehouse) {
+    boolean isWarehouse,
+    long recordSeed,
+    double bodyShare) {
   public static final String GLOBAL_PARTITION = "global";
   static final int SITES_PER_REGION = 10;
   private static final double BUSIEST_SITE_FACTOR = 8;
@@ -32,15 +37,46 @@ public record WorkloadShape(
     if (palletsPerSite < 2) {
       throw new IllegalArgumentException("palletsPerSite is " + palletsPerSite + ", minimum 2");
     }
+    if (!(bodyShare >= 0 && bodyShare <= 1)) {
+      throw new IllegalArgumentException("bodyShare is " + bodyShare + ", expected 0 to 1");
+    }
   }
 
   public static WorkloadShape createStandard(long seed, int siteCount) {
-    return new WorkloadShape(seed, siteCount, 30, 2_000, 1_000, 200, 0.05, false);
+    return new WorkloadShape(seed, siteCount, 30, 2_000, 1_000, 200, 0.05, false, seed, 0);
   }
 
   public static WorkloadShape createWarehouse(long seed, int siteCount, int palletsPerSite) {
     return new WorkloadShape(
-        seed, siteCount, 30, palletsPerSite, Math.max(1, palletsPerSite / 10), 200, 0.05, true);
+        seed,
+        siteCount,
+        30,
+        palletsPerSite,
+        Math.max(1, palletsPerSite / 10),
+        200,
+        0.05,
+        true,
+        seed,
+        1);
+  }
+
+  public WorkloadShape withRecords(long recordSeed, double bodyShare) {
+    return new WorkloadShape(
+        seed,
+        siteCount,
+        sessionsPerSite,
+        palletsPerSite,
+        skusPerSite,
+        sharedRecordCount,
+        sharedRatio,
+        isWarehouse,
+        recordSeed,
+        bodyShare);
+  }
+
+  /** Returns whether the pallet has {@link PalletDetails}, in whichever partition it is. */
+  public boolean hasBody(String palletId) {
+    return new SplittableRandom(~(long) palletId.hashCode()).nextDouble() < bodyShare;
   }
 
   /** Returns a site's name, which is also the name of its own partition. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.oxbow.bench.report.BenchmarkReport;
+import io.oxbow.bench.workload.WorkloadShape;
 import io.oxbow.bench.workload.WorkloadWrite;
 import io.oxbow.checker.history.Operation;
 import io.oxbow.engine.Catalog;
@@ -68,12 +69,13 @@ final class AnswerCheckTest {
               .build());
     }
     BenchmarkReport report = new BenchmarkReport("test");
-    AnswerCheck check = new AnswerCheck(report, files);
+    AnswerCheck check =
+        new AnswerCheck(report, files, new LoadedStore(WorkloadShape.createStandard(0, 1)));
     List<WorkloadWrite> writes = List.of(createReceipt(1, SITE), createReceipt(2, SHARED));
 
     check.checkSite(
         SITE,
-        new WriteSources.Source(writes.iterator(), Collections.emptyIterator(), 0),
+        new WriteSources.Source(writes.iterator(), Collections.emptyIterator(), 0, 0),
         writes.size());
     check.checkSharedPartitions();
 

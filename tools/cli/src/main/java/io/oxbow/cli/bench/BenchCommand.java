@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       StormCommand.class,
       CommitCommand.class,
+      StoreCommand.class,
       SteadyCommand.class,
       ReplayCommand.class,
       SnapshotCommand.class,

@@ -2,6 +2,7 @@ package io.oxbow.cli.bench;
 
 import io.oxbow.bench.commit.CommitBenchmark;
 import io.oxbow.bench.commit.CommitPlan;
+import io.oxbow.bench.commit.DrainPlan;
 import io.oxbow.bench.commit.UplinkShape;
 import io.oxbow.bench.report.BenchmarkReport;
 import io.oxbow.bench.scenario.LocalSetup;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -36,14 +38,15 @@ final class CommitCommand extends ReportCommand {
   @Option(
       names = "--sites",
       paramLabel = "N",
-      description = "Sites with a backlog. Default: ${DEFAULT-VALUE}.")
-  int siteCount = 16;
+      description = "Sites with a backlog. Default: 16, or 24 for the warehouse workload.")
+  @Nullable Integer siteCount;
 
   @Option(
       names = "--writes",
       paramLabel = "N",
-      description = "Writes in all backlogs together. Default: ${DEFAULT-VALUE}.")
-  int writeCount = 6_000_000;
+      description =
+          "Writes in all backlogs together. Default: 6000000, or 2160000 for the warehouse workload.")
+  @Nullable Integer writeCount;
 
   @Option(
       names = "--storms",
@@ -58,8 +61,7 @@ final class CommitCommand extends ReportCommand {
       description = "Stock records. Default: 1000000, or 10000000 for the cold workload.")
   @Nullable Integer keyCount;
 
-  @Option(names = "--records", paramLabel = "N", description = WorkloadOptions.RECORDS_DESCRIPTION)
-  @Nullable Integer recordCount;
+  @Mixin LoadedStoreOptions storeOptions = new LoadedStoreOptions();
 
   @Option(
       names = "--sku-bytes",
@@ -71,14 +73,16 @@ final class CommitCommand extends ReportCommand {
   @Option(
       names = "--live-sites",
       paramLabel = "N",
-      description = "Further sites whose verdict latency is measured. Default: ${DEFAULT-VALUE}.")
-  int liveSiteCount = 2;
+      description =
+          "Further sites whose verdict latency is measured. Default: 2, or 16 for the warehouse workload.")
+  @Nullable Integer liveSiteCount;
 
   @Option(
       names = "--live-rate",
       paramLabel = "N",
-      description = "Writes a second at each live site. Default: ${DEFAULT-VALUE}.")
-  int liveWritesPerSecond = 133;
+      description =
+          "Writes a second at each live site. Default: 133, or 62 for the warehouse workload.")
+  @Nullable Integer liveWritesPerSecond;
 
   @Option(names = "--seed", paramLabel = "S", description = "Default: a new one.")
   long seed = RandomGenerator.getDefault().nextInt(Integer.MAX_VALUE);
@@ -115,6 +119,31 @@ final class CommitCommand extends ReportCommand {
           "Clients that follow the write log during the drain, each at the next member. Default: 0.")
   int logConsumerCount;
 
+  @Option(
+      names = "--spread-seconds",
+      paramLabel = "N",
+      description = "Reconnects the sites evenly over this time. Default: all at once.")
+  double spreadSeconds;
+
+  @Option(
+      names = "--kill",
+      paramLabel = "MEMBER",
+      description = "Kills and restarts `leader`, `follower` or the named member in each drain.")
+  @Nullable String killedMember;
+
+  @Option(
+      names = "--kill-after",
+      paramLabel = "DURATION",
+      description = "From the start of the drain. Default: 5s.")
+  Duration killDelay = Duration.ofSeconds(5);
+
+  @Option(
+      names = "--settle",
+      paramLabel = "DURATION",
+      description =
+          "Measures the members' deferred work for this long after each drain. Default: 0.")
+  Duration settleTime = Duration.ZERO;
+
   @Mixin UplinkOptions uplinkOptions = new UplinkOptions();
 
   @Mixin LocalOptions localOptions = new LocalOptions();
@@ -148,42 +177,20 @@ final class CommitCommand extends ReportCommand {
 
   @Override
   BenchmarkReport createReport() throws IOException {
-    boolean isCold = workload == CommitPlan.Workload.COLD;
     CommitPlan plan;
     try {
-      plan =
-          new CommitPlan(
-              workload,
-              WorkloadOptions.createShape(
-                  workload == CommitPlan.Workload.WAREHOUSE
-                      || workload == CommitPlan.Workload.MOVES,
-                  recordCount,
-                  seed,
-                  siteCount + liveSiteCount),
-              siteCount,
-              writeCount,
-              stormCount,
-              keyCount != null ? keyCount : isCold ? 10_000_000 : 1_000_000,
-              skuBytes,
-              liveSiteCount,
-              liveWritesPerSecond,
-              new UplinkShape(uplinkOptions.roundTrip, uplinkOptions.getBitsPerSecond()),
-              outage,
-              isTruncated,
-              readsLog,
-              logConsumerCount);
+      plan = createPlan();
     } catch (IllegalArgumentException e) {
       throw new CommandException(String.valueOf(e.getMessage()), e);
     }
-    // Small caches make the cold workload's data about ten times a member's memory for records.
-    Map<String, String> settings =
-        isCold
-            ? Map.of("pipeline.cache_bytes", "33554432", "pipeline.store_memory_bytes", "33554432")
-            : Map.of();
+    if (runningGroup != null && (killedMember != null || localOptions.usesDirectReads)) {
+      throw new CommandException(
+          "--kill and --direct-reads need a local group; with --topology, kill the member yourself, and set pipeline.direct_reads at its machine");
+    }
     try {
-      LocalSetup setup = localOptions.createSetup(settings);
+      LocalSetup setup = localOptions.createSetup(createDefaultSettings(plan));
       return runningGroup == null
-          ? CommitBenchmark.runBenchmark(plan, setup, jvmOptions)
+          ? CommitBenchmark.runBenchmark(plan, setup, jvmOptions, storeOptions.directory)
           : CommitBenchmark.runOnGroup(
               plan,
               Topology.read(runningGroup.topologyFile),
@@ -194,5 +201,50 @@ final class CommitCommand extends ReportCommand {
       Thread.currentThread().interrupt();
       throw new CommandException("interrupted", e);
     }
+  }
+
+  private CommitPlan createPlan() {
+    boolean isWarehouse = workload == CommitPlan.Workload.WAREHOUSE;
+    int cutCount = Objects.requireNonNullElse(siteCount, isWarehouse ? 24 : 16);
+    int liveCount = Objects.requireNonNullElse(liveSiteCount, isWarehouse ? 16 : 2);
+    return new CommitPlan(
+        workload,
+        storeOptions.createShape(
+            isWarehouse || workload == CommitPlan.Workload.MOVES, seed, cutCount + liveCount),
+        cutCount,
+        Objects.requireNonNullElse(writeCount, isWarehouse ? 2_160_000 : 6_000_000),
+        stormCount,
+        Objects.requireNonNullElse(
+            keyCount, workload == CommitPlan.Workload.COLD ? 10_000_000 : 1_000_000),
+        skuBytes,
+        liveCount,
+        Objects.requireNonNullElse(liveWritesPerSecond, isWarehouse ? 62 : 133),
+        new UplinkShape(uplinkOptions.roundTrip, uplinkOptions.getBitsPerSecond()),
+        outage,
+        isTruncated,
+        readsLog,
+        new DrainPlan(
+            Duration.ofMillis((long) (spreadSeconds * 1000)),
+            killedMember,
+            killDelay,
+            settleTime,
+            logConsumerCount));
+  }
+
+  /** Small caches make the default data several times a member's memory for records. */
+  private static Map<String, String> createDefaultSettings(CommitPlan plan) {
+    return switch (plan.workload()) {
+      case COLD -> createCacheSettings(32 << 20, 32 << 20);
+      case WAREHOUSE -> createCacheSettings(128 << 20, 96 << 20);
+      case RESERVATIONS, STANDARD, MOVES -> Map.of();
+    };
+  }
+
+  private static Map<String, String> createCacheSettings(int cacheBytes, int storeMemoryBytes) {
+    return Map.of(
+        "pipeline.cache_bytes",
+        Integer.toString(cacheBytes),
+        "pipeline.store_memory_bytes",
+        Integer.toString(storeMemoryBytes));
   }
 }

@@ -40,6 +40,11 @@ final class LocalOptions {
       description = "Between the members and the witnesses. Default: 0.")
   Duration witnessRoundTrip = Duration.ZERO;
 
+  @Option(
+      names = "--direct-reads",
+      description = "The members read their stores without the page cache.")
+  boolean usesDirectReads;
+
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting of every node.")
   Map<String, String> settings = new LinkedHashMap<>();
 
@@ -57,6 +62,9 @@ final class LocalOptions {
     Map<String, String> merged = new LinkedHashMap<>();
     // A backup's copying would count in the figures.
     merged.put("backup.interval_millis", "0");
+    if (usesDirectReads) {
+      merged.put("pipeline.direct_reads", "true");
+    }
     merged.putAll(defaultSettings);
     merged.putAll(settings);
     return new LocalSetup(

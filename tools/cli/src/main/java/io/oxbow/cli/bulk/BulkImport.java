@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 /** Loads a directory of files into the backup from which a new fleet starts. */
 final class BulkImport {
   private static final int PROGRESS_RECORD_COUNT = 4096;
-  private static final long MAX_BUFFER_BYTES = 2L << 30;
 
   private record Summary(
       String backup, int partitionCount, long recordCount, long earlierCount, double seconds) {}
@@ -114,9 +113,7 @@ final class BulkImport {
     }
     remaining.sort(Comparator.comparingLong(Partition::sizeBytes).reversed());
     totalBytes = remaining.stream().mapToLong(Partition::sizeBytes).sum();
-    Runtime runtime = Runtime.getRuntime();
-    int workerCount = Math.clamp(remaining.size(), 1, runtime.availableProcessors());
-    long bufferBytes = Math.min(runtime.maxMemory() / 3 / workerCount, MAX_BUFFER_BYTES);
+    long bufferBytes = PartitionLoader.computeBufferBytes(remaining.size());
     Map<String, RuntimeException> failures = new ConcurrentSkipListMap<>();
     // No worker may outlive the store, so none throws.
     ParallelTasks.runOnProcessors(

@@ -36,7 +36,9 @@ import org.jspecify.annotations.Nullable;
  * unchanged.
  */
 public final class OfflineLoader implements AutoCloseable {
-  private static final long STORE_MEMORY_BYTES = 512 << 20;
+  /** With more, the table files would get whole-file filters, which a small cache cannot hold. */
+  private static final long STORE_MEMORY_BYTES = 256 << 20;
+
   private static final String CHECKPOINT_DIRECTORY = "checkpoint";
   private static final String BACKUP_DIRECTORY = "backup";
   private static final String INTERNAL_FILE_PREFIX = "internal-";

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionLoader {
   private static final int MAX_CHUNK_RECORDS = 1000;
   private static final int MAX_CHUNK_BYTES = 128 << 10;
+  private static final long MAX_BUFFER_BYTES = 2L << 30;
   private static final int BATCH_EFFECT_COUNT = 1024;
 
   /** The heap that the objects of one buffered effect take, besides its key and value. */
@@ -77,6 +78,13 @@ public final class PartitionLoader {
     this.partition = partition;
     this.maxBufferBytes = maxBufferBytes;
     partitionPrefix = RecordKey.of(partition, "");
+  }
+
+  /** Returns each loader's share of the heap, if the processors load {@code partitionCount}. */
+  public static long computeBufferBytes(int partitionCount) {
+    Runtime runtime = Runtime.getRuntime();
+    int workerCount = Math.clamp(partitionCount, 1, runtime.availableProcessors());
+    return Math.min(runtime.maxMemory() / 3 / workerCount, MAX_BUFFER_BYTES);
   }
 
   /** Adds a record with a canonical {@code value}. Its rules see all earlier ones. */

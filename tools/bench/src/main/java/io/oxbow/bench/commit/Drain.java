@@ -1,0 +1,199 @@
+package io.oxbow.bench.commit;
+
+import io.oxbow.bench.load.ParallelTasks;
+import io.oxbow.bench.load.ProgressLog;
+import io.oxbow.bench.measure.Measurements.ResourceUse;
+import io.oxbow.bench.measure.ResourceSampler;
+import io.oxbow.bench.report.BenchmarkReport;
+import io.oxbow.bench.report.Figure;
+import io.oxbow.cluster.proxy.UplinkTraffic;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/**
+ * Measures outages and the drains that follow them. Each one's figures replace those of the
+ * previous one in the report. One thread uses it.
+ */
+final class Drain {
+  private static final String COMMIT_ROLE = "commit";
+  private static final String WITNESS_ROLE = "witness";
+  private static final String DRIVER_ROLE = "driver";
+
+  private final DrainPlan plan;
+  private final CommitGroup group;
+  private final StandInFleet fleet;
+  private final List<RunningSite> backlogSites;
+  private final BenchmarkReport report;
+  private final List<Double> healSeconds = new ArrayList<>();
+
+  /** The members' work under the live load alone. */
+  private MemberCounters liveWork = new MemberCounters(Map.of(), 1);
+
+  Drain(
+      DrainPlan plan,
+      CommitGroup group,
+      StandInFleet fleet,
+      List<RunningSite> backlogSites,
+      BenchmarkReport report) {
+    this.plan = plan;
+    this.group = group;
+    this.fleet = fleet;
+    this.backlogSites = backlogSites;
+    this.report = report;
+  }
+
+  /** Waits for {@code outage}, and measures the live writes in its second half. */
+  void measureOutage(Duration outage, Recorder liveLatencyMicros) throws InterruptedException {
+    Thread.sleep(outage.dividedBy(2));
+    MemberCounters before = MemberCounters.fetchCounters(group);
+    long startCsn = fleet.findHighestCsn();
+    liveLatencyMicros.reset();
+    Thread.sleep(outage.dividedBy(2));
+    long writeCount = fleet.findHighestCsn() - startCsn;
+    Histogram latencyMicros = liveLatencyMicros.getIntervalHistogram();
+    liveWork = MemberCounters.fetchCounters(group).subtractCounters(before);
+    if (latencyMicros.getTotalCount() > 0 && writeCount > 0) {
+      report.putField("outage_verdicts_per_second", writeCount / liveWork.seconds());
+      report.putField("outage_verdict_p50_ms", latencyMicros.getValueAtPercentile(50) / 1e3);
+      report.putField("outage_verdict_p99_ms", latencyMicros.getValueAtPercentile(99) / 1e3);
+      liveWork.reportCosts("live", (double) writeCount, report);
+    }
+  }
+
+  /** Reconnects the sites, whose backlogs have {@code writeCount} writes together. */
+  void drainBacklogs(double writeCount, Recorder liveLatencyMicros, Path timelineFile)
+      throws IOException, InterruptedException {
+    ProgressLog.printMessage("draining the backlogs");
+    Map<Long, String> roles = group.findProcessRoles();
+    roles.put(ProcessHandle.current().pid(), DRIVER_ROLE);
+    MemberCounters countersBefore = MemberCounters.fetchCounters(group);
+    UplinkTraffic trafficBefore = sumBacklogTraffic();
+    MemberCounters countersAfter;
+    try (ResourceSampler resources = new ResourceSampler(() -> roles)) {
+      resources.resetCpuTime();
+      var _ = fleet.takeMaxPauseNanos();
+      long startCsn = fleet.findHighestCsn();
+      long startNanos = System.nanoTime();
+      DrainTimeline timeline =
+          new DrainTimeline(timelineFile, fleet::findHighestCsn, liveLatencyMicros);
+      CompletableFuture<Void> restart = scheduleRestart();
+      double seconds;
+      try (timeline;
+          LogConsumers consumers = new LogConsumers(group, plan.logConsumerCount())) {
+        healSeconds.add(healSites(startNanos));
+        seconds = (System.nanoTime() - startNanos) / 1e9;
+        if (plan.logConsumerCount() > 0) {
+          report.putField("log_consumed_writes_per_second", consumers.getWriteCount() / seconds);
+        }
+      }
+      double verdictCount = (double) (fleet.findHighestCsn() - startCsn);
+      UplinkTraffic traffic = sumBacklogTraffic().subtractTraffic(trafficBefore);
+      reportHealTime(timeline.getTotalLatencyMicros());
+      report.putField("drain_seconds", seconds);
+      report.putFigure(Figure.VERDICTS_PER_SECOND, writeCount / seconds);
+      report.putField("total_verdicts_per_second", verdictCount / seconds);
+      reportLatency(timeline.getTotalLatencyMicros());
+      report.putFigure(Figure.WIRE_BYTES_PER_WRITE, traffic.sentBytes() / writeCount);
+      report.putFigure(Figure.DOWNLOAD_BYTES_PER_WRITE, traffic.receivedBytes() / writeCount);
+      report.putField("driver_max_pause_ms", fleet.takeMaxPauseNanos() / 1e6);
+      reportResources(resources.measureUse());
+      ParallelTasks.awaitResult(restart);
+      countersAfter = MemberCounters.fetchCounters(group);
+      countersAfter.reportSince(countersBefore, verdictCount, report);
+    }
+    if (plan.settleTime().isPositive()) {
+      Thread.sleep(plan.settleTime());
+      MemberCounters settled = MemberCounters.fetchCounters(group);
+      settled
+          .subtractCounters(countersAfter)
+          .subtractRates(liveWork)
+          .reportCosts("deferred", writeCount, report);
+      settled.reportGauges("settled_", report);
+    }
+  }
+
+  private CompletableFuture<Void> scheduleRestart() {
+    String member = plan.killedMember();
+    return member == null
+        ? CompletableFuture.allOf()
+        : CompletableFuture.runAsync(
+            () -> group.restartMember(member),
+            CompletableFuture.delayedExecutor(plan.killDelay().toMillis(), TimeUnit.MILLISECONDS));
+  }
+
+  /** Returns the longest time from a site's reconnection to its last verdict, in seconds. */
+  private double healSites(long startNanos) {
+    LongAccumulator maxHealNanos = new LongAccumulator(Math::max, 0);
+    for (RunningSite site : backlogSites) {
+      Duration delay = plan.spread().multipliedBy(site.index()).dividedBy(backlogSites.size());
+      long lastTimestamp = site.source().getTimestamp();
+      site.loop()
+          .execute(
+              () -> {
+                site.standIn()
+                    .setCommitListener(
+                        timestamp -> {
+                          if (timestamp == lastTimestamp) {
+                            maxHealNanos.accumulate(
+                                System.nanoTime() - startNanos - delay.toNanos());
+                          }
+                        });
+                site.loop().schedule(delay.toMillis(), () -> site.standIn().setConnected(true));
+              });
+    }
+    fleet.waitUntil(backlogSites, site -> site.countTentativeEntries() == 0);
+    for (RunningSite site : backlogSites) {
+      CompletableFuture.runAsync(() -> site.standIn().setCommitListener(_ -> {}), site.loop())
+          .join();
+    }
+    return maxHealNanos.get() / 1e9;
+  }
+
+  private void reportHealTime(Histogram latencyMicros) {
+    ProgressLog.printMessage(
+        String.format(
+            Locale.ROOT,
+            "healed in %.1f s, with a live verdict p99 of %.0f ms",
+            healSeconds.getLast(),
+            latencyMicros.getValueAtPercentile(99) / 1e3));
+    report.putFigure(Figure.HEAL_SECONDS, healSeconds.getLast());
+    report.putField("storm_heal_seconds", List.copyOf(healSeconds));
+  }
+
+  private UplinkTraffic sumBacklogTraffic() {
+    return UplinkTraffic.sumTraffic(backlogSites.stream().map(site -> site.network().getTraffic()));
+  }
+
+  private void reportLatency(Histogram latencyMicros) {
+    if (latencyMicros.getTotalCount() > 0) {
+      report.putField("live_verdict_p50_ms", latencyMicros.getValueAtPercentile(50) / 1e3);
+      report.putFigure(Figure.LIVE_VERDICT_P99_MS, latencyMicros.getValueAtPercentile(99) / 1e3);
+    }
+  }
+
+  private void reportResources(Map<String, ResourceUse> use) {
+    report.putField(
+        "driver_cpu_seconds", Objects.requireNonNull(use.get(DRIVER_ROLE)).cpuSeconds());
+    ResourceUse members = use.get(COMMIT_ROLE);
+    if (members != null) {
+      report.putFigure(Figure.CPU_SECONDS, members.cpuSeconds());
+      report.putFigure(Figure.MAX_RSS_BYTES, members.maxRssBytes());
+    }
+    ResourceUse witnesses = use.get(WITNESS_ROLE);
+    if (witnesses != null) {
+      report.putField("witness_cpu_seconds", witnesses.cpuSeconds());
+      report.putField("witness_max_rss_bytes", witnesses.maxRssBytes());
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package io.oxbow.bench.commit;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What happens once an outage ends.
+ *
+ * @param spread the sites reconnect evenly over this time
+ * @param killedMember a member's name, {@link #LEADER} or {@link #FOLLOWER}. It is killed and
+ *     started again {@code killDelay} after the first site reconnects
+ * @param settleTime how long the members' work is still measured after the last verdict
+ * @param logConsumerCount the clients that follow the write log during the drain
+ */
+public record DrainPlan(
+    Duration spread,
+    @Nullable String killedMember,
+    Duration killDelay,
+    Duration settleTime,
+    int logConsumerCount) {
+  static final String LEADER = "leader";
+  static final String FOLLOWER = "follower";
+
+  public DrainPlan {
+    if (logConsumerCount < 0 || spread.isNegative()) {
+      throw new IllegalArgumentException(
+          "logConsumerCount %d and spread %s must not be negative"
+              .formatted(logConsumerCount, spread));
+    }
+  }
+}

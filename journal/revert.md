@@ -17,7 +17,9 @@ would revert the write again. The commit group instead keeps a record for each r
 One three-way function of (before, after, current) covers them all, so the freight pack has one for stock and one for docks. An inverse names what it reverts, as a rule does. No existing procedure gets a new version for it,
 and it can be registered after the mistake. Inverses of whole calls remain for scheduled calls and for refusals.
 
-**Aliases, not ignored fields.** The rules give a restored holding a new `holding_id`, so the revert of the write before it sees another record than its after-image. Ignoring generated fields fixes that, and is wrong:
+**A restored holding keeps its id.** At first the rules gave it a new `holding_id`, as they do in any import. That rejected the holder's pending picks ([bug-revert-races-with-sites.md](bug-revert-races-with-sites.md)).
+
+**Aliases, not ignored fields.** A pack's rule may still change a restored record, and the revert of the write before it then sees another record than its after-image. Ignoring generated fields fixes that, and is wrong:
 a reservation that was released and made again with equal arguments would be taken in place of the first. So a revert that restores value B, which the rules turn into B', stores that B' stands for B. Comparisons are otherwise exact.
 `RevertTest.equalReservationOfALaterWriteIsNotTaken` has the case.
 
@@ -29,8 +31,6 @@ The run announces all reverts at once, so thousands need one seal. The price is 
 
 ## Limits
 
-- A holding that the same run first restores and then removes has no mark in between.
-- A waiting revert of an owned record marks nothing. A write that the owner accepts between its seal and the revert's frame is overridden, as by `override_owner`.
 - The replay is sequential, and a plan that exceeds its memory replays once for each part.
 
 ## The undo's scenarios

@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class RevertTest {
@@ -94,6 +95,93 @@ final class RevertTest {
     assertThat(runPhase(step, Phase.CANCEL)).isEqualTo("APPLIED");
     site.assertResult("pick_stock", "'reservation_id':'r'", Outcome.APPLIED, "{'quantity':3}");
     site.assertRecord("site", "stock/A", "{'available':6}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "pick_stock | release_stock | 'reservation_id':'r'",
+        "pick_stock | pick_stock | 'reservation_id':'r','quantity':1",
+        "cancel_booking | cancel_booking | 'booking_id':'a'",
+        "release_pallet | release_pallet | 'pallet_id':'P','holder':'h'"
+      })
+  void cutSiteUsesARestoredHolding(String pendingCall, String mistakenCall, String arguments)
+      throws Exception {
+    commit("receive_stock", "'sku':'A','quantity':10");
+    commit("reserve_stock", RESERVATION);
+    commit("book_dock", describeSlot("a", 9));
+    commit("create_pallet", "'pallet_id':'P','location':'A'");
+    commit("claim_pallet", "'pallet_id':'P','holder':'h'");
+    Map<String, ?> expected = readRecords();
+    FreightStore cut = site.cutSite("site");
+    cut.assertApplied(pendingCall, arguments);
+
+    assertThat(revert(record(admin, () -> admin.execute(mistakenCall, arguments))))
+        .startsWith("APPLIED");
+
+    assertThat(readRecords()).isEqualTo(expected);
+    assertThat(site.commitWrites(cut)).containsExactly("APPLIED");
+  }
+
+  @Test
+  void restoredReservationExpiresAlthoughItsExpiryHasRun() throws Exception {
+    commit("receive_stock", "'sku':'A','quantity':10");
+    commit("reserve_stock", RESERVATION + ",'expires_at':'2030-01-01T00:00:00Z'");
+    Commit release = commit("release_stock", "'reservation_id':'r'");
+    site.runScheduledCalls();
+
+    assertThat(revert(release)).isEqualTo("APPLIED");
+    site.assertRecord("site", "stock/A", "{'available':6}");
+    site.runScheduledCalls();
+    site.assertRecord("site", "stock/A", "{'available':10}");
+  }
+
+  @Test
+  void revertRemovesTheHolderThatAnImportAdded() throws Exception {
+    commitImport(Map.of("reservation/r", Map.of("sku", "A", "quantity", 1)));
+    Map<String, Object> expected = site.getRecord("site", "reservation/r");
+    Commit mistake =
+        commitImport(Map.of("reservation/r", addField(expected, "holder_site", "site")));
+
+    assertThat(revert(mistake)).startsWith("APPLIED");
+    assertThat(site.getRecord("site", "reservation/r")).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"release_stock,''", "pick_stock,',''quantity'':1'"})
+  void holdingKeepsItsMarkUntilItsLastAnnouncedRevertEnds(String procedure, String quantity)
+      throws Exception {
+    commit("receive_stock", "'sku':'A','quantity':10");
+    RevertStep older = planStep(commit("reserve_stock", RESERVATION));
+    Commit newer = commit(procedure, "'reservation_id':'r'" + quantity);
+    runPhase(older, Phase.ANNOUNCE);
+    runPhase(older, Phase.ANNOUNCE);
+
+    assertThat(revert(newer)).startsWith("APPLIED");
+    site.assertVerdict("pick_stock", "'reservation_id':'r'", "reservation_reverted");
+    runPhase(older, Phase.CANCEL);
+    site.assertApplied("pick_stock", "'reservation_id':'r'");
+  }
+
+  @Test
+  void refusesAHoldingThatNoRuleDeclares() throws Exception {
+    commit("receive_stock", "'sku':'A','quantity':10");
+    Commit reservation = commit("reserve_stock", RESERVATION);
+    Commit release = commit("release_stock", "'reservation_id':'r'");
+    registerProcedure(
+        "{'name':'reservation_rule','parameters':{},'rule':{'prefix':'reservation/'}}");
+
+    assertThatThrownBy(() -> planSteps(reservation)).hasMessageContaining("register --freight");
+    assertThatThrownBy(() -> planSteps(release)).hasMessageContaining("register --freight");
+  }
+
+  @Test
+  void reservationWithoutASiteWaitsForEverySite() throws Exception {
+    Commit imported = commitImport(Map.of("reservation/r", Map.of("sku", "A", "quantity", 1)));
+
+    assertThat(planStep(imported).replicaSets()).containsExactly("second-set", "site");
   }
 
   @Test
@@ -283,13 +371,11 @@ final class RevertTest {
     return commit(call.getFirst(), call.getLast() + ",'partition':" + partition);
   }
 
-  /** A restored holding is a new one, with another id. */
   private Map<String, ?> readRecords() {
     Map<String, Map<String, Object>> records = new TreeMap<>();
     for (String partition : List.of("site", "region")) {
       site.scanRecords(partition, "").forEach((key, value) -> records.put(partition + key, value));
     }
-    records.values().forEach(value -> value.remove("holding_id"));
     return records;
   }
 

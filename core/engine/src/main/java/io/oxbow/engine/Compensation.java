@@ -26,7 +26,7 @@ final class Compensation implements RecordReader {
 
   private final Catalog catalog;
   private final RevertRecords records;
-  private final RecordReader reader;
+  private final RevertMarks marks;
   private final SequencedMap<RecordKey, byte @Nullable []> effects;
   private final SequencedMap<RecordKey, byte @Nullable []> images = new LinkedHashMap<>();
   private final WriteContext context = new WriteContext(/* isValidation= */ false);
@@ -40,16 +40,12 @@ final class Compensation implements RecordReader {
 
   private long byteCount;
 
-  Compensation(
-      Catalog catalog,
-      Write write,
-      RevertRecords records,
-      RecordReader reader,
-      SequencedMap<RecordKey, byte @Nullable []> initialEffects) {
+  /** The revert adds its effects to those of {@code marks}. */
+  Compensation(Catalog catalog, Write write, RevertRecords records, RevertMarks marks) {
     this.catalog = catalog;
     this.records = records;
-    this.reader = reader;
-    effects = initialEffects;
+    this.marks = marks;
+    effects = marks.getEffects();
     Caller caller =
         new Caller(
             write.getSessionKey().getPrincipal(),
@@ -80,18 +76,21 @@ final class Compensation implements RecordReader {
     transaction.overrideOwners();
   }
 
-  Execution execute(ValueNode arguments, boolean wasAnnounced) {
+  Execution execute(ValueNode arguments) {
     List<ValueNode> calls = new ArrayList<>();
     if (arguments.hasField("call")) {
       calls.add(arguments.getField("call"));
     }
     List<RecordKey> changedKeys = new ArrayList<>();
+    List<RecordKey> keys = new ArrayList<>();
     for (ValueNode change : arguments.getField("changes").getElements()) {
+      RecordKey key = RevertProcedures.parseKey(change);
+      keys.add(key);
+      marks.setFieldIfAwaited(key, false);
       if (change.hasField("inverse")) {
         calls.add(change);
         continue;
       }
-      RecordKey key = RevertProcedures.parseKey(change);
       ValueNode before = change.getField("before");
       images.put(key, before.isPresent() ? Values.fromJava(before.value()) : null);
       if (!hasValue(key, change.getField("after_digest").getString())) {
@@ -121,7 +120,7 @@ final class Compensation implements RecordReader {
       return imported;
     }
     addEffects(imported);
-    return completeExecution(wasAnnounced);
+    return completeExecution(keys);
   }
 
   @Override
@@ -129,7 +128,7 @@ final class Compensation implements RecordReader {
     if (areImagesVisible && images.containsKey(key)) {
       return images.get(key);
     }
-    return effects.containsKey(key) ? effects.get(key) : reader.read(key);
+    return marks.read(key);
   }
 
   @Override
@@ -142,7 +141,7 @@ final class Compensation implements RecordReader {
     chargeBytes(value);
     return RevertRecords.computeDigest(value).equals(digest)
         || Arrays.equals(
-            reader.read(RevertRecords.createAliasKey(key, digest)),
+            marks.read(RevertRecords.createAliasKey(key, digest)),
             RevertRecords.encodeDigest(value));
   }
 
@@ -163,8 +162,9 @@ final class Compensation implements RecordReader {
     return execution;
   }
 
-  private Execution completeExecution(boolean wasAnnounced) {
-    byte[] result = Values.fromJava(Map.of("csn", records.csn(), "count", effects.size()));
+  private Execution completeExecution(List<RecordKey> keys) {
+    long recordCount = effects.keySet().stream().filter(key -> !key.isInternal()).count();
+    byte[] result = Values.fromJava(Map.of("csn", records.csn(), "count", recordCount));
     images.forEach(
         (key, image) -> {
           byte[] stored = effects.get(key);
@@ -175,14 +175,12 @@ final class Compensation implements RecordReader {
           }
         });
     effects.put(records.createDoneKey(), MapValues.joinMap(Map.of()));
-    if (wasAnnounced) {
-      effects.put(records.createAnnouncementKey(), null);
-    }
+    keys.forEach(key -> marks.setFieldIfAwaited(key, true));
     Execution execution = Execution.createSuccess(Outcome.APPLIED, result, effects);
     return OverrideOwner.addCauses(
         catalog,
         importWrite.getSessionKey().getPrincipal(),
-        context.completeExecution(context.addScheduledCalls(execution, null, reader)));
+        context.completeExecution(context.addScheduledCalls(execution, null, marks)));
   }
 
   private void addEffects(Execution execution) {

@@ -154,6 +154,7 @@ final class RecordRules implements RecordReader {
                 Values.fromJava(write.isInline() ? IMPORT_PROCEDURE : write.getProcedure());
             case "observes" -> Values.fromJava(hasObservations());
             case "is_inline" -> Values.fromJava(write.isInline());
+            case RuleScope.IS_REVERT -> Values.fromJava(reader instanceof Compensation);
             case "predicted" -> encodePrediction();
             default -> readPrevious(key);
           };

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RevertPlanner {
   private static final String IMPORT_PROCEDURE = "put_records";
+  private static final String HOLDER_SITE_FIELD = "holder_site";
 
   /** Leaves room for the other arguments within {@link Write#MAX_ARGUMENT_BYTES}. */
   private static final int MAX_OPERATION_BYTES = Write.MAX_ARGUMENT_BYTES - (64 << 10);
@@ -54,7 +56,10 @@ public final class RevertPlanner {
     }
   }
 
-  /** The compensation of one record. {@code mark} is null unless a holding declares one. */
+  /**
+   * The compensation of one record. {@code mark} is null unless it is owned, or a holding declares
+   * one.
+   */
   private record Operation(
       RecordKey key,
       @Nullable Map<String, Object> change,
@@ -122,10 +127,10 @@ public final class RevertPlanner {
       return List.of();
     }
     boolean restoresRecords = callInverse == null || callInverse.scope().restoresRecords();
-    List<Operation> operations =
-        recordChanges.stream()
-            .map(change -> planOperation(procedure, change, restoresRecords))
-            .toList();
+    List<Operation> operations = new ArrayList<>();
+    for (RecordChange change : recordChanges) {
+      operations.add(planOperation(procedure, change, restoresRecords));
+    }
     Map<String, Object> call =
         callInverse == null ? null : createCall(callInverse, procedure, write, result);
     return divideOperations(csn, procedure, operations, call);
@@ -166,11 +171,17 @@ public final class RevertPlanner {
     return inverse.createCall(values);
   }
 
-  private Operation planOperation(String procedure, RecordChange change, boolean isRestored) {
+  private Operation planOperation(String procedure, RecordChange change, boolean isRestored)
+      throws NotRevertibleException {
     RecordKey key = change.key();
     Set<String> replicaSets = new TreeSet<>();
     String owner = catalog.getOwners().findOwner(key.getPartition());
     if (owner != null) {
+      if (!catalog.isUpgradeFinalized()) {
+        throw new NotRevertibleException(
+            "%s owns %s, and a node of the previous release ignores an announced revert; run `oxbow admin upgrade finalize`"
+                .formatted(owner, key.getPartition()));
+      }
       replicaSets.add(owner);
     }
     HoldingScope holding =
@@ -178,21 +189,41 @@ public final class RevertPlanner {
             .filter(each -> key.getKey().startsWith(each.prefix()))
             .findFirst()
             .orElse(null);
+    if (holding == null) {
+      checkNotHeld(change);
+    }
     String markField = holding == null ? null : holding.markField();
     byte[] before = removeField(change.before(), markField);
     byte[] after = removeField(change.after(), markField);
-    Map<String, Object> mark = null;
-    if (holding != null
-        && after != null
-        && Values.toJavaMap(after).get(holding.siteField()) instanceof String site) {
-      replicaSets.addAll(listUsingSets(site, key.getPartition()));
-      if (markField != null) {
-        mark = new HashMap<>(RevertStep.describeKey(key));
-        mark.put("field", markField);
-      }
+    String holderSite = holding == null || after == null ? null : findHolderSite(holding, after);
+    if (holderSite != null) {
+      replicaSets.addAll(listUsingSets(holderSite, key.getPartition()));
     }
     return new Operation(
-        key, isRestored ? planChange(procedure, key, before, after) : null, replicaSets, mark);
+        key,
+        isRestored ? planChange(procedure, key, before, after) : null,
+        replicaSets,
+        RevertMarks.describeMark(key, holderSite == null ? null : markField, owner));
+  }
+
+  /** The packs of earlier releases have holdings, but no rule that declares them. */
+  private static void checkNotHeld(RecordChange change) throws NotRevertibleException {
+    if (Stream.of(change.before(), change.after())
+        .anyMatch(
+            record ->
+                record != null && MapValues.splitMap(record).containsKey(HOLDER_SITE_FIELD))) {
+      throw new NotRevertibleException(
+          "%s has a %s, but no record rule declares it a holding; run `oxbow procedure register --freight`, or add `holding` to your rule"
+              .formatted(change.key().getKey(), HOLDER_SITE_FIELD));
+    }
+  }
+
+  /** A record of a kind that has a mark is always held, by headquarters if it names no site. */
+  private static @Nullable String findHolderSite(HoldingScope holding, byte[] record) {
+    if (Values.toJavaMap(record).get(holding.siteField()) instanceof String site) {
+      return site;
+    }
+    return holding.markField() == null ? null : Catalog.HEADQUARTERS;
   }
 
   /** Any site that may write the partition can use a holding of headquarters. */
@@ -211,16 +242,17 @@ public final class RevertPlanner {
       String procedure, RecordKey key, byte @Nullable [] before, byte @Nullable [] after) {
     Map<String, @Nullable Object> values = new HashMap<>(RevertStep.describeKey(key));
     values.put("before", decodeValue(before));
+    Map<String, Object> change = new HashMap<>(RevertStep.describeKey(key));
     for (Inverse inverse : inverses) {
       String prefix = inverse.scope().prefix();
       if (prefix != null && key.getKey().startsWith(prefix)) {
         values.put("id", key.getKey().substring(prefix.length()));
         values.put("after", decodeValue(after));
         values.put("procedure", procedure);
-        return inverse.createCall(values);
+        change.putAll(inverse.createCall(values));
+        return change;
       }
     }
-    Map<String, Object> change = new HashMap<>(RevertStep.describeKey(key));
     change.put("after_digest", RevertRecords.computeDigest(after));
     change.compute("before", (_, _) -> values.get("before"));
     return change;

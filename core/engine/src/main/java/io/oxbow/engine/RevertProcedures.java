@@ -1,12 +1,11 @@
 package io.oxbow.engine;
 
 import io.oxbow.engine.value.InvalidFieldException;
-import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The built-in procedures whose arguments a {@link RevertStep} creates. No client can call them.
  *
- * <p>A revert that takes away what a site may be using is first announced: that marks its holdings
- * and requests seals. Once those have ended, it is applied, or else canceled.
+ * <p>A revert that takes away what a site may be using is first announced: that sets its {@link
+ * RevertMarks} and requests seals. Once those have ended, it is applied, or else canceled.
  */
 public final class RevertProcedures {
   /** The rejection of a revert whose write has been reverted before. */
@@ -93,7 +92,9 @@ public final class RevertProcedures {
         ValueNode arguments,
         RevertRecords records,
         RecordReader reader) {
-      SequencedMap<RecordKey, byte @Nullable []> effects = changeMarks(arguments, reader, true);
+      RevertMarks marks = endAnnouncement(records, reader);
+      marks.changeCounts(arguments.getField("marks"), 1);
+      SequencedMap<RecordKey, byte @Nullable []> effects = marks.getEffects();
       Map<String, Long> rounds = new TreeMap<>();
       for (String replicaSet : listReplicaSets(arguments)) {
         Seal seal = Seal.readFrom(reader, replicaSet);
@@ -103,7 +104,14 @@ public final class RevertProcedures {
           effects.put(Seal.createKey(replicaSet), requested.encode());
         }
       }
-      effects.put(records.createAnnouncementKey(), Values.fromJava(rounds));
+      effects.put(
+          records.createAnnouncementKey(),
+          Values.fromJava(
+              Map.of(
+                  "rounds",
+                  rounds,
+                  "marks",
+                  Objects.requireNonNull(arguments.getField("marks").value()))));
       return Execution.createSuccess(Outcome.APPLIED, null, effects);
     }
   }
@@ -120,9 +128,8 @@ public final class RevertProcedures {
         ValueNode arguments,
         RevertRecords records,
         RecordReader reader) {
-      SequencedMap<RecordKey, byte @Nullable []> effects = changeMarks(arguments, reader, false);
-      effects.put(records.createAnnouncementKey(), null);
-      return Execution.createSuccess(Outcome.APPLIED, null, effects);
+      return Execution.createSuccess(
+          Outcome.APPLIED, null, endAnnouncement(records, reader).getEffects());
     }
   }
 
@@ -148,9 +155,8 @@ public final class RevertProcedures {
               Map.of("replica_set", replicaSet));
         }
       }
-      Compensation compensation =
-          new Compensation(catalog, write, records, reader, changeMarks(arguments, reader, false));
-      return compensation.execute(arguments, /* wasAnnounced= */ rounds != null);
+      return new Compensation(catalog, write, records, endAnnouncement(records, reader))
+          .execute(arguments);
     }
   }
 
@@ -165,22 +171,14 @@ public final class RevertProcedures {
         .toList();
   }
 
-  /** Returns the effects that add or remove the marks of the records that exist. */
-  private static SequencedMap<RecordKey, byte @Nullable []> changeMarks(
-      ValueNode arguments, RecordReader reader, boolean isMarked) {
-    SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
-    for (ValueNode mark : arguments.getField("marks").getElements()) {
-      RecordKey key = parseKey(mark);
-      String field = mark.getField("field").getString();
-      byte[] record = reader.read(key);
-      if (record != null) {
-        Map<String, byte[]> fields = MapValues.splitMap(record);
-        if (fields.containsKey(field) != isMarked) {
-          fields.compute(field, (_, _) -> isMarked ? Values.fromJava(true) : null);
-          effects.put(key, MapValues.joinMap(fields));
-        }
-      }
+  /** Removes the announcement of {@code records}, if there is one, with the marks that it set. */
+  private static RevertMarks endAnnouncement(RevertRecords records, RecordReader reader) {
+    RevertMarks marks = new RevertMarks(reader);
+    ValueNode announcement = records.readAnnouncement(reader);
+    if (announcement != null) {
+      marks.changeCounts(announcement.getField("marks"), -1);
+      marks.getEffects().put(records.createAnnouncementKey(), null);
     }
-    return effects;
+    return marks;
   }
 }

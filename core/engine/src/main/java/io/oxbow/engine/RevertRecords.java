@@ -24,12 +24,13 @@ public record RevertRecords(long csn, long part) {
 
   /** Returns the round that each replica set's seal must reach, or null before an announcement. */
   public @Nullable Map<String, Long> readAwaitedRounds(RecordReader reader) {
-    byte[] value = reader.read(createAnnouncementKey());
-    if (value == null) {
+    ValueNode announcement = readAnnouncement(reader);
+    if (announcement == null) {
       return null;
     }
     Map<String, Long> rounds = new TreeMap<>();
-    ValueNode.decode("rounds", value)
+    announcement
+        .getField("rounds")
         .getFields()
         .forEach((replicaSet, round) -> rounds.put(replicaSet, round.getLong(0, Long.MAX_VALUE)));
     return rounds;
@@ -40,6 +41,12 @@ public record RevertRecords(long csn, long part) {
       Catalog catalog, RecordReader reader, String replicaSet, long round) {
     return catalog.isReplicaSetRetired(replicaSet)
         || Seal.readFrom(reader, replicaSet).round() >= round;
+  }
+
+  /** Returns {@code {rounds, marks}}, or null before an announcement. */
+  @Nullable ValueNode readAnnouncement(RecordReader reader) {
+    byte[] value = reader.read(createAnnouncementKey());
+    return value == null ? null : ValueNode.decode("announcement", value);
   }
 
   RecordKey createDoneKey() {

@@ -11,7 +11,7 @@ import java.util.Map;
  *
  * @param keys the records that the original changed
  * @param replicaSets those that may be relying on the original, and whose seals it waits for
- * @param marks the encoded list of {@code {partition, key, field}} that are true meanwhile
+ * @param marks the encoded list of the {@link RevertMarks} that are set meanwhile
  * @param operations the encoded map of the arguments {@code changes} and {@code call}
  */
 public record RevertStep(

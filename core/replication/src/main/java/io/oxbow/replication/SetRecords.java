@@ -15,6 +15,8 @@ import java.util.Arrays;
  * frames and snapshots carry it atomically with the data.
  *
  * <ul>
+ *   <li>{@code "announced_reverts/" hash}: the {@link io.oxbow.engine.RevertMarks} of owned
+ *       records.
  *   <li>{@code "blocks/" site}: the site's {@link io.oxbow.engine.DeviceBlocks}.
  *   <li>{@code 'c'}: a marker that a command of version 2 rewrites when it lists under an earlier
  *       CSN.

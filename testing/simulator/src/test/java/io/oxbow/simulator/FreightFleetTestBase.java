@@ -100,7 +100,7 @@ abstract class FreightFleetTestBase {
     return Values.fromJson(("{" + fields + "}").replace('\'', '"'));
   }
 
-  private WriteRequest createCall(String procedure, String fields) {
+  WriteRequest createCall(String procedure, String fields) {
     return WriteRequest.createCall("s" + sessionCount++, 1, procedure, encodeArguments(fields));
   }
 }

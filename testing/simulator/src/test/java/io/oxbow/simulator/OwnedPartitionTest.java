@@ -3,6 +3,8 @@ package io.oxbow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
+import io.oxbow.commit.CommitNode;
+import io.oxbow.commit.revert.RevertCommands;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.WriteResult;
@@ -92,6 +94,42 @@ class OwnedPartitionTest extends FreightFleetTestBase {
     cutSite();
     assertThat(reserveStock(SHARED, "red").hasSiteScope()).isFalse();
     assertThat(reserveStock(OWN, "red").hasSiteScope()).isTrue();
+  }
+
+  @Test
+  void recordHasFleetScopeWhileItsRevertIsAnnounced() {
+    setOwnedPartitions(List.of(SITE));
+    long csn =
+        fleet
+            .commitWrite(NODE_A, createCall("receive_stock", OWN + "'sku':'red','quantity':5"))
+            .csn();
+
+    assertThat(runRevert(csn, 0)).containsEntry("waiting", 1L);
+    runFor(5000);
+    assertThat(reserveStock(OWN, "red").hasSiteScope()).isFalse();
+    runFor(1000);
+    assertThat(reserveStock(OWN, "blue").hasSiteScope()).isTrue();
+    assertThat(runRevert(csn, 30_000)).containsEntry("reverted", 1L);
+    runFor(1000);
+    assertThat(reserveStock(OWN, "red").hasSiteScope()).isTrue();
+  }
+
+  /** Returns the number of writes by status. */
+  private Map<Object, Object> runRevert(long csn, long waitMillis) {
+    Map<String, Object> plan = runRevertCommand(RevertCommands.PLAN_COMMAND, Map.of("csns", csn));
+    Map<String, Object> arguments = Map.of("plan_id", plan.get("plan_id"), "wait_ms", waitMillis);
+    return Map.copyOf(
+        (Map<?, ?>) runRevertCommand(RevertCommands.APPLY_COMMAND, arguments).get("counts"));
+  }
+
+  private Map<String, Object> runRevertCommand(String command, Map<String, Object> arguments) {
+    Map<String, Object> complete = new HashMap<>(arguments);
+    complete.put(
+        RevertCommands.ORIGIN_ARGUMENT, new RevertCommands.Origin(Administrator.CALLER, null));
+    return fleet.sendRequest(
+        "hq-1",
+        (service, responder) ->
+            ((CommitNode) service).runAdminCommand(command, complete, responder));
   }
 
   @Test

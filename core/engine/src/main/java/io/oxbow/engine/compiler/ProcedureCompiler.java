@@ -100,10 +100,14 @@ public final class ProcedureCompiler {
     Procedure.parseFlag(definition, Procedure.RESELECT);
     Procedure.parseStrings(definition, Procedure.REFUSE_RETRY);
     Procedure.parseStrings(definition, Procedure.OPTIONAL_INDEXES);
-    RuleScope.parse(definition);
+    RuleScope rule = RuleScope.parse(definition);
     InverseScope.parse(definition);
     HoldingScope.parse(definition);
-    return new ProcedureCompiler(definition).compileProgram();
+    ProcedureCompiler compiler = new ProcedureCompiler(definition);
+    if (rule != null && rule.parameters().contains(RuleScope.IS_REVERT)) {
+      compiler.expressions.requireFeature(ProgramFeature.REVERT_PARAMETER);
+    }
+    return compiler.compileProgram();
   }
 
   public static byte[] compileInline(ValueNode body) {

@@ -16,7 +16,9 @@ public enum ProgramFeature {
   /** The statement {@code choose}. */
   EXPLICIT_CHOICES(6),
   /** The functions {@code is_name}, {@code is_partition} and {@code was_deleted}. */
-  RULE_FUNCTIONS(6);
+  RULE_FUNCTIONS(6),
+  /** The parameter {@code is_revert} of a record rule. */
+  REVERT_PARAMETER(6);
 
   private final int firstVersion;
 

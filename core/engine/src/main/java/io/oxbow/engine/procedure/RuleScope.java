@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record RuleScope(
     String prefix, List<String> procedures, List<String> generatedFields, List<String> parameters) {
+  public static final String IS_REVERT = "is_revert";
+
   /** Reads a definition or a program, and returns null unless it is a rule. */
   public static @Nullable RuleScope parse(ValueNode definition) {
     ValueNode rule = definition.getField("rule");
@@ -22,7 +24,15 @@ public record RuleScope(
     rule.checkFieldNames("prefix", "procedures", "generated_fields");
     ValueNode parameters = definition.getField("parameters");
     parameters.checkFieldNames(
-        "partition", "key", "id", "previous", "procedure", "observes", "predicted", "is_inline");
+        "partition",
+        "key",
+        "id",
+        "previous",
+        "procedure",
+        "observes",
+        "predicted",
+        "is_inline",
+        IS_REVERT);
     return new RuleScope(
         rule.getField("prefix").getString(),
         listStrings(rule.getField("procedures")),

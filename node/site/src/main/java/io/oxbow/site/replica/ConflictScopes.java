@@ -7,6 +7,7 @@ import io.oxbow.engine.PartitionSet;
 import io.oxbow.engine.Promotion;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
+import io.oxbow.engine.RevertMarks;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.procedure.Footprint;
@@ -15,6 +16,7 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -25,14 +27,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Any other write has fleet scope. It may commit differently, so it <em>taints</em> every owned
  * record that it could write, whatever it wrote in this view. A write that uses a tainted record,
- * or requires anything but a pending write of site scope, has fleet scope too. Scopes and taints
- * are {@link VirtualRecords}, so a taint ends when its write leaves the tail. An instance judges
- * one execution.
+ * or one that has {@link RevertMarks}, or requires anything but a pending write of site scope, has
+ * fleet scope too. Scopes and taints are {@link VirtualRecords}, so a taint ends when its write
+ * leaves the tail. An instance judges one execution.
  */
 final class ConflictScopes {
   private final Write write;
   private final RecordReader reader;
   private final PartitionSet owned;
+  private final String replicaSet;
   private final @Nullable Footprint footprint;
 
   /** The key prefixes whose records are all tainted. Null if no record at all is tainted. */
@@ -42,6 +45,7 @@ final class ConflictScopes {
     this.write = write;
     this.reader = reader;
     this.owned = owned;
+    replicaSet = Objects.requireNonNull(catalog.getAcceptingSite(write)).replicaSet();
     footprint = catalog.findFootprint(write);
     byte[] prefixes = reader.read(VirtualRecords.TAINTED_PREFIXES_KEY);
     taintedPrefixes = prefixes == null ? null : (List<?>) Values.toJava(prefixes);
@@ -101,7 +105,9 @@ final class ConflictScopes {
         return false;
       }
     }
-    return usedKeys.stream().allMatch(owned::containsPartitionOf) && !usesTaintedKey(usedKeys);
+    return usedKeys.stream().allMatch(owned::containsPartitionOf)
+        && !usesTaintedKey(usedKeys)
+        && !RevertMarks.isAnyAwaited(reader, replicaSet, usedKeys);
   }
 
   private boolean usesTaintedKey(List<RecordKey> usedKeys) {

@@ -42,6 +42,13 @@ public final class WitnessSurvey {
             >= WitnessShipper.QUORUM_SIZE;
   }
 
+  /** Returns the witnesses that have not answered, or whose disks are not intact. */
+  public List<String> listUnusedNames() {
+    return names.stream()
+        .filter(name -> !statuses.getOrDefault(name, Status.getDefaultInstance()).getIsIntact())
+        .toList();
+  }
+
   /** Returns whether two intact witnesses that have answered are not full. */
   public boolean hasQuorumWithSpace() {
     return statuses.values().stream()

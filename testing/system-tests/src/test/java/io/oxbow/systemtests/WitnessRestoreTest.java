@@ -58,6 +58,7 @@ final class WitnessRestoreTest {
       cluster.restart("hq");
       cluster.waitUntilReady("hq", Commands.TIMEOUT);
 
+      assertThat(restore.path("unused_witnesses")).hasToString("[\"witness-2\"]");
       assertThat(restore.path("fork_csn").asLong())
           .isGreaterThanOrEqualTo(csn)
           .isEqualTo(restore.path("exact_through_csn").asLong());

@@ -220,6 +220,7 @@ public final class GroupRestore {
                   replay.getSummary(),
                   List.copyOf(gapReasons),
                   sites.missingSets(),
+                  survey.listUnusedNames(),
                   sites.hasMajority());
             });
   }

@@ -9,6 +9,7 @@ import java.util.List;
  * @param forkCsn the last commit that the new history keeps
  * @param gapReasons why commits may be lost. With any, the sites wait for {@code confirm-gap}
  * @param uncheckedSets the replica sets whose positions it could not compare
+ * @param unusedWitnesses those that could not show whether another one's disk was rolled back
  * @param isChecked whether it compared the positions of a majority of the replica sets. Commits
  *     that no witness and no site has seen leave no evidence
  */
@@ -18,6 +19,7 @@ public record RestoreReport(
     ReplaySummary replay,
     List<String> gapReasons,
     List<String> uncheckedSets,
+    List<String> unusedWitnesses,
     boolean isChecked) {
   /** Returns the report of a restore that had no two witnesses, for {@code reason}. */
   public static RestoreReport createUnwitnessed(
@@ -27,6 +29,7 @@ public record RestoreReport(
         restore.forkCsn(),
         replay,
         List.of(reason),
+        List.of(),
         List.of(),
         /* isChecked= */ false);
   }

@@ -153,6 +153,7 @@ final class RestoreCommand implements Callable<Integer> {
     fields.put("gap", report.hasGap());
     fields.put("gap_reasons", report.gapReasons());
     fields.put("unchecked_replica_sets", report.uncheckedSets());
+    fields.put("unused_witnesses", report.unusedWitnesses());
     output.printResult(
         String.join(
             "\n",
@@ -181,6 +182,11 @@ final class RestoreCommand implements Callable<Integer> {
     if (!report.uncheckedSets().isEmpty()) {
       outcome +=
           " The replica sets %s are checked when they connect.".formatted(report.uncheckedSets());
+    }
+    if (!report.unusedWitnesses().isEmpty()) {
+      outcome +=
+          " It lacks the log of %s, and so relies on the other two having their current disks."
+              .formatted(report.unusedWitnesses().getFirst());
     }
     long lastEntryMillis = report.replay().lastEntryMillis();
     return ("%s\nThe log ends at %s. If the group ran on after that, cut off from its witnesses and"

@@ -34,6 +34,68 @@ These tests were deleted with their mechanism:
 | `RestoreCheckTest`: `abandonedWriteNeedsNoVerdict`, `lateWritesOfOneReportKeepTheirOrder` | The checker has no abandoned writes, and no order within a late report |
 | `CsnEstimatesTest` | CSN estimates are gone |
 
+## Release 0.7.0: other changes
+
+| Check | Change | Reason |
+| --- | --- | --- |
+| Tests that revoke a client, and the simulator's `PermissionChanges` | They name the former default | `revoke` has no default for pending writes |
+| `ExceptionApiTest`, `CommandLineTest`, `InterfaceFidelityTest` | They pass a digest with a filter, and check the refusal without one | A filter needs a digest |
+| `CommandLineTest`'s rerun and `BookingImportTest`'s resumed move | The obstacle appears between the import's check and its first write, through `InterceptingProxy`. The move's error names the day that exists, not its booking | The check now refuses such a file before it sends anything |
+| `BookingImportTest`'s files without versions, `ChunkUploaderTest` | They overwrite explicitly | An import only creates by default |
+| `CommandLineTest.stopEndsPausedNodesAndStartKeepsData` | Expects 11 processes, not 8 | The cluster has three witnesses |
+| `HintTest.lateHintsChangeNoRecord` | It delays every eighth hint | It had relied on its seed for a late hint, and a group's founding write shifted the run |
+| `LinkTest.acceptsANodeThatWasAddedToTheTopologyOnline` | The new member speaks protocol 7, and is also refused with 6 | Members refuse the previous protocol from each other |
+| `CommitServiceTest.retryWithALowerRoleIsNotRefusedWhileItsFirstCopyIsForwarded` | It delays the forwarded first copy by 200 ms | It had relied on its seed for the retry's look-up to precede that copy's commit. In the other order the retry rightly gets the verdict |
+| The simulator's runs under faults | Seven in eight have witnesses and their faults, so every seed draws another run | A new mechanism |
+| `SearchTest.cutSiteGetsTheNextPalletIfAnotherTookTheOldest`, the tutorial's run in `JavaClientTest`, `check-warehouse.ts`, `indexes.py` | They expect the rejection of the one call, and unchanged later calls | A call [keeps its choice](choices.md) |
+| The checker's models of `reserve_oldest_pallet` and `book_next_slot` | A site's write gets its predicted choice if the model has that free | The same |
+| The simulator's `QueueConsumer` | Its checked calls use a copy of the procedure with `reselect`, and the index is registered first | They compare a range read with the order of the keys |
+| `CutoffRuleTest.supersededVersionIsRefusedUnlessItIsKeptOpen` | Closing the latest version has tests of its own | It is allowed now |
+| `RecoveryEnvironmentTest`'s redefinitions | They drop the index with `force` | A procedure uses it |
+| `FreightStore.assertRejected`, `WriteTest` | The first ignores `details.path`, and the second expects version 5 | New fields and formats |
+| `UnansweredAttemptTest.sizeRefusalIsFinalAfterAHedgedAttempt`, and the same case in TypeScript | Replaced: a 413 is final for the only attempt, and a write above the protocol's size is never sent. The expected failure is now a test | After an unanswered attempt, only a verdict is final |
+| Two cases of `session.test.ts` | They expect one more attempt, with `on_refusal` | A refused write that may be held or has waited is submitted |
+| `ClientConformanceTest` | A changed verdict's event also has the prediction. The browser's driver ignores `PersistenceDeniedError` | Headless Chromium always denies persistence, and `check-browser.ts` checks that warning |
+| Expected failures in `ReusedIdTest`, `DuplicateWriteTest` and `RevocationTimeTest` | They are ordinary tests, whose client sends `content_hash`, `resend_age_ms` or `observations` | Their journal files show that a node cannot answer rightly without that input |
+| The expected failure in `ScheduledCallTest` | It checks that the pick is rejected and listed | [No design passes the former check](bug-expiry-after-disk-rollback.md) |
+| `ReadTokenTest.suspendedWriteThatArrivesLateHidesNoFollowerFromItsReader` | The follower has an empty token, and not one with earlier writes | A follower of tentative writes is now suspended from the start, so no reader would see it |
+| `WriteApiTest`, `ReadApiTest`, `VerdictStreamTest` | Their expected replies have `content_hash` | It is a new field |
+| `HandoverTest.receiptCanPrecedeAShipmentWithinOnePartition`, and the checker's `HandoverModel` | The early receipt is `merged`; the expected failure had asked for `applied` | It changes no pallet until its shipment commits, which a scanner must be able to tell |
+| `ImportedPalletTest` | A location of 1.5 gives `invalid_record`, not `evaluation_error` | The rule tests any type with `is_name` |
+| `ExpiryRightsTest`'s order of an unknown partition | It is imported with `allow_unknown_partition` | The rule rejects it otherwise |
+| The freight pack's `UpgradeTest` | It finalizes the upgrade before it registers the pack, and requires each registration to commit | The pack has program format 6 |
+| `check-dashboard.ts`, `check-exception-actions.ts` | A retry's result is expected in words, and a retry after a lost reply shows its outcome. The layout check opens the details | The page showed JSON, and a failure for a retry that had worked |
+| `ConfigurationTest.explainsBadFiles` | The refused topology format is 4, not 3 | Format 3 exists |
+| The system tests' clusters, the benchmarks and `torture` | They also run three witnesses, unless a test restores without them | That is the default |
+| The simulator's runs under faults | An admin also reverts writes, so every seed draws another run | A new mechanism |
+| `ResentObservationTest.firstSiteNeedsACredentialThatIsValidThere` | The acknowledged pick now commits. Another pick with the same `observations` gets the `not_holder`. `acknowledgedWriteThatANodeCannotAcceptHasAnUnknownOutcome` resends without the proof | The acknowledgement proves its site |
+| `AccessControlTest`'s edited topology | It keeps the cluster's `backup_directory` | A topology with witnesses needs one |
+| `ViewOracle` | A copy that was accepted before the CSN that it awaits need not run while its predecessor is in the view and has not run | A retry logs such a copy again with its new prediction and its old CSNs. In seed 33 the retry's node had CSN 3763, the copy named 3610, and a view at 3748 rightly deferred it behind a predecessor that needed 3763 |
+| The restores in `FleetOperationsTest`, `PostgresMirrorTest`, the system test `SiteRecoveryTest` and `site_recovery.py` | They pass `--accept-gap`, and `--archive-end` for `--to-csn`, which `ArchiveTest` expects in a message | A restore without witnesses needs consent, and the option has a new name |
+| The simulator's runs under faults | All have scheduled backups, and three in eight lose and restore the group. During such a restore, no witness's disk is rolled back, and no member later gets a disk of the lost group | A new mechanism. Only a leader detects a witness's old disk, and a member's would belong to another group |
+| `PostgresMirrorTest.mirrorHasEachWriteOnce` | Its cluster has no witnesses | It checks the mirror after lost commits, and with witnesses a restore loses none |
+| `torture` | The commit group's faults include a restore, and the witnesses' faults wait for it | A new mechanism, which is exact only while the group has two witnesses |
+| `ViewOracle` | A write that was resent as `after_conflict` no longer shows that the view must hold its predecessors | Such a write is rejected with `conflict_reported` in any state, and reads nothing. One seed reported three of them, behind deferred copies, as a view that omits a write. Other conflicts, binding ones included, are checked as before |
+
+`RestoreCheck.repeatsRejection` also accepts a withheld rejection with the lost one's code, since [a site may store only that](bug-repeated-rejection-shows-prediction.md).
+
+| Check | Change | Reason |
+| --- | --- | --- |
+| `NodeReplacementTest` | Deleted | It tested a refusal that protected the copying of retained writes, which is gone |
+| `FleetOperationsTest` | Creates its partition before the first write to it | A write to an unknown partition is rejected |
+| `site_recovery.py` | Also wipes the witnesses | It measures a gap |
+| `ScheduledRightRecoveryTest` | Weaker: the admin repeats both the grant and the removal | With only the final topology, the lost expiry is rejected. The README lists that |
+| `CommandLineTest.procedureRoundTripsThroughShowAndRegister` | Writes to a partition that exists | A write to an unknown partition is rejected |
+
+| Check | Change | Reason |
+| --- | --- | --- |
+| `RemovalDuringCutTest`, `RestoreScenario` | The removed node keeps running through the restore | Nothing copies its retained writes any more |
+| `RecoveryRetentionTest`, `SiteRecoveryTest` | Assert no counts of recovered, missing or unknown writes | Those were fields of the former report |
+| `RecoveryEnvironmentTest` | Has no variant in which headquarters' write must wait for a late site | A late site holds nobody up |
+| `RestoreTest.writeLogContinues...` | Loses a write of headquarters, not of a site | A site's write is resubmitted |
+| `RestoreScenario` | Stricter again: if the admin waits for every node, a write whose verdict a site held may not be listed as late | It had excused the order of every listed write |
+| `WitnessRestoreTest` | Compares `exact_through_csn` with the fork point | The report has no unconditional `exact` |
+
 ## Release 0.6.0
 
 A model that had written none of the changes read each one. No limit, workload or seed of a fault test was relaxed, and the wait of one directed test was. These checks demand less than before, or something else:
@@ -118,56 +180,3 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 - The simulator has no HTTP layer, so `RestoreReader` applies `ForkCheck` itself.
 - A scanner may drop its read guarantees after a disk loss that took no write which it had read. Its pending writes' predictions then also escape the check of `conflict_reported`.
 - About one new seed in 300 failed while the fixes of 0.3.0 were made, so more seeds will probably find more bugs.
-
-## Release 0.7.0
-
-| Check | Change | Reason |
-| --- | --- | --- |
-| Tests that revoke a client, and the simulator's `PermissionChanges` | They name the former default | `revoke` has no default for pending writes |
-| `ExceptionApiTest`, `CommandLineTest`, `InterfaceFidelityTest` | They pass a digest with a filter, and check the refusal without one | A filter needs a digest |
-| `CommandLineTest`'s rerun and `BookingImportTest`'s resumed move | The obstacle appears between the import's check and its first write, through `InterceptingProxy`. The move's error names the day that exists, not its booking | The check now refuses such a file before it sends anything |
-| `BookingImportTest`'s files without versions, `ChunkUploaderTest` | They overwrite explicitly | An import only creates by default |
-| `CommandLineTest.stopEndsPausedNodesAndStartKeepsData` | Expects 11 processes, not 8 | The cluster has three witnesses |
-| `HintTest.lateHintsChangeNoRecord` | It delays every eighth hint | It had relied on its seed for a late hint, and a group's founding write shifted the run |
-| `LinkTest.acceptsANodeThatWasAddedToTheTopologyOnline` | The new member speaks protocol 7, and is also refused with 6 | Members refuse the previous protocol from each other |
-| `CommitServiceTest.retryWithALowerRoleIsNotRefusedWhileItsFirstCopyIsForwarded` | It delays the forwarded first copy by 200 ms | It had relied on its seed for the retry's look-up to precede that copy's commit. In the other order the retry rightly gets the verdict |
-| The simulator's runs under faults | Seven in eight have witnesses and their faults, so every seed draws another run | A new mechanism |
-| `SearchTest.cutSiteGetsTheNextPalletIfAnotherTookTheOldest`, the tutorial's run in `JavaClientTest`, `check-warehouse.ts`, `indexes.py` | They expect the rejection of the one call, and unchanged later calls | A call [keeps its choice](choices.md) |
-| The checker's models of `reserve_oldest_pallet` and `book_next_slot` | A site's write gets its predicted choice if the model has that free | The same |
-| The simulator's `QueueConsumer` | Its checked calls use a copy of the procedure with `reselect`, and the index is registered first | They compare a range read with the order of the keys |
-| `CutoffRuleTest.supersededVersionIsRefusedUnlessItIsKeptOpen` | Closing the latest version has tests of its own | It is allowed now |
-| `RecoveryEnvironmentTest`'s redefinitions | They drop the index with `force` | A procedure uses it |
-| `FreightStore.assertRejected`, `WriteTest` | The first ignores `details.path`, and the second expects version 5 | New fields and formats |
-| `UnansweredAttemptTest.sizeRefusalIsFinalAfterAHedgedAttempt`, and the same case in TypeScript | Replaced: a 413 is final for the only attempt, and a write above the protocol's size is never sent. The expected failure is now a test | After an unanswered attempt, only a verdict is final |
-| Two cases of `session.test.ts` | They expect one more attempt, with `on_refusal` | A refused write that may be held or has waited is submitted |
-| `ClientConformanceTest` | A changed verdict's event also has the prediction. The browser's driver ignores `PersistenceDeniedError` | Headless Chromium always denies persistence, and `check-browser.ts` checks that warning |
-| Expected failures in `ReusedIdTest`, `DuplicateWriteTest` and `RevocationTimeTest` | They are ordinary tests, whose client sends `content_hash`, `resend_age_ms` or `observations` | Their journal files show that a node cannot answer rightly without that input |
-| The expected failure in `ScheduledCallTest` | It checks that the pick is rejected and listed | [No design passes the former check](bug-expiry-after-disk-rollback.md) |
-| `ReadTokenTest.suspendedWriteThatArrivesLateHidesNoFollowerFromItsReader` | The follower has an empty token, and not one with earlier writes | A follower of tentative writes is now suspended from the start, so no reader would see it |
-| `WriteApiTest`, `ReadApiTest`, `VerdictStreamTest` | Their expected replies have `content_hash` | It is a new field |
-| `HandoverTest.receiptCanPrecedeAShipmentWithinOnePartition`, and the checker's `HandoverModel` | The early receipt is `merged`; the expected failure had asked for `applied` | It changes no pallet until its shipment commits, which a scanner must be able to tell |
-| `ImportedPalletTest` | A location of 1.5 gives `invalid_record`, not `evaluation_error` | The rule tests any type with `is_name` |
-| `ExpiryRightsTest`'s order of an unknown partition | It is imported with `allow_unknown_partition` | The rule rejects it otherwise |
-| The freight pack's `UpgradeTest` | It finalizes the upgrade before it registers the pack, and requires each registration to commit | The pack has program format 6 |
-| `check-dashboard.ts`, `check-exception-actions.ts` | A retry's result is expected in words, and a retry after a lost reply shows its outcome. The layout check opens the details | The page showed JSON, and a failure for a retry that had worked |
-| `ConfigurationTest.explainsBadFiles` | The refused topology format is 4, not 3 | Format 3 exists |
-| The system tests' clusters, the benchmarks and `torture` | They also run three witnesses, unless a test restores without them | That is the default |
-| The simulator's runs under faults | An admin also reverts writes, so every seed draws another run | A new mechanism |
-| `ResentObservationTest.firstSiteNeedsACredentialThatIsValidThere` | The acknowledged pick now commits. Another pick with the same `observations` gets the `not_holder`. `acknowledgedWriteThatANodeCannotAcceptHasAnUnknownOutcome` resends without the proof | The acknowledgement proves its site |
-| `AccessControlTest`'s edited topology | It keeps the cluster's `backup_directory` | A topology with witnesses needs one |
-| `ViewOracle` | A copy that was accepted before the CSN that it awaits need not run while its predecessor is in the view and has not run | A retry logs such a copy again with its new prediction and its old CSNs. In seed 33 the retry's node had CSN 3763, the copy named 3610, and a view at 3748 rightly deferred it behind a predecessor that needed 3763 |
-| The restores in `FleetOperationsTest`, `PostgresMirrorTest`, the system test `SiteRecoveryTest` and `site_recovery.py` | They pass `--accept-gap`, and `--archive-end` for `--to-csn`, which `ArchiveTest` expects in a message | A restore without witnesses needs consent, and the option has a new name |
-| The simulator's runs under faults | All have scheduled backups, and three in eight lose and restore the group. During such a restore, no witness's disk is rolled back, and no member later gets a disk of the lost group | A new mechanism. Only a leader detects a witness's old disk, and a member's would belong to another group |
-| `PostgresMirrorTest.mirrorHasEachWriteOnce` | Its cluster has no witnesses | It checks the mirror after lost commits, and with witnesses a restore loses none |
-| `torture` | The commit group's faults include a restore, and the witnesses' faults wait for it | A new mechanism, which is exact only while the group has two witnesses |
-| `ViewOracle` | A write that was resent as `after_conflict` no longer shows that the view must hold its predecessors | Such a write is rejected with `conflict_reported` in any state, and reads nothing. One seed reported three of them, behind deferred copies, as a view that omits a write. Other conflicts, binding ones included, are checked as before |
-
-`RestoreCheck.repeatsRejection` also accepts a withheld rejection with the lost one's code, since [a site may store only that](bug-repeated-rejection-shows-prediction.md).
-
-| Check | Change | Reason |
-| --- | --- | --- |
-| `NodeReplacementTest` | Deleted | It tested a refusal that protected the copying of retained writes, which is gone |
-| `FleetOperationsTest` | Creates its partition before the first write to it | A write to an unknown partition is rejected |
-| `site_recovery.py` | Also wipes the witnesses | It measures a gap |
-| `ScheduledRightRecoveryTest` | Weaker: the admin repeats both the grant and the removal | With only the final topology, the lost expiry is rejected. The README lists that |
-| `CommandLineTest.procedureRoundTripsThroughShowAndRegister` | Writes to a partition that exists | A write to an unknown partition is rejected |

@@ -132,13 +132,24 @@ final class RestoreLedger {
   /** A lost verdict that reached no site cannot be compared by anyone, so it is left out. */
   void finishHistory(Restores restores) {
     for (StoredVerdict stored : storedVerdicts) {
-      SetGeneration holder =
-          new SetGeneration(stored.replicaSet(), Histories.getGeneration(stored.version()));
-      if (restores.containsCsn(stored.status().csn())
-          || stored.version() <= heldCsns.getOrDefault(holder, 0L)) {
+      if (restores.containsCsn(stored.status().csn()) || isHeld(stored)) {
         run.recorder().recordVerdict(stored.status(), false);
       }
     }
+  }
+
+  /** Returns whether a site held the verdict that {@code id} had before the first restore. */
+  boolean isFirstVerdictHeld(WriteId id) {
+    return storedVerdicts.stream()
+        .filter(stored -> Histories.getGeneration(stored.version()) == 0 && isHeld(stored))
+        .map(StoredVerdict::status)
+        .anyMatch(status -> id.equals(new WriteId(status.session(), status.sequence())));
+  }
+
+  private boolean isHeld(StoredVerdict stored) {
+    SetGeneration holder =
+        new SetGeneration(stored.replicaSet(), Histories.getGeneration(stored.version()));
+    return stored.version() <= heldCsns.getOrDefault(holder, 0L);
   }
 
   private void recordVerdict(StateView view, WriteId id) {

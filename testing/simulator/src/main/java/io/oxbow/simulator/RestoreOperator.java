@@ -2,7 +2,6 @@ package io.oxbow.simulator;
 
 import io.oxbow.commit.Backups;
 import io.oxbow.commit.CommitNode;
-import io.oxbow.commit.PendingRestore;
 import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.engine.GapConfirmation;
 import io.oxbow.engine.WriteRequest;
@@ -46,6 +45,7 @@ final class RestoreOperator {
   private final RandomGenerator random;
   private final Path directory;
   private final int meanFaultGapMillis;
+  private final WitnessLosses witnessLosses;
   private FaultActions actions;
   private boolean areMemberFaultsPaused;
   private boolean healsAtRestore;
@@ -60,6 +60,7 @@ final class RestoreOperator {
     random = run.getRandom();
     actions = new FaultActions(run);
     meanFaultGapMillis = random.nextInt(300, 2500);
+    witnessLosses = new WitnessLosses(run, this::waitUntil);
   }
 
   void startFaults() {
@@ -74,6 +75,13 @@ final class RestoreOperator {
   void cutSite(String site) {
     run.trace().accept("cut of " + site);
     actions.isolateNodes(SimulatedCluster.getNodeNames(site));
+  }
+
+  /** Without this call, all witnesses lose their disks with the group. */
+  void drawWitnessFault() {
+    if (!cluster.getWitnessNames().isEmpty()) {
+      witnessLosses.drawFault();
+    }
   }
 
   /** Ends the present cuts only once the group is lost. */
@@ -94,8 +102,7 @@ final class RestoreOperator {
   }
 
   /** Replaces the group. {@code beforeLoss} gets a member that has executed every verdict. */
-  PendingRestore restoreGroup(
-      Path backup, @Nullable ArchiveReplay replay, Consumer<CommitNode> beforeLoss) {
+  void restoreGroup(Path backup, @Nullable ArchiveReplay replay, Consumer<CommitNode> beforeLoss) {
     // A ready group has executed every command whose verdict a site may have.
     areMemberFaultsPaused = true;
     waitUntil(() -> MEMBERS.stream().allMatch(cluster::isReady), "the members are not ready");
@@ -110,16 +117,23 @@ final class RestoreOperator {
       healsAtRestore = false;
       simulation.getNetwork().healAll();
     }
-    PendingRestore restore =
-        Backups.restoreBackup(
-            backup, replay, simulation.getNode("hq-1").getDisk(), MEMBERS, random.nextLong(), 0);
-    run.trace().accept("RESTORE to CSN " + restore.forkCsn());
+    long forkCsn =
+        cluster.getWitnessNames().isEmpty()
+            ? Backups.restoreBackup(
+                    backup,
+                    replay,
+                    simulation.getNode("hq-1").getDisk(),
+                    MEMBERS,
+                    random.nextLong(),
+                    0)
+                .forkCsn()
+            : witnessLosses.restoreGroup(backup, replay).forkCsn();
+    run.trace().accept("RESTORE to CSN " + forkCsn);
     run.recorder().incrementCount("restores");
     MEMBERS.forEach(cluster::startNode);
     waitUntil(
         () -> MEMBERS.stream().allMatch(cluster::isReady), "the restored group does not start");
     areMemberFaultsPaused = false;
-    return restore;
   }
 
   void confirmGap(long waitSeconds) {

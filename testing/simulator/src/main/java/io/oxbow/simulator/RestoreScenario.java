@@ -6,6 +6,7 @@ import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.state.GapRecords;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteId;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.GapListings;
 import io.oxbow.replication.SetRecords;
@@ -42,6 +43,9 @@ final class RestoreScenario implements Participant {
 
   private @Nullable String removedNode;
 
+  /** If so, only a write whose lost verdict had reached no site may run out of order. */
+  private boolean waitsForEveryNode;
+
   RestoreScenario(RunContext run, Path directory) {
     this.run = run;
     cluster = run.cluster();
@@ -59,11 +63,13 @@ final class RestoreScenario implements Participant {
   void runRestores() {
     operator.startFaults();
     Path backup = null;
-    for (int count = random.nextInt(3) == 0 ? 2 : 1; count > 0; count--) {
+    int restoreCount = random.nextInt(3) == 0 ? 2 : 1;
+    for (int count = restoreCount; count > 0; count--) {
       if (backup == null || random.nextBoolean()) {
         simulation.runFor(random.nextInt(2000));
         backup = operator.takeBackup();
       }
+      operator.drawWitnessFault();
       writers.startRoamingSessions();
       simulation.runFor(random.nextInt(run.ledger().hasShortRetention() ? 15_000 : 6000));
       if (removedNode == null && random.nextInt(4) == 0) {
@@ -87,7 +93,15 @@ final class RestoreScenario implements Participant {
       if (run.ledger().hasShortRetention()) {
         run.recorder().incrementCount("gaps_with_expiring_verdicts");
       }
-      operator.confirmGap(random.nextLong(6));
+      waitsForEveryNode =
+          restoreCount == 1
+              && !run.ledger().hasShortRetention()
+              && operator.findLatestMember().getCatalog().getRestores().awaitsAuthorization()
+              && random.nextBoolean();
+      if (waitsForEveryNode) {
+        run.recorder().incrementCount("gaps_that_waited_for_every_node");
+      }
+      operator.confirmGap(waitsForEveryNode ? 600 : random.nextLong(6));
       if (count == 1) {
         // Another restore would lose headquarters' writes.
         writers.resumeSessionsAtHeadquarters();
@@ -213,6 +227,12 @@ final class RestoreScenario implements Participant {
                   new HistoryEvent.LateWrite(
                       write.getSessionKey().getSession(), write.getSequence()));
           run.recorder().incrementCount("gap_late_writes");
+          WriteId id = new WriteId(write.getSessionKey().getSession(), write.getSequence());
+          if (waitsForEveryNode && ledger.isFirstVerdictHeld(id)) {
+            run.recorder()
+                .addViolation(
+                    Check.SESSION_GUARANTEES, id + " ran late, although its CSN was known");
+          }
         }
       }
     }

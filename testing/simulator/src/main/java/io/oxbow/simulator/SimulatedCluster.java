@@ -270,6 +270,11 @@ final class SimulatedCluster {
     names.forEach(services::remove);
   }
 
+  /** Call it before the node runs a process that is no service. */
+  void forgetService(String name) {
+    services.remove(name);
+  }
+
   /** Gives the topology new commit nodes with empty disks. The old ones keep running. */
   void replaceMembers(List<String> names) {
     removedNames.addAll(memberNames);

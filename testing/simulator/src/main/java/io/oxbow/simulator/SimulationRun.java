@@ -20,6 +20,7 @@ import io.oxbow.site.SiteSettings;
 import io.oxbow.site.node.SiteNode;
 import io.oxbow.testkit.SimulatedNode;
 import io.oxbow.testkit.Simulation;
+import io.oxbow.witness.WitnessSettings;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -194,6 +195,8 @@ public final class SimulationRun {
     }
     if (scenario == Scenario.FAULTS && simulation.getSeed() % 8 < 6) {
       addWitnesses();
+    } else if (scenario != Scenario.FAULTS && simulation.getSeed() % 8 > 4) {
+      cluster.addWitnesses(WitnessSettings.DEFAULTS);
     }
     SimulatedCluster.COMMIT_NODES.forEach(cluster::startNode);
     Administrator administrator = new Administrator(cluster);

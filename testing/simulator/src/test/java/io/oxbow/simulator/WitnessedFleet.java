@@ -13,18 +13,15 @@ import io.oxbow.commit.restore.BackupDrill;
 import io.oxbow.commit.restore.GroupRestore;
 import io.oxbow.commit.restore.RestoreReport;
 import io.oxbow.engine.Catalog;
-import io.oxbow.runtime.Environment;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.storage.Disk;
-import io.oxbow.testkit.SimulatedNode;
 import io.oxbow.witness.WitnessSettings;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,20 +88,10 @@ final class WitnessedFleet {
 
   CompletableFuture<RestoreReport> startRestore(
       Path backup, @Nullable Path archive, boolean acceptsGap) {
-    return startTask(
-        getMember(),
-        environment ->
-            GroupRestore.restoreGroup(
-                environment,
-                fleet.getDisk(getMember()),
-                fleet.cluster.getCommitSettings(),
-                fleet.cluster.describeFleet(),
-                new GroupRestore.Request(
-                    backup,
-                    archive == null ? null : new ArchiveReplay(archive, 0),
-                    acceptsGap,
-                    0,
-                    6000)));
+    return RestoreTask.startRestore(
+        fleet.cluster,
+        new GroupRestore.Request(
+            backup, archive == null ? null : new ArchiveReplay(archive, 0), acceptsGap, 0, 6000));
   }
 
   @CanIgnoreReturnValue
@@ -125,8 +112,8 @@ final class WitnessedFleet {
     Disk scratch = fleet.simulation.addNode(name, Catalog.HEADQUARTERS).getDisk();
     return runTask(
         name,
-        startTask(
-            name,
+        RestoreTask.startTask(
+            fleet.simulation.getNode(name),
             environment ->
                 BackupDrill.verifyBackup(
                     environment,
@@ -152,21 +139,9 @@ final class WitnessedFleet {
     return stock;
   }
 
-  private <T> CompletableFuture<T> startTask(
-      String name, Function<Environment, CompletableFuture<T>> task) {
-    SimulatedNode node = fleet.simulation.getNode(name);
-    Environment environment = node.start();
-    CompletableFuture<T> nodeFailure = new CompletableFuture<>();
-    node.setFailureHandler(nodeFailure::completeExceptionally);
-    return CompletableFuture.completedFuture(environment)
-        .thenComposeAsync(task, environment.getMainLoop())
-        .applyToEither(nodeFailure, result -> result);
-  }
-
   private <T> T runTask(String name, CompletableFuture<T> result) {
     fleet.waitUntil(result::isDone);
-    fleet.simulation.getNode(name).kill();
-    fleet.simulation.getNode(name).setFailureHandler(null);
+    RestoreTask.endTask(fleet.simulation.getNode(name));
     return result.join();
   }
 }

@@ -1,0 +1,96 @@
+package io.oxbow.simulator;
+
+import static io.oxbow.simulator.SimulatedCluster.WITNESSES;
+
+import io.oxbow.commit.archive.ArchiveReplay;
+import io.oxbow.commit.restore.GroupRestore;
+import io.oxbow.commit.restore.RestoreReport;
+import io.oxbow.consensus.GateSettings;
+import io.oxbow.storage.UnusableDirectoryException;
+import io.oxbow.testkit.SimulatedNode;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a fleet with witnesses a gap, and restores it. Either two or three witnesses lose their
+ * disks with the group, or they are down while it goes on committing.
+ */
+final class WitnessLosses {
+  private static final long SITE_WAIT_MILLIS = 3000;
+
+  private final RunContext run;
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+  private final BiConsumer<BooleanSupplier, String> waitUntil;
+
+  /** Those that {@link #restoreGroup} wipes. Equivalence needs the same gap in every restore. */
+  private List<String> lostNames = WITNESSES;
+
+  WitnessLosses(RunContext run, BiConsumer<BooleanSupplier, String> waitUntil) {
+    this.run = run;
+    this.waitUntil = waitUntil;
+    cluster = run.cluster();
+    random = run.getRandom();
+  }
+
+  /** Draws the fault for the next restore. An outage starts at once. */
+  void drawFault() {
+    String spared = random.nextBoolean() ? run.drawElement(WITNESSES) : "";
+    lostNames = WITNESSES.stream().filter(name -> !name.equals(spared)).toList();
+    long maxWaitMillis = cluster.getCommitSettings().consensus().gate().maxWaitMillis();
+    if (maxWaitMillis != GateSettings.SYNCHRONOUS && random.nextBoolean()) {
+      run.trace().accept("outage of " + lostNames);
+      lostNames.forEach(name -> getNode(name).crash());
+      lostNames = List.of();
+    }
+  }
+
+  /** Restores the first member, whose disk is empty, and starts no member. */
+  RestoreReport restoreGroup(Path backup, @Nullable ArchiveReplay archive) {
+    run.trace().accept("disk loss of " + lostNames);
+    for (String name : lostNames) {
+      getNode(name).kill();
+      getNode(name).getDisk().wipe();
+    }
+    WITNESSES.forEach(cluster::startNode);
+    boolean acceptsGap = !lostNames.isEmpty();
+    SimulatedNode founder = getNode(cluster.getMemberNames().getFirst());
+    CompletableFuture<RestoreReport> result =
+        RestoreTask.startRestore(
+            cluster, new GroupRestore.Request(backup, archive, acceptsGap, 0, SITE_WAIT_MILLIS));
+    waitUntil.accept(result::isDone, "the restore does not end");
+    RestoreTask.endTask(founder);
+    try {
+      RestoreReport report = result.join();
+      run.recorder().incrementCount(getCounterName(acceptsGap, report));
+      return report;
+    } catch (CompletionException e) {
+      if (acceptsGap || !(e.getCause() instanceof UnusableDirectoryException)) {
+        throw e;
+      }
+      // The runbook's remedy for a backup that the witnesses of an earlier gap cannot continue.
+      run.trace().accept("the restore was refused: " + e.getCause());
+      run.recorder().incrementCount("refused_restores_after_witness_outage");
+      founder.getDisk().wipe();
+      lostNames = WITNESSES;
+      return restoreGroup(backup, archive);
+    }
+  }
+
+  private static String getCounterName(boolean acceptsGap, RestoreReport report) {
+    if (acceptsGap) {
+      return "gaps_with_lost_witnesses";
+    }
+    return report.hasGap() ? "detected_gaps" : "restores_without_detected_gap";
+  }
+
+  private SimulatedNode getNode(String name) {
+    return cluster.getSimulation().getNode(name);
+  }
+}

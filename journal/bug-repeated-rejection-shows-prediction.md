@@ -7,4 +7,4 @@ It then compared the write's prediction with it, and attached the prediction's r
 
 The checker did not recognize the withheld verdict as a repetition, ran the write in its model, and diverged. `RestoreCheck.repeatsRejection` now accepts a withheld rejection with the same code.
 
-The repeated verdict keeps its code, but has lost its details for every reader. A later resubmission that has them does not restore them.
+The lost details were [a bug of their own](bug-gap-loses-rejection-details.md).

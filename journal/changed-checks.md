@@ -12,7 +12,7 @@
 | `RecoveryOrderTest`'s expected failure of a node that is not ready | It requires that the node serves once its peers stop | It is a documented rule |
 | `SiteRecoveryTest` of the simulator | A rejection of an older generation stands, older copies are listed, a missing CSN is `write_lost`, and a step's bytes are not bounded | One rule for all generations; no staging |
 | `SiteRecoveryTest` of the system tests | It compares only the verdicts that had reached the site | The others are `unknown` |
-| `RecoveryEnvironmentTest` (record rules, owners, redefined indexes), `ScheduledRightRecoveryTest` | A write meets the catalog that the admin has repeated, and a changed verdict is listed | Catalog changes are not replayed at their lost positions |
+| `RecoveryEnvironmentTest` (record rules, redefined indexes) | A write meets the catalog that the admin has repeated, and a changed verdict is listed | Catalog changes are not replayed at their lost positions |
 | `RetiredSiteRecoveryTest`, `RetiredSiteExpiryRecoveryTest`, `RetiredPeerExpiryRecoveryTest` | They repeat the retirement after the confirmation | It is refused before |
 | `RecoveryRetentionTest`, `ExceptionIdentityTest.lateSiteBringsBackItsExceptionAndItsRetry` | No disk is replaced before the restore, and nothing waits for the late site | Nothing is copied or held |
 | `RecoveryEquivalence` | It draws no undo and no disk replacement, and a retirement only with one restore | The same. A retired site follows no history, so its CSNs stay in the first generation |
@@ -84,7 +84,6 @@ These tests were deleted with their mechanism:
 | `NodeReplacementTest` | Deleted | It tested a refusal that protected the copying of retained writes, which is gone |
 | `FleetOperationsTest` | Creates its partition before the first write to it | A write to an unknown partition is rejected |
 | `site_recovery.py` | Also wipes the witnesses | It measures a gap |
-| `ScheduledRightRecoveryTest` | Weaker: the admin repeats both the grant and the removal | With only the final topology, the lost expiry is rejected. The README lists that |
 | `CommandLineTest.procedureRoundTripsThroughShowAndRegister` | Writes to a partition that exists | A write to an unknown partition is rejected |
 
 | Check | Change | Reason |

@@ -82,6 +82,14 @@ public final class LostCatalogChanges {
         : Status.MISSING;
   }
 
+  /** If record {@code name} is that of a registered site, returns the name of its retirement. */
+  public static @Nullable String findRetirementKey(Catalog catalog, String name) {
+    String site = name.substring(name.indexOf('/') + 1);
+    return name.startsWith(Catalog.SITE_PREFIX) && catalog.getSite(site) != null
+        ? Catalog.RETIRED_SITE_PREFIX + site
+        : null;
+  }
+
   private static OptionalLong computeHash(byte[] bytes) {
     return OptionalLong.of(ByteHashing.computeHash(bytes, 0, bytes.length));
   }

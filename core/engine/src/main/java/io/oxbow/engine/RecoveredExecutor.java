@@ -227,7 +227,8 @@ public final class RecoveredExecutor {
     if (mustHideCutoff(cutoffOrder, former, write, Catalog.VERSION_CLOSED, reader)) {
       former = removeRecords(former, listLaterVersionKeys(former, write));
     }
-    boolean wasPermittedCall = isScheduledRun(write) && result != null && !isForbiddenCall(result);
+    boolean wasPermittedCall =
+        isScheduledRun(write) && result != null && !ScheduledCalls.isForbiddenCall(result);
     if (wasPermittedCall) {
       // The catalog does not show when a partition got its owner, but no owner stopped this call.
       former = ownerlessCatalogs.computeIfAbsent(former, RecoveredExecutor::removeOwners);
@@ -265,11 +266,6 @@ public final class RecoveredExecutor {
     return granted.withCause(isListedAtSite ? cause.withReplicaSet(site.replicaSet()) : cause);
   }
 
-  /** {@code result} is that of a write that ran a scheduled call. */
-  private static boolean isForbiddenCall(byte[] result) {
-    return Execution.FORBIDDEN.equals(Values.toJavaMap(result).get("rejection"));
-  }
-
   /**
    * Returns the scheduled call of {@code run}, as a write of the call's site, if {@code execution}
    * has rejected it as forbidden. The run itself applies even then.
@@ -277,7 +273,7 @@ public final class RecoveredExecutor {
   private static @Nullable Write findForbiddenCall(
       Catalog catalog, Write run, Execution execution) {
     byte[] result = execution.getDetail();
-    if (!isScheduledRun(run) || result == null || !isForbiddenCall(result)) {
+    if (!isScheduledRun(run) || result == null || !ScheduledCalls.isForbiddenCall(result)) {
       return null;
     }
     ValueNode call = ValueNode.decode("result", result);

@@ -40,6 +40,9 @@ public final class ScheduledCalls {
   /** The field of a call's record for {@link #listDeniedPartitions}; absent if there are none. */
   private static final String DENIED_PARTITIONS = "denied_partitions";
 
+  /** The field of a call's record for {@link #listGrantedPartitions}; absent if there are none. */
+  private static final String GRANTED_PARTITIONS = "granted_partitions";
+
   private static final HexFormat HEX = HexFormat.of();
 
   /** When a call is due: once {@code queue} has reached {@code threshold}. */
@@ -87,6 +90,11 @@ public final class ScheduledCalls {
     return Deadline.fromKey(RunScheduled.getKey(run)).queue();
   }
 
+  /** {@code result} is that of a write that ran a scheduled call. */
+  static boolean isForbiddenCall(byte @Nullable [] result) {
+    return result != null && Execution.FORBIDDEN.equals(Values.toJavaMap(result).get("rejection"));
+  }
+
   /** Returns the replica sets whose seals {@code execution} has requested. */
   public static List<String> listSealedSets(Execution execution) {
     List<String> sets = new ArrayList<>();
@@ -129,11 +137,11 @@ public final class ScheduledCalls {
                   HEX.toHexDigits(deadline.threshold()),
                   HEX.toHexDigits(write.computeIdHash()),
                   index);
-      List<String> deniedPartitions = listDeniedPartitions(catalog, rights, request);
+      SiteRecord keptRights = runsWithFormerRights(catalog, request.procedure()) ? rights : null;
       extended =
           extended.withEffectIfAbsent(
               RecordKey.of(PARTITION, key),
-              encodeCall(write, overridesOwners, deniedPartitions, request));
+              encodeCall(catalog, write, overridesOwners, keptRights, request));
     }
     return extended;
   }
@@ -142,14 +150,26 @@ public final class ScheduledCalls {
    * Returns the former write rights of its site that a call must not use, because the write that
    * scheduled it lacked them too.
    */
-  private static List<String> listDeniedPartitions(
-      Catalog catalog, @Nullable SiteRecord rights, Request request) {
-    if (rights == null || !runsWithFormerRights(catalog, request.procedure())) {
-      return List.of();
-    }
+  private static List<String> listDeniedPartitions(SiteRecord rights) {
     return rights.history().removedWritablePartitions().keySet().stream()
         .filter(partition -> !rights.writablePartitions().contains(partition))
         .sorted()
+        .toList();
+  }
+
+  /**
+   * Returns the write rights of {@code write} that its site has never had in {@code catalog},
+   * because a gap has lost both their grant and their removal.
+   */
+  private static List<String> listGrantedPartitions(
+      Catalog catalog, Write write, SiteRecord rights) {
+    SiteRecord site = catalog.getAcceptingOrRetiredSite(write);
+    if (site == null || site.writablePartitions().equals(rights.writablePartitions())) {
+      return List.of();
+    }
+    return rights.writablePartitions().getNames().stream()
+        .filter(partition -> !site.writablePartitions().contains(partition))
+        .filter(partition -> !site.history().removedWritablePartitions().containsKey(partition))
         .toList();
   }
 
@@ -158,8 +178,13 @@ public final class ScheduledCalls {
     return record != null && record.procedure().runsWithFormerRights();
   }
 
+  /** {@code keptRights} are those of {@code write}, if the call runs with its former rights. */
   private static byte[] encodeCall(
-      Write write, boolean overridesOwners, List<String> deniedPartitions, Request request) {
+      Catalog catalog,
+      Write write,
+      boolean overridesOwners,
+      @Nullable SiteRecord keptRights,
+      Request request) {
     Map<String, byte[]> fields =
         new HashMap<>(
             Map.of(
@@ -169,10 +194,17 @@ public final class ScheduledCalls {
                 "principal", Values.fromJava(write.getSessionKey().getPrincipal()),
                 "role", Values.fromJava(write.getRole().name()),
                 "overrides_owners", Values.fromJava(overridesOwners)));
-    if (!deniedPartitions.isEmpty()) {
-      fields.put(DENIED_PARTITIONS, Values.fromJava(deniedPartitions));
+    if (keptRights != null) {
+      putNames(fields, DENIED_PARTITIONS, listDeniedPartitions(keptRights));
+      putNames(fields, GRANTED_PARTITIONS, listGrantedPartitions(catalog, write, keptRights));
     }
     return MapValues.joinMap(fields);
+  }
+
+  private static void putNames(Map<String, byte[]> fields, String field, List<String> names) {
+    if (!names.isEmpty()) {
+      fields.put(field, Values.fromJava(names));
+    }
   }
 
   /** Runs one call with the identity and the rights of the write that scheduled it. */
@@ -191,6 +223,18 @@ public final class ScheduledCalls {
 
     @Override
     @Nullable NestedCall findNestedCall(Catalog catalog, Write write, RecordReader reader) {
+      return findCall(catalog, write, /* provenPartitions= */ null, reader);
+    }
+
+    /**
+     * If {@code provenPartitions} is not null, the call has used them in a run that a gap lost. It
+     * then ignores revocations, and may write them.
+     */
+    static @Nullable NestedCall findCall(
+        Catalog catalog,
+        Write write,
+        @Nullable List<String> provenPartitions,
+        RecordReader reader) {
       byte[] record = reader.read(getKey(write));
       if (record == null) {
         return null;
@@ -212,13 +256,19 @@ public final class ScheduledCalls {
               caller,
               call.getField("procedure").getString(),
               args);
-      if (nested == null || isStoppedByRevocation(catalog, caller, nested)) {
+      if (nested == null
+          || (provenPartitions == null && isStoppedByRevocation(catalog, caller, nested))) {
         return null;
       }
-      SiteRecord rights =
-          runsWithFormerRights(catalog, nested.getProcedure())
-              ? findFormerRights(catalog, nested, call)
-              : catalog.getSite(site);
+      SiteRecord rights;
+      if (provenPartitions != null) {
+        SiteRecord known = catalog.getAcceptingOrRetiredSite(nested);
+        rights = known == null ? null : known.withProvenRights(provenPartitions);
+      } else if (runsWithFormerRights(catalog, nested.getProcedure())) {
+        rights = findFormerRights(catalog, nested, call);
+      } else {
+        rights = catalog.getSite(site);
+      }
       if (rights == null && !site.equals(Catalog.HEADQUARTERS)) {
         return null;
       }
@@ -293,6 +343,7 @@ public final class ScheduledCalls {
       }
       Set<String> partitions = new HashSet<>(site.history().removedWritablePartitions().keySet());
       SiteRecord.decodeNames(call.getField(DENIED_PARTITIONS)).forEach(partitions::remove);
+      partitions.addAll(SiteRecord.decodeNames(call.getField(GRANTED_PARTITIONS)));
       partitions.addAll(site.writablePartitions().getNames());
       partitions.removeIf(
           partition -> {

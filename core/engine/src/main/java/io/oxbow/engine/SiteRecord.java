@@ -5,7 +5,9 @@ import io.oxbow.engine.value.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * A site's entry in the {@link Catalog}. All sites of a replica set have equal subscriptions.
@@ -68,6 +70,18 @@ public record SiteRecord(
         ownedPartitions,
         nodes,
         history);
+  }
+
+  /**
+   * Returns this site with every right that it has had, and the right to write {@code
+   * usedPartitions}.
+   */
+  SiteRecord withProvenRights(List<String> usedPartitions) {
+    SiteRecord former = withRightsRemovedAfter(0);
+    Set<String> partitions = new TreeSet<>(former.writablePartitions.getNames());
+    partitions.addAll(usedPartitions);
+    partitions.removeIf(partition -> partition.startsWith("_"));
+    return former.withWritablePartitions(new PartitionSet(partitions));
   }
 
   SiteRecord withSubscriptions(PartitionSet newSubscriptions) {

@@ -15,8 +15,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +39,9 @@ public final class WriteExecutor {
 
   /** The record whose {@link CounterRange} the current execution finds, if any. */
   private @Nullable RecordKey counterKey;
+
+  /** Not null while a scheduled call runs with the rights that its lost verdict proves. */
+  private @Nullable List<String> provenPartitions;
 
   private WriteExecutor(boolean isCommitGroup) {
     this.isCommitGroup = isCommitGroup;
@@ -101,29 +102,38 @@ public final class WriteExecutor {
    *
    * @param usedPartitions those of the lost verdict, which are the evidence of a right that was
    *     both granted and removed in the gap; null if they are unknown
+   * @param result that of the lost verdict, or null
    */
   public Execution executeCommitted(
-      Catalog catalog, Write write, @Nullable List<String> usedPartitions, RecordReader reader) {
+      Catalog catalog,
+      Write write,
+      @Nullable List<String> usedPartitions,
+      byte @Nullable [] result,
+      RecordReader reader) {
     SiteRecord site = catalog.getAcceptingOrRetiredSite(write);
     if (site == null) {
-      return execute(catalog, write, reader);
+      Execution execution = execute(catalog, write, reader);
+      return RecoveredExecutor.isScheduledRun(write)
+              && result != null
+              && !ScheduledCalls.isForbiddenCall(result)
+              && ScheduledCalls.isForbiddenCall(execution.getDetail())
+          ? executePermittedCall(
+              catalog, write, Objects.requireNonNullElse(usedPartitions, List.of()), reader)
+          : execution;
     }
     SiteRecord rights = site.withRightsRemovedAfter(0);
     Execution execution = executeWithRights(catalog, write, rights, reader);
     if (!execution.isForbidden()) {
       return execution;
     }
-    Set<String> partitions = new TreeSet<>(rights.writablePartitions().getNames());
-    partitions.addAll(
-        Objects.requireNonNullElse(
-            usedPartitions != null
-                ? usedPartitions
-                : ArgumentPartitions.listPartitions(catalog, write),
-            List.of()));
-    partitions.removeIf(partition -> partition.startsWith("_"));
+    List<String> partitions =
+        usedPartitions != null ? usedPartitions : ArgumentPartitions.listPartitions(catalog, write);
     Execution granted =
         executeWithRights(
-            catalog, write, rights.withWritablePartitions(new PartitionSet(partitions)), reader);
+            catalog,
+            write,
+            site.withProvenRights(Objects.requireNonNullElse(partitions, List.of())),
+            reader);
     return granted.getOutcome() == Outcome.CONFLICT
         ? granted
         : granted.withCause(
@@ -133,6 +143,17 @@ public final class WriteExecutor {
                     + site.name()
                     + "' lacks in the restored catalog",
                 Map.of("accepted_csn", write.getAcceptedCsn())));
+  }
+
+  /** No revocation, retirement, owner or missing right stopped the call of {@code run} before. */
+  private Execution executePermittedCall(
+      Catalog catalog, Write run, List<String> usedPartitions, RecordReader reader) {
+    provenPartitions = usedPartitions;
+    try {
+      return executeWithRights(catalog, run, null, reader);
+    } finally {
+      provenPartitions = null;
+    }
   }
 
   /**
@@ -383,7 +404,10 @@ public final class WriteExecutor {
     if (!isCommitGroup && !procedure.canExecuteAtSite(write, reader)) {
       return Execution.DEFERRED;
     }
-    NestedCall call = procedure.findNestedCall(catalog, write, reader);
+    NestedCall call =
+        provenPartitions != null && procedure instanceof ScheduledCalls.RunScheduled
+            ? ScheduledCalls.RunScheduled.findCall(catalog, write, provenPartitions, reader)
+            : procedure.findNestedCall(catalog, write, reader);
     if (call != null) {
       return runNestedCall(catalog, call, reader);
     }
@@ -401,7 +425,7 @@ public final class WriteExecutor {
   private Execution runNestedCall(Catalog catalog, NestedCall call, RecordReader reader) {
     context.beginNestedCall(catalog, call);
     transaction.reset(catalog, call.rights(), reader);
-    if (call.overridesOwners()) {
+    if (call.overridesOwners() || provenPartitions != null) {
       transaction.overrideOwners();
     }
     Execution execution = completeExecution(tryDispatch(catalog, call.write(), reader));

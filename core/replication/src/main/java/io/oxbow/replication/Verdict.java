@@ -10,6 +10,7 @@ import io.oxbow.runtime.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,8 @@ public record Verdict(
   /** Of two verdicts for one write id, returns that of the write which used the id first. */
   public static Verdict selectEarlier(@Nullable Verdict known, Verdict other) {
     if (known != null && other.csn == known.csn) {
-      boolean isWithheld = Arrays.equals(known.detail, known.withholdDetail().detail);
+      boolean isWithheld =
+          known.equalsWithheld() || (known.hasLostDetails() && !other.equalsWithheld());
       Verdict complete = isWithheld ? other : known;
       return complete.withChange(
           ResultChange.selectChanged(complete.change, (isWithheld ? known : other).change));
@@ -115,14 +117,43 @@ public record Verdict(
     }
     byte[] replacement =
         outcome == Outcome.CONFLICT
-            ? Execution.createConflict(
-                    String.valueOf(Values.toJavaMap(detail).get("code")),
-                    "the details show a partition that this token may not read",
-                    WITHHELD)
-                .getDetail()
+            ? encodeWithheldReason("the details show a partition that this token may not read")
             : encodeWithheld();
     return new Verdict(
         sequence, csn, outcome, replacement, contentHash, partitions, withheldChange);
+  }
+
+  /** Returns the reason with which a gap repeats this rejection, which a site has stored. */
+  public byte[] getRepeatedReason() {
+    return equalsWithheld() ? encodeLostReason() : Objects.requireNonNull(detail);
+  }
+
+  /** Returns whether a gap has repeated this rejection from a copy without its details. */
+  public boolean hasLostDetails() {
+    return outcome == Outcome.CONFLICT
+        && isWithheld(outcome, detail)
+        && Arrays.equals(detail, encodeLostReason());
+  }
+
+  /** Returns whether this is {@code rejection} after a gap has lost its details. */
+  public boolean isLostFormOf(Verdict rejection) {
+    return hasLostDetails()
+        && rejection.outcome == Outcome.CONFLICT
+        && Arrays.equals(detail, rejection.encodeLostReason());
+  }
+
+  private boolean equalsWithheld() {
+    return Arrays.equals(detail, withholdDetail().detail);
+  }
+
+  private byte[] encodeLostReason() {
+    return encodeWithheldReason(
+        "a restore lost the details, which the site that resubmitted the write could not read");
+  }
+
+  private byte[] encodeWithheldReason(String message) {
+    String code = String.valueOf(Values.toJavaMap(Objects.requireNonNull(detail)).get("code"));
+    return Objects.requireNonNull(Execution.createConflict(code, message, WITHHELD).getDetail());
   }
 
   /** Returns about how many bytes {@link #writeTo} takes for a verdict with {@code detail}. */

@@ -35,6 +35,28 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
   static final RequestContext ANA =
       new RequestContext(RunContext.createCaller("ana"), SessionToken.EMPTY);
 
+  @Test
+  void readOnlyChangeOfALostRetirementDoesNotBlockTheResubmission() {
+    startFleet(SETTINGS);
+    fleet.commitWrite(OTHER_NODE, createReceipt("b", 1, 30));
+    Map<String, Object> site =
+        new HashMap<>(fleet.cluster.describeSite(OTHER_SITE, false, List.of()));
+    site.put("writable_partitions", List.of());
+    commitCall("hq-1", "put_site", site);
+    fleet.simulation.runFor(2000);
+    fleet.cutSite(OTHER_SITE);
+    commitCall("hq-1", "remove_site", Map.of("site", OTHER_SITE));
+    fleet.simulation.runFor(2000);
+
+    restoreGroup();
+    network.healAll();
+    fleet.simulation.runFor(20_000);
+
+    assertThat(listBlockingChanges()).isEmpty();
+    confirmGap(600);
+    assertThat(runbook.waitForCommonStock()).isEqualTo(130);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void retiredSiteReportsItsCommittedWritesAndNoDiscardedOne(boolean repeatsRetirement) {
@@ -311,9 +333,8 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     commitCall("hq-1", "put_site", site);
     confirmGap(600);
 
-    // The repeated ownership forbids headquarters' expiry, which had preceded it.
-    assertThat(getVerdict(order).isRejected()).isEqualTo(getsOwner);
-    assertThat(listWrites()).hasSize(getsOwner ? 1 : 0);
+    assertThat(getVerdict(order).isRejected()).isFalse();
+    assertThat(listWrites()).isEmpty();
   }
 
   @Test

@@ -6,10 +6,12 @@ import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.value.Values;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,16 +36,33 @@ final class ScheduledRightRecoveryTest extends RecoveryTestBase {
     for (int count = 0; count < 2; count++) {
       runbook.waitForCommonStock();
       assertThat(getVerdict(reservation).isRejected()).isFalse();
-      restoreGroup();
-      setExtraPartitions(SITE, List.of("yard"));
-      setExtraPartitions(SITE, List.of());
-      confirmGap(600);
+      recoverGroup(600);
 
       runbook.waitForCommonStock();
       assertThat(getVerdict(reservation).isRejected()).isFalse();
       assertThat(listWrites()).isEmpty();
-      assertThat(listExceptions(NODE_A)).isEmpty();
+      assertThat(listExceptions(NODE_A))
+          .flatMap(exception -> exception.causes())
+          .map(cause -> String.valueOf(Values.toJavaMap(cause).get("code")))
+          .containsOnly("right_removed");
     }
+  }
+
+  @Test
+  void reservationExpiresAfterTheGap(@TempDir Path laterBackup) {
+    startFleet(SETTINGS);
+    setExtraPartitions(OTHER_SITE, List.of("yard"));
+    commitCall("hq-1", "receive_stock", Map.of("partition", "yard", "sku", "bolt", "quantity", 5));
+    runbook.waitForCommonStock();
+    runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    setExtraPartitions(SITE, List.of("yard"));
+    reserveAll(NODE_A, 90);
+    setExtraPartitions(SITE, List.of());
+
+    recoverGroup(600);
+    fleet.simulation.runFor(120_000);
+
+    assertThat(getVerdict(reserveAll(OTHER_NODE, 86_400)).isRejected()).isFalse();
   }
 
   private WriteRequest reserveAll(String node, long lifeSeconds) {

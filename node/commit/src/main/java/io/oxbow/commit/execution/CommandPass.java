@@ -449,7 +449,7 @@ final class CommandPass {
                 pending,
                 record,
                 rejection != null ? rejection : pending.repeatRejection()));
-    listings.forEach(lost -> gaps.replaceLostWrite(lost, pending, verdict));
+    listings.forEach(lost -> gaps.replaceLostWrite(lost, pending, record, verdict));
     return verdict;
   }
 

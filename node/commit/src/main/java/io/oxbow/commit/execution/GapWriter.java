@@ -39,7 +39,7 @@ final class GapWriter {
   }
 
   /** The write of {@code item} has just got {@code verdict}. */
-  void listExecution(Item item, Verdict verdict) {
+  void listExecution(Item item, SessionRecord record, Verdict verdict) {
     PendingWrite pending = item.pending();
     Verdict previous = pending.previousVerdict;
     if (previous == null
@@ -49,7 +49,8 @@ final class GapWriter {
     } else if (previous == null) {
       listUnknown(item.source().replicaSet(), pending, verdict, verdict.csn());
     } else {
-      compareVerdicts(item.source().replicaSet(), pending, previous, verdict, verdict.csn());
+      compareVerdicts(
+          item.source().replicaSet(), pending, record, previous, verdict, verdict.csn());
     }
     restoreException(item, verdict, verdict.csn());
   }
@@ -68,7 +69,7 @@ final class GapWriter {
     } else if (previous != null && first != null) {
       current = first.contentHash() == previous.contentHash() ? first : null;
       if (!Resubmission.isRejectedDuplicate(previous)) {
-        compareVerdicts(item.source().replicaSet(), pending, previous, current, csn);
+        compareVerdicts(item.source().replicaSet(), pending, record, previous, current, csn);
       }
     }
     if (isHeld && first != null) {
@@ -131,7 +132,8 @@ final class GapWriter {
   }
 
   /** Withdraws the listing of a write that has arrived after all, and has got {@code verdict}. */
-  void replaceLostWrite(LostWrite lost, PendingWrite pending, Verdict verdict) {
+  void replaceLostWrite(
+      LostWrite lost, PendingWrite pending, SessionRecord record, Verdict verdict) {
     long csn = verdict.csn();
     ExceptionLocation location = new ExceptionLocation(lost.replicaSet(), lost.exceptionCsn());
     write(createListingKey(lost.replicaSet(), pending), csn, null);
@@ -145,18 +147,45 @@ final class GapWriter {
               Map.of("exception_csn", lost.exceptionCsn()));
       var _ = addCause(lost.replicaSet(), pending, verdict, cause.reason(), csn);
     }
-    compareVerdicts(lost.replicaSet(), pending, lost.previous(), verdict, csn);
+    compareVerdicts(lost.replicaSet(), pending, record, lost.previous(), verdict, csn);
   }
 
   /** {@code current} is null if a write with other content has taken the sequence. */
   private void compareVerdicts(
       String replicaSet,
       PendingWrite pending,
+      SessionRecord record,
       Verdict previous,
       @Nullable Verdict current,
       long csn) {
     if (VerdictChanges.isChanged(previous, current)) {
       listChange(replicaSet, pending, previous, current, csn);
+    } else if (current != null && current.hasLostDetails()) {
+      recoverDetails(replicaSet, pending, record, previous, csn);
+    }
+  }
+
+  /** Lists a rejection whose details are lost, until a set's {@code previous} verdict has them. */
+  private void recoverDetails(
+      String replicaSet, PendingWrite pending, SessionRecord record, Verdict previous, long csn) {
+    Verdict first = verdicts.findFirstVerdict(pending, record);
+    if (first == null || !first.hasLostDetails()) {
+      return;
+    }
+    List<String> listingSets =
+        record.getReplicaSets().stream()
+            .filter(
+                set -> {
+                  GapListing listing = readListing(set, pending);
+                  return listing != null && listing.getKind() == Kind.DETAILS_LOST;
+                })
+            .toList();
+    Verdict complete = moveVerdict(previous, first.csn()).withChange(previous.change());
+    if (!Verdict.isWithheld(previous.outcome(), previous.detail())
+        && verdicts.tryAddDetails(replicaSet, pending, record, complete, csn)) {
+      listingSets.forEach(set -> write(createListingKey(set, pending), csn, null));
+    } else if (listingSets.isEmpty() && !isNodeWrite(pending)) {
+      writeListing(replicaSet, pending, createListing(Kind.DETAILS_LOST, previous, first), csn);
     }
   }
 

@@ -15,7 +15,6 @@ import io.oxbow.replication.ResultChange;
 import io.oxbow.replication.Verdict;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A write of a command, with its latest execution, which {@link CommandWriteRunner} may reuse. */
@@ -129,6 +128,7 @@ final class PendingWrite extends CommandWrite {
   /** Makes the write run as one whose commit a gap has lost. */
   void markCommitted() {
     List<String> usedPartitions = previousVerdict == null ? null : previousVerdict.partitions();
+    byte[] result = previousVerdict == null ? null : previousVerdict.detail();
     // A call that is scheduled again waits for another seal round, and so has another key.
     rerun =
         (executor, currentCatalog, reader) ->
@@ -136,6 +136,7 @@ final class PendingWrite extends CommandWrite {
                 currentCatalog,
                 RecoveredExecutor.resolveScheduledCall(write, reader),
                 usedPartitions,
+                result,
                 ExceptionRetry.createRecoveryReader(write, reader));
     catalog = null;
   }
@@ -148,7 +149,7 @@ final class PendingWrite extends CommandWrite {
     if (previousVerdict == null || previousVerdict.outcome() != Outcome.CONFLICT) {
       return null;
     }
-    execution = Execution.createConflict(Objects.requireNonNull(previousVerdict.detail()));
+    execution = Execution.createConflict(previousVerdict.getRepeatedReason());
     partitions = previousVerdict.partitions();
     catalog = null;
     return execution;

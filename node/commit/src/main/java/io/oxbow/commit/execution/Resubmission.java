@@ -100,7 +100,7 @@ record Resubmission(Source source, ResubmissionStep step, List<Item> items)
     if (isHeld && !isDecided && !isRejectedDuplicate(pending.previousVerdict)) {
       Verdict verdict = pass.executeWrite(item.source(), pending, record, findRejection(item));
       if (gaps != null && verdict != null) {
-        gaps.listExecution(item, verdict);
+        gaps.listExecution(item, record, verdict);
       }
       return;
     }

@@ -19,7 +19,9 @@ public final class VerdictChanges {
     }
     return previous.outcome() != current.outcome()
         || !(Arrays.equals(previous.detail(), current.detail())
-            || Arrays.equals(previous.detail(), current.withholdDetail().detail()));
+            || Arrays.equals(previous.detail(), current.withholdDetail().detail())
+            || current.isLostFormOf(previous)
+            || previous.isLostFormOf(current));
   }
 
   /**

@@ -244,6 +244,24 @@ final class VerdictWriter {
     }
   }
 
+  /**
+   * Stores {@code complete}, which has the details that the history's verdict at its CSN has lost.
+   * Returns false if {@code replicaSet} already has a copy of that verdict.
+   */
+  boolean tryAddDetails(
+      String replicaSet, PendingWrite pending, SessionRecord record, Verdict complete, long csn) {
+    if (findRun(replicaSet, pending) != null) {
+      return false;
+    }
+    Source source = new Source(replicaSet, new SetRecords(replicaSet), 0);
+    OpenRun run = extendRun(source, pending, complete, csn);
+    run.isExplicit = true;
+    run.builder.addVerdict(complete);
+    record.addReplicaSet(replicaSet);
+    pending.session.lastCsn = csn;
+    return true;
+  }
+
   private static boolean isMispredicted(PendingWrite pending, Verdict verdict) {
     return CommandWriteRunner.isMispredicted(pending.write, verdict.outcome(), verdict.detail());
   }

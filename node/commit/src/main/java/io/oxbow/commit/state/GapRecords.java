@@ -79,6 +79,10 @@ public record GapRecords(
     for (Effect record : view.scan(createChangeKey(""), null, Integer.MAX_VALUE)) {
       CatalogDigest change = decodeChange(record.getLiveValue());
       LostCatalogChanges.Status status = readStatus(view, catalog, change);
+      if (status == LostCatalogChanges.Status.MISSING
+          && precedesLostRetirement(view, catalog, change)) {
+        status = LostCatalogChanges.Status.REPEAT_AFTERWARDS;
+      }
       lostChanges.add(
           new LostChange(
               change, status, status.blocksResubmission() && record.version() > acceptedCsn));
@@ -127,6 +131,16 @@ public record GapRecords(
         change.getDigest(),
         current == null ? null : current.value(),
         current != null && current.version() > change.getCsn());
+  }
+
+  /**
+   * The retirement of a site replaces the changes before it, such as that which made it read-only.
+   */
+  private static boolean precedesLostRetirement(
+      StateView view, Catalog catalog, CatalogDigest change) {
+    String key = LostCatalogChanges.findRetirementKey(catalog, change.getKey());
+    byte[] retirement = key == null ? null : view.readValue(createChangeKey(key));
+    return retirement != null && decodeChange(retirement).getCsn() > change.getCsn();
   }
 
   private static RecordKey createKey(String name) {

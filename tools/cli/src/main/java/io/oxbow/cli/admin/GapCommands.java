@@ -193,7 +193,8 @@ final class GapCommands {
     report
         .put("changed_verdicts", countsByKind.getOrDefault("verdict_changed", 0L))
         .put("lost_writes", countsByKind.getOrDefault("write_lost", 0L))
-        .put("unknown_verdicts", countsByKind.getOrDefault("unknown", 0L));
+        .put("unknown_verdicts", countsByKind.getOrDefault("unknown", 0L))
+        .put("lost_details", countsByKind.getOrDefault("details_lost", 0L));
     List<String> lines = new ArrayList<>();
     writes.forEach(write -> lines.add(describeWrite(write)));
     report.path("catalog_changes").forEach(change -> lines.add(describeChange(change)));
@@ -204,11 +205,12 @@ final class GapCommands {
     }
     lines.add(describeProgress(report) + ".");
     lines.add(
-        "Writes: %d with a changed verdict, %d lost, %d with an unknown former verdict."
+        "Writes: %d with a changed verdict, %d lost, %d with an unknown former verdict, %d rejected without details."
             .formatted(
                 report.path("changed_verdicts").asLong(),
                 report.path("lost_writes").asLong(),
-                report.path("unknown_verdicts").asLong()));
+                report.path("unknown_verdicts").asLong(),
+                report.path("lost_details").asLong()));
     addNodes(lines, report, "incomplete_nodes", "no longer hold all of their writes");
     addNodes(lines, report, "outdated_nodes", "keep their state until they are upgraded");
     addNodes(lines, report, "unrelated_nodes", "follow a later restore than this group's");

@@ -12,6 +12,7 @@ import io.oxbow.client.OxbowClient;
 import io.oxbow.client.OxbowException;
 import io.oxbow.client.View;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.fleet.CatalogAdmin;
 import io.oxbow.fleet.Polling;
@@ -69,23 +70,36 @@ final class RetireSiteCommand implements Runnable {
       if (!blockers.isEmpty()) {
         throw new CommandException(String.join("; ", blockers));
       }
+      RestoreRecord restore = catalog.getRestores().findLatest();
+      if (restore != null && !restore.authorized()) {
+        // This repeats the lost change that `confirm-gap` may be waiting for.
+        var _ = makeReadOnly(admin, catalog, site, nodeNames);
+        throw new CommandException(
+            "%s is now read-only, but its nodes must first resubmit their writes; run `oxbow admin confirm-gap`, and repeat this command"
+                .formatted(siteName));
+      }
       nodeNames.forEach(this::checkDrained);
       // Once its set is sealed past this change, the site holds no write and can acknowledge none.
-      Topology.Site readOnly =
-          new Topology.Site(
-              siteName, site.replicaSet(), site.subscriptions().getNames(), List.of());
-      WriteReply verdict =
-          admin.commitCall("put_site", CatalogAdmin.describeSite(readOnly, nodeNames));
-      long revision = CatalogAdmin.getRevision(verdict);
-      if (topology.revision() == catalog.getTopologyRevision()
-          && revision == topology.revision() + 1) {
-        ApplyTopologyCommand.writeRevision(
-            connection.getTopologyFile(), topology, revision, output);
-      }
-      waitForSeal(client, Objects.requireNonNull(verdict.csn()));
+      waitForSeal(client, makeReadOnly(admin, catalog, site, nodeNames));
     }
     admin.commitCall("remove_site", Map.of("site", siteName));
     printResult(client);
+  }
+
+  /** Returns the CSN of the change. */
+  private long makeReadOnly(
+      CatalogAdmin admin, Catalog catalog, SiteRecord site, List<String> nodeNames) {
+    Topology topology = connection.getTopology();
+    Topology.Site readOnly =
+        new Topology.Site(siteName, site.replicaSet(), site.subscriptions().getNames(), List.of());
+    WriteReply verdict =
+        admin.commitCall("put_site", CatalogAdmin.describeSite(readOnly, nodeNames));
+    long revision = CatalogAdmin.getRevision(verdict);
+    if (topology.revision() == catalog.getTopologyRevision()
+        && revision == topology.revision() + 1) {
+      ApplyTopologyCommand.writeRevision(connection.getTopologyFile(), topology, revision, output);
+    }
+    return Objects.requireNonNull(verdict.csn());
   }
 
   /** The count reads the site's whole list, which may outlast the timeout. */

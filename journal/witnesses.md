@@ -79,3 +79,10 @@ a witness's two threads and a second sync on the same disk, each behind a long r
 
 Of 400 simulator seeds with witness faults, two failed `WitnessedBeforeExecution`, both by the checkpoint gap above, and none of the 200 that followed its fix.
 `WitnessStorageTest` passed 1,500 seeds of power losses, new disks and four restores each, in which every witnessed entry must be found.
+
+## An old disk at a witness
+
+A released entry is on two witnesses. If one of them is rolled back and the other does not answer, a restore that reads the first and the third may miss it.
+Those two answers are the same as when the first has merely restarted and the entry never existed, as after a power failure that also destroyed headquarters. So a restore that must work with one witness down cannot exclude this.
+Requiring all three, or the admin's consent without the third, would only move the decision to someone who knows no more, in every restore that has lost a witness.
+An old disk therefore counts as that witness's fault, and the bound is one faulty witness. A restore asks all three, takes the highest position, and compares the sites' positions with it.

@@ -15,6 +15,8 @@ import java.util.Objects;
  * @param authorized whether the sites may follow the history
  * @param recoveryTimeoutSeconds how long a recovery of release 0.6.0 or earlier waited for
  *     unreachable nodes; negative if no admin started one
+ * @param isOverride whether an override of the restart rule started the generation. The Raft group
+ *     and its branch at the witnesses then continue.
  */
 public record RestoreRecord(
     int generation,
@@ -22,7 +24,8 @@ public record RestoreRecord(
     long forkCsn,
     boolean authorized,
     long recoveryTimeoutSeconds,
-    Kind kind) {
+    Kind kind,
+    boolean isOverride) {
   static final String KEY_PREFIX = "restore/";
 
   /** Sites of release 0.6.0 ignore this prefix, and so accept their earlier session tokens. */
@@ -40,7 +43,7 @@ public record RestoreRecord(
 
   /** A record of kind {@link Kind#LEGACY}. */
   public RestoreRecord(int generation, long historyId, long forkCsn, boolean authorized) {
-    this(generation, historyId, forkCsn, authorized, -1, Kind.LEGACY);
+    this(generation, historyId, forkCsn, authorized, -1, Kind.LEGACY, /* isOverride= */ false);
   }
 
   static boolean isKeyName(String name) {
@@ -59,11 +62,18 @@ public record RestoreRecord(
   /** Returns this record with the admin's consent to a gap, after which it is not exact. */
   public RestoreRecord authorize() {
     return new RestoreRecord(
-        generation, historyId, forkCsn, true, recoveryTimeoutSeconds, isExact() ? Kind.GAP : kind);
+        generation,
+        historyId,
+        forkCsn,
+        true,
+        recoveryTimeoutSeconds,
+        isExact() ? Kind.GAP : kind,
+        isOverride);
   }
 
   RestoreRecord withRecovery(long timeoutSeconds) {
-    return new RestoreRecord(generation, historyId, forkCsn, authorized, timeoutSeconds, kind);
+    return new RestoreRecord(
+        generation, historyId, forkCsn, authorized, timeoutSeconds, kind, isOverride);
   }
 
   /** Returns the execution that stores this record, and has it as its result. */
@@ -98,6 +108,9 @@ public record RestoreRecord(
       fields.put("recovery_timeout_seconds", 0);
       fields.put("exact", isExact());
     }
+    if (isOverride) {
+      fields.put("override", true);
+    }
     return Values.fromJava(fields);
   }
 
@@ -115,6 +128,7 @@ public record RestoreRecord(
         kind == Kind.LEGACY
             ? (Long) Objects.requireNonNull(fields.get("recovery_timeout_seconds"))
             : -1,
-        kind);
+        kind,
+        fields.containsKey("override"));
   }
 }

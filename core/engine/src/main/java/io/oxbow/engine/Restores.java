@@ -30,6 +30,25 @@ public final class Restores {
     return recordsByStartCsn.isEmpty() ? null : recordsByStartCsn.lastEntry().getValue();
   }
 
+  /** Returns the restore that founded the running Raft group, or null if none did. */
+  public @Nullable RestoreRecord findLatestFounding() {
+    return recordsByStartCsn.descendingMap().values().stream()
+        .filter(record -> !record.isOverride())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the current history's id, which is the Raft group's until an override. */
+  public long getHistoryId(long groupHistoryId) {
+    RestoreRecord latest = findLatest();
+    return latest != null && latest.isOverride() ? latest.historyId() : groupHistoryId;
+  }
+
+  /** Returns whether a restore or an override here started {@code historyId}. */
+  public boolean hasStarted(long historyId) {
+    return recordsByStartCsn.values().stream().anyMatch(record -> record.historyId() == historyId);
+  }
+
   public List<RestoreRecord> listRecords() {
     return List.copyOf(recordsByStartCsn.values());
   }
@@ -128,7 +147,8 @@ public final class Restores {
             same.forkCsn(),
             next.authorized(),
             next.recoveryTimeoutSeconds(),
-            next.kind()));
+            next.kind(),
+            next.isOverride()));
     return new Restores(records);
   }
 

@@ -180,7 +180,13 @@ final class BackupSchedule {
 
   private CompletableFuture<Void> takeBackup(Path directory) {
     long timeMillis = clock.getWallClockMillis();
-    long historyId = components.log().getStatus().historyId();
+    long historyId =
+        components
+            .state()
+            .getApplied()
+            .catalog()
+            .getRestores()
+            .getHistoryId(components.log().getStatus().historyId());
     return CompletableFuture.runAsync(() -> prepareDirectory(directory), backupLoop)
         .thenCompose(_ -> components.pipeline().createCheckpoint(CHECKPOINT_DIRECTORY))
         .thenAcceptAsync(

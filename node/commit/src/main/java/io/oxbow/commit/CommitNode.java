@@ -84,6 +84,7 @@ public final class CommitNode implements NodeService {
   private final FeedServer feed;
   private final ReplicatedLog log;
   private final MemberReadiness readiness;
+  private final GenerationStarter generations;
   private final ExecutionPipeline pipeline;
   private final Admission admission;
   private final WriteForwarder forwarder;
@@ -143,6 +144,7 @@ public final class CommitNode implements NodeService {
             new CommitCheckpoints(disk, state, feedLog, this::getPipeline),
             new MemberProtection(witnessNames, state));
     readiness = new MemberReadiness(log, state);
+    generations = new GenerationStarter(executorLoop, log, state, readiness);
     feed =
         new FeedServer(
             environment,
@@ -400,7 +402,9 @@ public final class CommitNode implements NodeService {
     AppliedState applied = state.getApplied();
     Map<String, Object> details = new LinkedHashMap<>();
     details.put(
-        "group", FleetStatus.describeGroup(log.getStatus(), log.getHealth(), applied.index()));
+        "group",
+        FleetStatus.describeGroup(
+            log.getStatus(), log.getHealth(), readiness.getHistoryId(applied), applied.index()));
     details.put("protection", MemberProtection.describeProtection(log.getProtection(), state));
     details.put("log_start_csn", feedLog.getStartCsn());
     details.put("log_bytes", feedLog.getSizeBytes());
@@ -503,6 +507,7 @@ public final class CommitNode implements NodeService {
   private final class StateMachine implements LogListener {
     private final String nodeName;
     private boolean isLeader;
+    private long deliveredIndex;
 
     StateMachine(String nodeName) {
       this.nodeName = nodeName;
@@ -510,18 +515,23 @@ public final class CommitNode implements NodeService {
 
     @Override
     public void onCommitted(List<CommittedEntry> entries) {
+      deliveredIndex = entries.getLast().index();
       pipeline.addEntries(entries);
     }
 
     @Override
     public void onLeaderChanged(long term, @Nullable String leader) {
       isLeader = nodeName.equals(leader);
+      generations.endTerm();
       environment.getMainLoop().execute(() -> admission.onLeaderChanged(leader));
     }
 
     @Override
     public void onLeaderReady(long term) {
-      environment.getMainLoop().execute(() -> admission.onLeaderReady(term));
+      generations.beginTerm(
+          term,
+          deliveredIndex,
+          () -> environment.getMainLoop().execute(() -> admission.onLeaderReady(term)));
     }
 
     @Override

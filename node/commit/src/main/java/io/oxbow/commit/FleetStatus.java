@@ -30,11 +30,11 @@ final class FleetStatus {
   private FleetStatus() {}
 
   static Map<String, Object> describeGroup(
-      LogStatus status, MemberHealth health, long appliedIndex) {
+      LogStatus status, MemberHealth health, long historyId, long appliedIndex) {
     Map<String, Object> group = new LinkedHashMap<>();
     group.put("phase", status.phase().name().toLowerCase(Locale.ROOT));
     group.put("health", health.name().toLowerCase(Locale.ROOT));
-    group.put("history_id", HexFormat.of().toHexDigits(status.historyId()));
+    group.put("history_id", HexFormat.of().toHexDigits(historyId));
     group.put("term", status.term());
     if (status.leader() != null) {
       group.put("leader", status.leader());

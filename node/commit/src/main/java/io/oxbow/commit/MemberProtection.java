@@ -4,7 +4,7 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.consensus.Protection;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.consensus.WitnessContext;
-import io.oxbow.engine.Histories;
+import io.oxbow.engine.RestoreRecord;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.witness.WitnessProgress;
 import java.util.LinkedHashMap;
@@ -31,7 +31,8 @@ final class MemberProtection implements WitnessContext {
 
   @Override
   public int getGeneration() {
-    return Histories.getGeneration(getExecutedCsn());
+    RestoreRecord restore = state.getApplied().catalog().getRestores().findLatestFounding();
+    return restore == null ? 0 : restore.generation();
   }
 
   @Override

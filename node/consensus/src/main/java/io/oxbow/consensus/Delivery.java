@@ -1,5 +1,6 @@
 package io.oxbow.consensus;
 
+import io.oxbow.storage.DamagedDataException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -52,6 +53,23 @@ final class Delivery {
       window.addLast(new DeliveredBatch(deliveredIndex, weightBytes));
       windowBytes += weightBytes;
       context.listenerLoop().execute(() -> passToListener(batch));
+    }
+  }
+
+  /**
+   * Throws {@link DamagedDataException} if the state includes another entry at {@code index} than
+   * the group's, which has {@code term}. Only a wrong override of the restart rule causes that.
+   */
+  void checkDeliveredTerm(long index, int term) {
+    if (index >= log.getBaseIndex()
+        && index <= Math.min(deliveredIndex, log.getLastIndex())
+        && log.getTerm(index) != term) {
+      // The log marks the entry as committed. Without metadata, the repair sets it aside too.
+      context.disk().delete(DiskLayout.METADATA_FILE);
+      context.disk().syncDirectory(DiskLayout.DIRECTORY);
+      throw new DamagedDataException(
+          "the state includes entry %d of term %d, which the group has replaced by one of term %d"
+              .formatted(index, log.getTerm(index), term));
     }
   }
 

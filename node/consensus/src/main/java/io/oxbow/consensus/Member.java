@@ -162,8 +162,9 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
       return;
     }
     LOG.warn("the operator overrides the restart rule of {}", context.name());
-    restartRule.override();
-    core.raiseTerm(restartRule.getLastForbiddenTerm());
+    restartRule.override(core.getTerm());
+    core.raiseTerm(
+        Math.max(restartRule.getLastForbiddenTerm(), restartRule.getOverride().getTerm()));
     result.complete(null);
   }
 
@@ -198,6 +199,11 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   }
 
   void handleMessage(String sender, Envelope message) {
+    if (message.hasRuleOverride()) {
+      // This ends the term of a leader that began without knowing of the override.
+      restartRule.recordOverride(message.getRuleOverride());
+      core.raiseTerm(restartRule.getOverride().getTerm());
+    }
     // What a restarted member said before is discarded before anything else is handled.
     List<String> restartedMembers = restartRule.recordIncarnations(message.getIncarnationsList());
     restartedMembers.forEach(this::discardReplies);
@@ -282,6 +288,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   @Override
   public void onCheckpointFetched(LogBase base) {
     long index = base.getIndex();
+    delivery.checkDeliveredTerm(index, base.getTerm());
     // A log that reaches the checkpoint must stay: its later entries may have been acknowledged.
     boolean resetsLog =
         index > log.getBaseIndex()
@@ -387,8 +394,12 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     if (request.getTerm() == core.getTerm() && supervisor.isDeposed(request.getTerm())) {
       return;
     }
-    AppendResponse.Builder response =
-        core.handleAppendRequest(sender, request, WireFormat.decodeRecords(request));
+    List<LogRecord> records = WireFormat.decodeRecords(request);
+    if (request.getTerm() >= core.getTerm() && restartRule.getOverride().getId() != 0) {
+      delivery.checkDeliveredTerm(request.getPreviousIndex(), request.getPreviousTerm());
+      records.forEach(record -> delivery.checkDeliveredTerm(record.index(), record.term()));
+    }
+    AppendResponse.Builder response = core.handleAppendRequest(sender, request, records);
     receiver.respond(sender, request, response);
     if (request.getTerm() == core.getTerm()) {
       gate.recordDecision(request.hasGate() ? request.getGate() : null);

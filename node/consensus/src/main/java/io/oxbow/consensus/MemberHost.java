@@ -35,6 +35,7 @@ final class MemberHost implements ReplicatedLog {
   private volatile MemberHealth health = MemberHealth.NO_QUORUM;
   private volatile long quorumWallClockMillis;
   private volatile Protection protection;
+  private volatile int overrideId;
 
   /** The monotonic time at which the Raft loop last set {@link #health}. */
   private volatile long lastTickMillis;
@@ -150,6 +151,11 @@ final class MemberHost implements ReplicatedLog {
   }
 
   @Override
+  public int getOverrideId() {
+    return overrideId;
+  }
+
+  @Override
   public CompletableFuture<Void> close() {
     CompletableFuture<Void> result = new CompletableFuture<>();
     CompletableFuture<Void> relayed = relayToListenerLoop(result);
@@ -255,6 +261,7 @@ final class MemberHost implements ReplicatedLog {
   private void runOnMember(Consumer<Member> action) {
     if (member != null) {
       action.accept(member);
+      overrideId = metadata.getContent().getRuleOverride().getId();
       member.scheduleAdvance();
     }
   }

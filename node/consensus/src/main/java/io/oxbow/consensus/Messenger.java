@@ -8,6 +8,9 @@ record Messenger(GroupLinks links, RestartRule restartRule, long historyId) {
   void send(String peer, Envelope.Builder envelope) {
     if (envelope.hasReport() || restartRule.isAdmitted()) {
       envelope.setHistoryId(historyId).addAllIncarnations(restartRule.getIncarnations());
+      if (restartRule.getOverride().getId() != 0) {
+        envelope.setRuleOverride(restartRule.getOverride());
+      }
       links.send(peer, WireFormat.encodeMessage(envelope.build()));
     }
   }

@@ -81,6 +81,12 @@ public interface ReplicatedLog {
    */
   CompletableFuture<Void> overrideRestartRule();
 
+  /**
+   * Returns the random id of the latest override at any member, or 0. A member knows it before it
+   * is delivered an entry, or is ready to lead a term, that depends on the override.
+   */
+  int getOverrideId();
+
   /** Returns the state of the witnesses' gate as of the last heartbeat interval. */
   Protection getProtection();
 

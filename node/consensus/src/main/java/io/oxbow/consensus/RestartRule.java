@@ -3,6 +3,7 @@ package io.oxbow.consensus;
 import io.oxbow.consensus.wire.Incarnation;
 import io.oxbow.consensus.wire.Membership;
 import io.oxbow.consensus.wire.Report;
+import io.oxbow.consensus.wire.RuleOverride;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -26,6 +27,15 @@ import org.jspecify.annotations.Nullable;
 final class RestartRule {
   /** An incarnation number is a counter above this many random bits, which an old disk lacks. */
   private static final int RANDOM_BITS = 32;
+
+  /**
+   * An old disk may have forgotten terms, and Raft identifies an entry by its term. No group holds
+   * this many elections between two states of one disk.
+   */
+  private static final int OVERRIDE_TERM_INCREMENT = 1 << 16;
+
+  private static final Comparator<RuleOverride> OVERRIDE_ORDER =
+      Comparator.comparingInt(RuleOverride::getTerm).thenComparingLong(RuleOverride::getId);
 
   private final String name;
   private final MetadataFile metadata;
@@ -132,7 +142,7 @@ final class RestartRule {
   /** Admits the only voter of a group, which has nobody to ask. */
   void admitIfSoleVoter(Membership membership) {
     if (membership.getVotersList().equals(List.of(name)) && !metadata.getContent().getLogLost()) {
-      override();
+      lowerFloor(LogPosition.ZERO);
     }
   }
 
@@ -145,8 +155,25 @@ final class RestartRule {
   }
 
   /** Admits this incarnation on the assumption that its disk has forgotten nothing. */
-  void override() {
+  void override(int currentTerm) {
+    recordOverride(
+        RuleOverride.newBuilder()
+            .setTerm(Math.max(currentTerm, getOverride().getTerm()) + OVERRIDE_TERM_INCREMENT)
+            .setId(random.nextInt(1, Integer.MAX_VALUE))
+            .build());
     lowerFloor(LogPosition.ZERO);
+  }
+
+  /** Returns the latest known override, which every message carries; its id is 0 without any. */
+  RuleOverride getOverride() {
+    return metadata.getContent().getRuleOverride();
+  }
+
+  /** Durably records {@code received} if it is later than the known override. */
+  void recordOverride(RuleOverride received) {
+    if (OVERRIDE_ORDER.compare(received, getOverride()) > 0) {
+      metadata.update(content -> content.setRuleOverride(received));
+    }
   }
 
   /** Returns whether this member may vote for a candidate, which may be itself. */

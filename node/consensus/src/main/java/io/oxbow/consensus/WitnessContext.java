@@ -7,7 +7,7 @@ public interface WitnessContext {
   /** Returns the witnesses of the current topology: none or three. */
   List<String> listWitnesses();
 
-  /** Returns the generation of the applied state. */
+  /** Returns the generation in which the group was founded or restored. */
   int getGeneration();
 
   /** Returns the last executed CSN, which the witnesses show in their status. */

@@ -62,6 +62,9 @@ final class WitnessedVerdictTest {
     verifyMarks(protectedCsn, csn);
     replaceDisk(NODES.getLast());
     verifyMarks(protectedCsn, csn);
+    NODES.forEach(name -> simulation.getNode(name).crash());
+    NODES.forEach(cluster::startNode);
+    verifyMarks(protectedCsn, csn);
     replaceDisk(COMMIT_NODES.getLast());
     waitUntil(() -> cluster.isReady(COMMIT_NODES.getLast()));
     assertThat(cluster.findService(COMMIT_NODES.getLast()).isUnprotected(csn)).isTrue();

@@ -231,7 +231,8 @@ final class UploadForwarder implements LeaderLink.Listener {
     SiteRecord site = components.state().getApplied().catalog().getSite(link.getPeerSite());
     if (!acceptsUploads()
         || site == null
-        || request.getHistoryId() != components.log().getStatus().historyId()) {
+        || request.getHistoryId()
+            != components.readiness().getHistoryId(components.state().getApplied())) {
       link.close();
       return null;
     }

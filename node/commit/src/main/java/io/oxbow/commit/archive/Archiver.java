@@ -4,6 +4,7 @@ import io.oxbow.commit.log.WriteLog;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.RestoreRecord;
+import io.oxbow.engine.Restores;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
@@ -157,14 +158,15 @@ public final class Archiver {
   }
 
   private void startStep() {
-    long historyId = log.getStatus().historyId();
+    Restores restores = state.getApplied().catalog().getRestores();
+    long historyId = restores.getHistoryId(log.getStatus().historyId());
     if (isStepRunning || historyId == 0) {
       return;
     }
     isStepRunning = true;
     boolean maySkipGap = isLeader.getAsBoolean();
     boolean mayAppend = maySkipGap || isStopping;
-    RestoreRecord restore = state.getApplied().catalog().getRestores().findLatest();
+    RestoreRecord restore = restores.findLatest();
     ArchivedHistory history =
         new ArchivedHistory(restore == null ? 0 : restore.generation(), historyId);
     long forkCsn = restore == null ? 0 : restore.forkCsn();

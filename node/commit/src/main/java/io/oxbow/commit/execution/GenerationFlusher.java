@@ -290,7 +290,10 @@ final class GenerationFlusher {
     }
     CommittedStore store = state.getStore();
     Position position =
-        Position.newBuilder().setHistoryId(host.getHistoryId()).setCsn(end.csn()).build();
+        Position.newBuilder()
+            .setHistoryId(end.catalog().getRestores().getHistoryId(host.getHistoryId()))
+            .setCsn(end.csn())
+            .build();
     byte[] metadata =
         StoreMetadata.decode(store.getMetadata())
             .advance(end.index(), new StoreMetadata.Sample(nowMillis, end.csn()), retention)

@@ -94,6 +94,7 @@ public final class IncrementalCheckpoint implements AutoCloseable {
     if (afterCsn != csn) {
       WriteLog.Range range = state.getWriteLog().getRange();
       if (!feedLog.hasAllChangesAfter(afterCsn)
+          || !state.getApplied().catalog().getRestores().containsCsn(afterCsn)
           || range.startCsn() > afterCsn
           || range.endCsn() != csn) {
         return OptionalLong.empty();

@@ -40,6 +40,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -351,8 +352,8 @@ public final class FeedServer {
         retention.releaseTransfer(site);
       }
       snapshotCsn = 0;
-      long historyId = components.log().getStatus().historyId();
-      if (position.getHistoryId() == historyId) {
+      LongSupplier historyId = () -> components.readiness().getHistoryId(source.getState());
+      if (position.getHistoryId() == historyId.getAsLong()) {
         retention.recordAcknowledgement(site, acknowledgedCsn);
       }
       subscription = new Subscription(context, from, request, historyId);

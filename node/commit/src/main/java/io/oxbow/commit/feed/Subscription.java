@@ -16,6 +16,7 @@ import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Metrics;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one link its frames, within a window of unacknowledged bytes. Owned by the feed loop. */
@@ -40,7 +41,10 @@ final class Subscription {
   private final Context context;
   private final MessageLink link;
   private final Position position;
-  private final long historyId;
+
+  /** The source's history, which changes when it executes the start record of an override. */
+  private final LongSupplier historyId;
+
   private final boolean acceptsPrefetch;
   private final Queue<SentFrame> unacknowledged = new ArrayDeque<>();
   private long unacknowledgedBytes;
@@ -55,7 +59,7 @@ final class Subscription {
   private boolean reading;
   private boolean ended;
 
-  Subscription(Context context, MessageLink link, Subscribe request, long historyId) {
+  Subscription(Context context, MessageLink link, Subscribe request, LongSupplier historyId) {
     this.context = context;
     this.link = link;
     this.position = request.getPosition();
@@ -101,7 +105,7 @@ final class Subscription {
     if (ended || reading || unacknowledgedBytes >= context.settings().windowBytes()) {
       return;
     }
-    boolean sameHistory = position.getHistoryId() == historyId;
+    boolean sameHistory = isInSameHistory();
     if (sameHistory && sentCsn > getSourceCsn()) {
       return;
     }
@@ -121,6 +125,10 @@ final class Subscription {
               context.settings().frameBytes(),
               this::sendRange);
     }
+  }
+
+  private boolean isInSameHistory() {
+    return position.getHistoryId() == historyId.getAsLong();
   }
 
   private boolean isOutdated(SiteRecord site) {
@@ -147,6 +155,10 @@ final class Subscription {
   private void sendRange(@Nullable ChangeRange range) {
     reading = false;
     if (ended) {
+      return;
+    }
+    if (!isInSameHistory()) {
+      requireSnapshot("");
       return;
     }
     // A frame is one message and cannot end inside a generation. A snapshot travels in chunks.
@@ -197,7 +209,7 @@ final class Subscription {
 
   private Position createTarget(SiteRecord site) {
     return Position.newBuilder()
-        .setHistoryId(historyId)
+        .setHistoryId(historyId.getAsLong())
         .setCsn(getSourceCsn())
         .setSubscriptionVersion(getSubscriptionVersion(site))
         .addAllPartitions(site.getHeldPartitions())

@@ -74,7 +74,7 @@ public final class GapStart {
   private CompletableFuture<Void> startGeneration(WitnessSurvey survey, PendingRestore restore) {
     Lineage known = survey.getLineage();
     Lineage parent =
-        known != null && known.findBranch(end.index()).historyId() == end.historyId()
+        known != null && LogReplay.isInBranch(end, known.findBranch(end.index()))
             ? known
             : Lineage.of(new Branch(end.getGeneration(), end.historyId(), 0));
     Lineage lineage =

@@ -8,6 +8,9 @@ import io.oxbow.commit.log.Command;
 import io.oxbow.commit.log.VerdictDigest;
 import io.oxbow.commit.state.StoredPosition;
 import io.oxbow.consensus.CommittedEntry;
+import io.oxbow.engine.Histories;
+import io.oxbow.engine.RestoreRecord;
+import io.oxbow.engine.Restores;
 import io.oxbow.engine.StartRecord;
 import io.oxbow.runtime.Environment;
 import io.oxbow.storage.Disk;
@@ -75,9 +78,23 @@ final class LogReplay {
     return lineage == null
         ? null
         : lineage.branches().stream()
-            .filter(branch -> branch.historyId() == position.historyId())
+            .filter(branch -> isInBranch(position, branch))
             .findFirst()
             .orElse(null);
+  }
+
+  /** An override of the restart rule starts a history, but no branch. */
+  static boolean isInBranch(StoredPosition position, Branch branch) {
+    Restores restores = position.catalog().getRestores();
+    RestoreRecord latest = restores.findLatest();
+    if (latest == null || !latest.isOverride()) {
+      return branch.historyId() == position.historyId();
+    }
+    RestoreRecord founding = restores.findLatestFounding();
+    return founding != null
+        ? branch.historyId() == founding.historyId()
+        : branch.generation() == 0
+            && Histories.haveCommonAncestor(branch.historyId(), position.historyId());
   }
 
   /** Returns why the log does not lead from {@code position} to its end, or null if it does. */
@@ -139,9 +156,11 @@ final class LogReplay {
 
   private CompletableFuture<StoredPosition> replayBranch(
       WitnessSurvey survey, StoredPosition position) {
+    Branch current = findBranch(survey, position);
+    int generation = current == null ? position.getGeneration() : current.generation();
     Branch next =
         Objects.requireNonNull(survey.getLineage()).branches().stream()
-            .filter(branch -> branch.generation() > position.getGeneration())
+            .filter(branch -> branch.generation() > generation)
             .findFirst()
             .orElse(null);
     CompletableFuture<Void> replayed =

@@ -3,6 +3,7 @@ package io.oxbow.commit.state;
 import io.oxbow.consensus.LogStatus;
 import io.oxbow.consensus.MemberHealth;
 import io.oxbow.consensus.ReplicatedLog;
+import io.oxbow.engine.Histories;
 
 /**
  * A member serves nothing until it has executed what had committed before it started, because its
@@ -31,6 +32,24 @@ public final class MemberReadiness {
     return hasCaughtUp() && (health == MemberHealth.HEALTHY || health == MemberHealth.NO_QUORUM);
   }
 
+  /** Returns the id of the history that {@code applied} is in, or 0 before the group is known. */
+  public long getHistoryId(AppliedState applied) {
+    return applied.catalog().getRestores().getHistoryId(log.getStatus().historyId());
+  }
+
+  /**
+   * Returns the id of the history that the latest override of the restart rule requires, or 0 if
+   * {@code applied} includes its start record. The last generation has no successor.
+   */
+  public long findUnstartedHistoryId(AppliedState applied) {
+    int overrideId = log.getOverrideId();
+    if (overrideId == 0 || Histories.getGeneration(applied.csn()) == Histories.MAX_GENERATION) {
+      return 0;
+    }
+    long historyId = Histories.deriveHistoryId(log.getStatus().historyId(), overrideId);
+    return applied.catalog().getRestores().hasStarted(historyId) ? 0 : historyId;
+  }
+
   private boolean hasCaughtUp() {
     if (readyIndex == Long.MAX_VALUE && log.isCaughtUp()) {
       readyIndex = log.getStatus().deliveredIndex();
@@ -39,6 +58,7 @@ public final class MemberReadiness {
     // A new group has no feature version until its first write.
     return state.getApplied().csn() > 0
         && state.getApplied().index() >= readyIndex
+        && findUnstartedHistoryId(state.getApplied()) == 0
         && phase != LogStatus.Phase.REMOVED
         && phase != LogStatus.Phase.FENCED;
   }

@@ -31,6 +31,7 @@ public final class CommitLog {
   private static final int RECEIVE_TIME = 2;
 
   private final SegmentLog log;
+  private final UnprotectedMark storedMark;
   private final RetentionClock clock;
   private final GroupCommit groupCommit;
   private final Runnable onDurable;
@@ -44,6 +45,7 @@ public final class CommitLog {
   /** Indexes the frames of {@code log} that lead up to, or continue, {@code storePosition}. */
   public CommitLog(
       SegmentLog log,
+      UnprotectedMark storedMark,
       PageCache pages,
       Position storePosition,
       Clock clock,
@@ -51,6 +53,7 @@ public final class CommitLog {
       EventLoop mainLoop,
       Runnable onDurable) {
     this.log = log;
+    this.storedMark = storedMark;
     frames = new LongTable(pages, 3);
 
     this.onDurable = onDurable;
@@ -87,12 +90,12 @@ public final class CommitLog {
 
   /** Returns the CSN after which the witnesses may lack commits, as of the latest frame. */
   public OptionalLong getUnprotectedAfterCsn() {
-    return unprotectedAfterCsn;
+    return storedMark.combineWith(unprotectedAfterCsn);
   }
 
   /** Takes that CSN from a snapshot or a query's reply, whose verdicts are ahead of the frames. */
   public void markUnprotected(long afterCsn) {
-    unprotectedAfterCsn = OptionalLong.of(Math.min(afterCsn, unprotectedAfterCsn.orElse(afterCsn)));
+    storedMark.markAfter(afterCsn);
   }
 
   public long getSizeBytes() {
@@ -114,6 +117,8 @@ public final class CommitLog {
     }
     if (frame.getToCsn() >= getCsn()) {
       unprotectedAfterCsn = findUnprotectedCsn(frame);
+      storedMark.recordProtectedCsn(
+          Math.min(frame.getToCsn(), unprotectedAfterCsn.orElse(Long.MAX_VALUE)));
     }
     if (frame.getToCsn() > getCsn()) {
       long nowMillis = clock.getMillis();

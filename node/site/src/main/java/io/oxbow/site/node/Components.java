@@ -14,6 +14,7 @@ import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.CommitLog;
 import io.oxbow.site.log.LogTruncator;
 import io.oxbow.site.log.TentativeLog;
+import io.oxbow.site.log.UnprotectedMark;
 import io.oxbow.site.pacing.PacedExecutor;
 import io.oxbow.site.pacing.PacingPolicy;
 import io.oxbow.site.peer.Durability;
@@ -97,6 +98,7 @@ final class Components implements AutoCloseable {
     CommitLog commitLog =
         new CommitLog(
             storage.getCommitSegments(),
+            new UnprotectedMark(disk),
             logIndexPages,
             storage.getStore().getPosition(),
             clock,

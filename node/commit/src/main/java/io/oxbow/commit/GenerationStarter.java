@@ -1,0 +1,80 @@
+package io.oxbow.commit;
+
+import io.oxbow.commit.log.Command;
+import io.oxbow.commit.state.AppliedState;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.MemberReadiness;
+import io.oxbow.consensus.ReplicatedLog;
+import io.oxbow.engine.Histories;
+import io.oxbow.engine.StartRecord;
+import io.oxbow.runtime.EventLoop;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has a leader start a generation before it admits any write, if the restart rule was overridden.
+ * The override may have lost commits, whose CSNs must not name other writes. Owned by the executor
+ * loop, so that admission starts after the record's result is reported.
+ */
+final class GenerationStarter {
+  private static final Logger LOG = LoggerFactory.getLogger(GenerationStarter.class);
+  private static final long POLL_MILLIS = 10;
+
+  private final EventLoop loop;
+  private final ReplicatedLog log;
+  private final CommitState state;
+  private final MemberReadiness readiness;
+  private long leaderTerm;
+  private long proposedTerm;
+
+  GenerationStarter(
+      EventLoop loop, ReplicatedLog log, CommitState state, MemberReadiness readiness) {
+    this.loop = loop;
+    this.log = log;
+    this.state = state;
+    this.readiness = readiness;
+  }
+
+  /**
+   * Runs {@code onStarted} once no override lacks its generation, unless {@code term} ends first.
+   *
+   * @param deliveredIndex the last entry that precedes the proposals of {@code term}
+   */
+  void beginTerm(long term, long deliveredIndex, Runnable onStarted) {
+    leaderTerm = term;
+    advance(term, deliveredIndex, onStarted);
+  }
+
+  void endTerm() {
+    leaderTerm = 0;
+  }
+
+  private void advance(long term, long deliveredIndex, Runnable onStarted) {
+    if (term != leaderTerm) {
+      return;
+    }
+    AppliedState applied = state.getApplied();
+    long historyId = readiness.findUnstartedHistoryId(applied);
+    if (historyId == 0) {
+      onStarted.run();
+      return;
+    }
+    if (proposedTerm != term && applied.index() >= deliveredIndex) {
+      proposedTerm = term;
+      StartRecord record =
+          new StartRecord(
+              Histories.getGeneration(applied.csn()) + 1,
+              historyId,
+              applied.csn(),
+              /* isExact= */ !applied.catalog().getRestores().awaitsAuthorization(),
+              /* isOverride= */ true);
+      LOG.warn(
+          "starting generation {} after CSN {}, because the restart rule was overridden",
+          record.generation(),
+          record.forkCsn());
+      log.propose(term, List.of(Command.createStart(record).encode()));
+    }
+    loop.schedule(POLL_MILLIS, () -> advance(term, deliveredIndex, onStarted));
+  }
+}

@@ -1,0 +1,142 @@
+package io.oxbow.simulator;
+
+import static io.oxbow.simulator.RecoveryCluster.NODE_A;
+import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
+import static io.oxbow.simulator.RecoveryCluster.SITE;
+import static io.oxbow.simulator.SimulatedCluster.COMMIT_NODES;
+import static io.oxbow.simulator.SimulatedCluster.WITNESSES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.commit.CommitNode;
+import io.oxbow.commit.CommitSettings;
+import io.oxbow.commit.settings.WriteLogSettings;
+import io.oxbow.engine.Histories;
+import io.oxbow.service.ReadView;
+import io.oxbow.storage.DamageMarker;
+import io.oxbow.storage.DamagedDataException;
+import io.oxbow.testkit.SimulatedDisk;
+import io.oxbow.witness.WitnessSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An override of the restart rule starts a generation, so no lost CSN names another write. */
+final class RestartRuleOverrideTest {
+  private static final String OTHER_NODE = OTHER_SITE + "-a";
+  private static final List<String> SURVIVORS = COMMIT_NODES.subList(0, 3);
+  private static final List<String> ABSENT_MEMBERS = COMMIT_NODES.subList(3, 5);
+
+  private WitnessedFleet steps;
+  private RecoveryCluster fleet;
+  private Path backup;
+  private Path archive;
+
+  @BeforeEach
+  void startFleet(@TempDir Path directory) throws IOException {
+    archive = Files.createDirectory(directory.resolve("archive"));
+    CommitSettings settings =
+        SettingsRecords.replaceComponents(
+            SettingsRecords.SMALL_CACHE,
+            Map.of(
+                "writeLog",
+                SettingsRecords.replaceComponents(
+                    WriteLogSettings.DEFAULTS, Map.of("archiveDirectory", archive.toString()))));
+    steps = new WitnessedFleet(directory, settings, WitnessSettings.DEFAULTS);
+    fleet = steps.fleet;
+    backup = steps.takeBackup();
+  }
+
+  @Test
+  void correctOverrideLosesNothingAndRestoresReplayThroughIt() {
+    fleet.killNodes(ABSENT_MEMBERS);
+    fleet.simulation.runFor(5000);
+    steps.addStock(NODE_A, 1);
+    fleet.killNodes(SURVIVORS);
+    overrideSurvivors();
+
+    assertThat(Histories.getGeneration(steps.addStock(NODE_A, 2).csn())).isEqualTo(1);
+    assertThat(steps.waitForCommonStock()).isEqualTo(103);
+    fleet.startNodes(ABSENT_MEMBERS);
+    Path laterBackup = steps.takeBackup();
+    fleet.killNodes(COMMIT_NODES);
+    steps.startMembers();
+    assertThat(Histories.getGeneration(steps.addStock("hq-5", 4).csn())).isEqualTo(1);
+    steps.waitUntilProtected();
+    fleet.simulation.runFor(3000);
+
+    assertThat(steps.destroyAndRestoreGroup(backup).isExact()).isTrue();
+    assertThat(Histories.getGeneration(steps.addStock(NODE_A, 8).csn())).isEqualTo(2);
+    assertThat(steps.destroyAndRestoreGroup(laterBackup).isExact()).isTrue();
+    assertThat(steps.waitForCommonStock()).isEqualTo(115);
+  }
+
+  @Test
+  void archiveLeadsThroughAnOverride() {
+    fleet.killNodes(COMMIT_NODES);
+    overrideSurvivors();
+    long csn = steps.addStock("hq-1", 1).csn();
+    fleet.simulation.runFor(20_000);
+    steps.destroyGroup();
+    fleet.killNodes(WITNESSES);
+
+    assertThat(steps.runRestore(backup, archive, /* acceptsGap= */ true).forkCsn())
+        .isGreaterThanOrEqualTo(csn);
+  }
+
+  @Test
+  void wrongOverrideReusesNoCsnAndTheSiteResubmits() {
+    fleet.killNodes(WITNESSES);
+    fleet.killNodes(SURVIVORS.subList(0, 2));
+    fleet.simulation.runFor(5000);
+    SimulatedDisk oldDisk = fleet.getDisk("hq-3").copy();
+    fleet.cutSite(OTHER_SITE);
+    fleet.cutSite(RestoreRunbook.THIRD_SITE);
+    long lostCsn = steps.addStock(NODE_A, 50).csn();
+    fleet.simulation.runFor(10_000);
+    fleet.killNodes(COMMIT_NODES);
+    fleet.getDisk("hq-3").restoreFrom(oldDisk);
+    fleet.simulation.getNetwork().healAll();
+    fleet.cutSite(SITE);
+
+    overrideSurvivors();
+
+    assertThat(Histories.getGeneration(steps.addStock(OTHER_NODE, 1).csn())).isEqualTo(1);
+    assertThat(fleet.cluster.findService("hq-1").getCatalog().getRestores().containsCsn(lostCsn))
+        .isFalse();
+    fleet.simulation.getNetwork().healAll();
+    fleet.simulation.runFor(20_000);
+    assertThat(fleet.readStock(NODE_A, ReadView.TENTATIVE)).isEqualTo(150);
+    new RestoreRunbook(fleet, backup).submitConfirmation(0);
+    assertThat(steps.waitForCommonStock()).isEqualTo(151);
+
+    // The absent members have executed the lost write, and must not count it twice.
+    for (String name : ABSENT_MEMBERS) {
+      List<Throwable> failures = new ArrayList<>();
+      fleet.simulation.getNode(name).setFailureHandler(failures::add);
+      fleet.cluster.startNode(name);
+      fleet.waitUntil(() -> !failures.isEmpty());
+      assertThat(failures).singleElement().isInstanceOf(DamagedDataException.class);
+      DamageMarker.recordFailure(fleet.getDisk(name), failures.getFirst());
+      fleet.startNodes(List.of(name));
+      assertThat(fleet.readStock(name, ReadView.LATEST)).isEqualTo(151);
+    }
+  }
+
+  private void overrideSurvivors() {
+    SURVIVORS.forEach(fleet.cluster::startNode);
+    fleet.simulation.runFor(2000);
+    for (String name : SURVIVORS) {
+      fleet.<Map<String, Object>>sendRequest(
+          name,
+          (service, responder) ->
+              ((CommitNode) service).runAdminCommand("override-restart-rule", Map.of(), responder));
+    }
+    fleet.waitUntil(() -> SURVIVORS.stream().allMatch(fleet.cluster::isReady));
+  }
+}

@@ -11,4 +11,4 @@
 - **Not chosen.** Refusing the write so that the client tries the next node would stop a client that cannot reach the first node. Keeping the client libraries at one node does not survive their hedging, and helps no other client.
   A second view that takes the peers' new writes doubles the view's memory.
 - **What remains.** If the first node fails during the merge, the next one takes the writes, and refuses the client's reads until the merge ends. Inline writes, built-in procedures and retries of exceptions are not forwarded.
-- **Test.** `TailMergeTest.tokenWithNewWritesOfTwoNodesIsServedDuringTheMerge` and `writeIsAcceptedOnceAlthoughThePeerThatTookItDoesNotAnswer`.
+- **Test.** `TailMergeTest.tokenWithNewWritesOfTwoNodesIsServedDuringTheMerge` and `writeIsAcceptedOnceAlthoughThePeerThatTookItDoesNotAnswer`. `scannerWhoseFirstNodeDiesReadsDuringTheMerge` is expected to fail; its fix needs the second view.

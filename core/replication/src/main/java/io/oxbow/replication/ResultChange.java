@@ -57,7 +57,7 @@ public record ResultChange(@Nullable Outcome predictedOutcome, byte @Nullable []
     }
   }
 
-  ResultChange withholdResult() {
+  public ResultChange withholdResult() {
     return predictedResult == null
         ? this
         : new ResultChange(predictedOutcome, Verdict.encodeWithheld());

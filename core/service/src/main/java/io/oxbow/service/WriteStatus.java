@@ -4,9 +4,16 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.FirstAcceptance;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.Write;
+import io.oxbow.replication.CopyPredictions;
 import io.oxbow.replication.ResultChange;
 import io.oxbow.replication.Verdict;
+import io.oxbow.replication.state.StateView;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +86,50 @@ public record WriteStatus(
         false,
         null,
         verdict.change());
+  }
+
+  /** Returns whether this is a verdict that is not known to contradict any prediction. */
+  public boolean isUnchanged() {
+    return ResultChange.NONE.equals(change);
+  }
+
+  /** Adds to {@code results} the {@link CopyPredictions} of {@code replicaSet}. */
+  public static <T extends WriteResult> List<T> addCopyPredictions(
+      List<T> results, Class<T> type, StateView state, String replicaSet, boolean showsResults) {
+    NavigableSet<Long> csns = new TreeSet<>();
+    for (T result : results) {
+      if (result instanceof WriteStatus status && status.isUnchanged()) {
+        csns.add(status.csn);
+      }
+    }
+    Map<Long, ResultChange> changes = new CopyPredictions(replicaSet).readChanges(state, csns);
+    if (changes.isEmpty()) {
+      return results;
+    }
+    List<T> changed = new ArrayList<>(results);
+    changed.replaceAll(
+        result ->
+            result instanceof WriteStatus status && changes.containsKey(status.csn)
+                ? type.cast(status.addChange(changes.get(status.csn), showsResults))
+                : result);
+    return changed;
+  }
+
+  /** Returns this verdict with any change of the prediction of {@code copy}. */
+  public WriteStatus compareWithCopy(Write copy) {
+    ResultChange copyChange = ResultChange.compare(copy, outcome, detail);
+    if (!isUnchanged() || copyChange == null || !copyChange.isChanged()) {
+      return this;
+    }
+    // A withheld result may or may not equal the predicted one.
+    boolean isUnknown =
+        copyChange.predictedOutcome() == outcome && Verdict.isWithheld(outcome, detail);
+    return withChange(isUnknown ? null : copyChange);
+  }
+
+  private WriteStatus addChange(ResultChange copyChange, boolean showsResult) {
+    boolean isShown = showsResult && !Verdict.isWithheld(outcome, detail);
+    return isUnchanged() ? withChange(isShown ? copyChange : copyChange.withholdResult()) : this;
   }
 
   WriteStatus withChange(@Nullable ResultChange newChange) {

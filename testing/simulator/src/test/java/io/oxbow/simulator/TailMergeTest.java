@@ -15,6 +15,7 @@ import io.oxbow.service.RecordResult;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -80,15 +81,7 @@ final class TailMergeTest extends SessionTestBase {
     for (long sequence = 1; sequence <= 20; sequence++) {
       scanner.logWrite(NODE_A, createReceipt("first", sequence, 1));
       scanner.logWrite(NODE_B, createReceipt("second", sequence, 1));
-      SimulatedCluster.Answer<RecordResult> answer =
-          scanner.sendRequest(
-              NODE_B,
-              (service, responder) ->
-                  service.getRecord(
-                      scanner.getContext(),
-                      RecordKey.of(PARTITION, "stock/A"),
-                      ReadView.TENTATIVE,
-                      responder));
+      SimulatedCluster.Answer<RecordResult> answer = requestStock(NODE_B);
       if (answer.refusal() != null) {
         refusalCodes.add(answer.refusal().code());
       }
@@ -99,6 +92,24 @@ final class TailMergeTest extends SessionTestBase {
     assertThat(readStock(NODE_B)).isEqualTo(SIDE_WRITE_COUNT + 40L);
     assertThat(refusalCodes).isEmpty();
     assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_writes")).isPositive();
+  }
+
+  @Test
+  void scannerWhoseFirstNodeDiesReadsDuringTheMerge() {
+    startSlowMerge();
+    long sequence = 0;
+    while (cluster.getSimulation().getCounterTotal("site_forwarded_reads") == 0) {
+      assertThat(++sequence).isLessThan(40);
+      cluster.getSimulation().runFor(100);
+      scanner.logWrite(NODE_A, createReceipt("live", sequence, 1));
+      var _ = readStock(NODE_B);
+    }
+    cluster.getSimulation().getNode(NODE_A).kill();
+    SimulatedCluster.Answer<RecordResult> answer = requestStock(NODE_B);
+    cluster.getSimulation().runFor(10_000);
+    assertThat(readStock(NODE_B)).isEqualTo(SIDE_WRITE_COUNT + sequence);
+    ExpectedFailure.expectFailure(
+        "tail-merge-refuses-reads", () -> assertThat(answer.refusal()).isNull());
   }
 
   @Test
@@ -129,6 +140,14 @@ final class TailMergeTest extends SessionTestBase {
 
     assertThat((Long) readStock(NODE_B)).isBetween(stock + 1_000_000, 1_999_999L);
     assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_writes")).isOne();
+  }
+
+  private SimulatedCluster.Answer<RecordResult> requestStock(String node) {
+    RecordKey key = RecordKey.of(PARTITION, "stock/A");
+    return scanner.sendRequest(
+        node,
+        (service, responder) ->
+            service.getRecord(scanner.getContext(), key, ReadView.TENTATIVE, responder));
   }
 
   static Envelope parseEnvelope(byte[] message) {

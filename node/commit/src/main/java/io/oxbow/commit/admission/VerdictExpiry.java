@@ -10,6 +10,7 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.replication.CopyPredictions;
 import io.oxbow.replication.LaterCopies;
 import io.oxbow.replication.RecoveryNotes;
 import io.oxbow.replication.ScheduledRuns;
@@ -218,7 +219,9 @@ public final class VerdictExpiry {
       RecordKey runs = new ScheduledRuns(set.getReplicaSet()).getPrefix();
       RecordKey copies = new LaterCopies(set.getReplicaSet()).getPrefix();
       RecordKey listings = new RecoveryNotes(set.getReplicaSet()).getListingPrefix();
-      if (addOldestRecords(view, runs, ScheduledRuns::decodeTime, acknowledgedCutoff, payload)
+      RecordKey predictions = new CopyPredictions(set.getReplicaSet()).getPrefix();
+      if (addOldestRecords(view, predictions, CopyPredictions::decodeTime, anyCutoff, payload)
+          || addOldestRecords(view, runs, ScheduledRuns::decodeTime, acknowledgedCutoff, payload)
           || addOldestRecords(view, copies, LaterCopies::decodeTime, acknowledgedCutoff, payload)
           || addOldestRecords(
               view, listings, RecoveryNotes::decodeTime, acknowledgedCutoff, payload)) {

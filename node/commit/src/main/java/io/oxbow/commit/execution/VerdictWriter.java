@@ -11,6 +11,7 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.Write;
+import io.oxbow.replication.CopyPredictions;
 import io.oxbow.replication.LaterCopies;
 import io.oxbow.replication.ResultChange;
 import io.oxbow.replication.ScheduledRuns;
@@ -25,6 +26,8 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the verdict runs and exceptions of a final or provisional pass. */
@@ -218,6 +221,9 @@ final class VerdictWriter {
       if (complete != null && !staysUnlisted) {
         exceptions.addCopyException(catalog, source, pending, record, complete, verdict, csn);
       }
+      if (complete != null) {
+        addCopyPrediction(source, pending, record, complete, csn);
+      }
       // The write is listed only once, so this set may have no exception that shows the verdict.
       if (CommandFeature.RECOVERY_RECORDS.isEnabledIn(commandVersion)
           && UnpredictedVerdicts.isUnpredicted(pending.write, verdict)) {
@@ -262,6 +268,45 @@ final class VerdictWriter {
     return true;
   }
 
+  /** Adds the duplicate's prediction to the stored verdicts that report no change. */
+  private void addCopyPrediction(
+      Source source, PendingWrite duplicate, SessionRecord record, Verdict first, long csn) {
+    ResultChange change = ResultChange.compare(duplicate.write, first.outcome(), first.detail());
+    if (change == null || !change.isChanged()) {
+      return;
+    }
+    Set<String> replicaSets = new TreeSet<>(record.getReplicaSets());
+    replicaSets.add(source.replicaSet());
+    for (String replicaSet : replicaSets) {
+      Verdict stored = findVerdict(replicaSet, duplicate);
+      if (stored != null
+          && stored.csn() == first.csn()
+          && ResultChange.NONE.equals(stored.change())) {
+        // The prediction may show partitions that another replica set must not read.
+        ResultChange shown =
+            replicaSet.equals(source.replicaSet()) ? change : change.withholdResult();
+        writeRecord(
+            new CopyPredictions(replicaSet).createKey(first.csn()),
+            csn,
+            CopyPredictions.encodeChange(timeMillis, shown));
+      }
+    }
+  }
+
+  /** Returns the verdict in {@code replicaSet}, with the outcome of its {@link CopyPredictions}. */
+  private @Nullable Verdict findVerdict(String replicaSet, PendingWrite pending) {
+    VerdictRun run = findRun(replicaSet, pending);
+    Verdict verdict = run == null ? null : run.findVerdict(pending.sequence);
+    if (verdict == null || !ResultChange.NONE.equals(verdict.change())) {
+      return verdict;
+    }
+    RecordKey key = new CopyPredictions(replicaSet).createKey(verdict.csn());
+    byte[] stored = records.readNow(records.getTable().getRuleSlot(key));
+    return stored == null
+        ? verdict
+        : verdict.withChange(CopyPredictions.decodeChange(stored).withholdResult());
+  }
+
   private static boolean isMispredicted(PendingWrite pending, Verdict verdict) {
     return CommandWriteRunner.isMispredicted(pending.write, verdict.outcome(), verdict.detail());
   }
@@ -279,8 +324,7 @@ final class VerdictWriter {
   @Nullable Verdict findFirstVerdict(PendingWrite pending, SessionRecord record) {
     Verdict first = null;
     for (String replicaSet : record.getReplicaSets()) {
-      VerdictRun run = findRun(replicaSet, pending);
-      Verdict verdict = run == null ? null : run.findVerdict(pending.sequence);
+      Verdict verdict = findVerdict(replicaSet, pending);
       if (verdict != null) {
         first = Verdict.selectEarlier(first, verdict);
       }

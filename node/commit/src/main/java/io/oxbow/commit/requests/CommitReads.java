@@ -113,7 +113,9 @@ public final class CommitReads implements ReadService {
               yield ambiguity != null
                   ? Answer.createRefusal(ambiguity)
                   : Answer.createResponse(
-                      context.getOwnStatus(verdict), advanceToken(context, token, key, record));
+                      context.getOwnStatus(
+                          addCopyPredictions(context, state, record, List.of(verdict)).getFirst()),
+                      advanceToken(context, token, key, record));
             }
           };
         });
@@ -134,7 +136,10 @@ public final class CommitReads implements ReadService {
             SessionKey key = SessionKey.of(context.caller().principal(), id.session());
             SessionRecord record = StoredVerdicts.readSession(state, key);
             WriteResult result = findVerdict(state, key, record, id.sequence(), isReadable);
-            if (result != null) {
+            if (result instanceof WriteStatus status) {
+              results.put(
+                  id, addCopyPredictions(context, state, record, List.of(status)).getFirst());
+            } else if (result != null) {
               results.put(id, result);
             }
           }
@@ -215,7 +220,9 @@ public final class CommitReads implements ReadService {
           return statuses.isEmpty() && mayWait
               ? null
               : Answer.createResponse(
-                  statuses.stream().map(context::getOwnStatus).toList(),
+                  addCopyPredictions(context, state, record, statuses).stream()
+                      .map(context::getOwnStatus)
+                      .toList(),
                   advanceToken(context, token, key, record));
         });
   }
@@ -300,6 +307,17 @@ public final class CommitReads implements ReadService {
         return state.listKeys(start, end, limit);
       }
     };
+  }
+
+  private List<WriteStatus> addCopyPredictions(
+      RequestContext context, StateView state, SessionRecord record, List<WriteStatus> verdicts) {
+    List<WriteStatus> changed = verdicts;
+    for (String replicaSet : record.getReplicaSets()) {
+      boolean isReadable = context.caller().canReadReplicaSet(reads.getCatalog(), replicaSet);
+      changed =
+          WriteStatus.addCopyPredictions(changed, WriteStatus.class, state, replicaSet, isReadable);
+    }
+    return changed;
   }
 
   private BiPredicate<Verdict, String> createDetailFilter(RequestContext context) {

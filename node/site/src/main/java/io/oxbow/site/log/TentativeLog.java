@@ -191,6 +191,11 @@ public final class TentativeLog {
     block.addEntries(entries);
   }
 
+  public boolean holdsWrite(Stamp stamp) {
+    Origin origin = origins.get(stamp.originId());
+    return origin != null && origin.entries.findRow(stamp.timestamp()) >= 0;
+  }
+
   public Write readWrite(Stamp stamp) {
     if (lastReadEntry == null
         || lastReadEntry.originId() != stamp.originId()

@@ -150,23 +150,42 @@ final class PendingWrites {
 
   void putRow(int node, long sequence, Stamp stamp) {
     int previous = findFloorRow(node, sequence);
-    int row = previous;
-    if (previous == NULL || getSequence(previous) != sequence) {
-      row = rowAllocator.allocate(ROW_BYTES);
-      heap.putLong(row, SEQUENCE, sequence);
-      rows.insertAfter(node, previous, row);
-      heap.putInt(node, ROW_COUNT, getRowCount(node) + 1);
+    if (previous != NULL && getSequence(previous) == sequence) {
+      setStamp(previous, stamp);
+      markOtherCopy(previous);
+    } else {
+      insertRow(node, previous, sequence, stamp);
     }
+  }
+
+  /** Like {@link #putRow}, but it keeps the rows that have {@code sequence}. */
+  void addRow(int node, long sequence, Stamp stamp) {
+    insertRow(node, findFloorRow(node, sequence), sequence, stamp);
+  }
+
+  private void insertRow(int node, int previous, long sequence, Stamp stamp) {
+    int row = rowAllocator.allocate(ROW_BYTES);
+    heap.putLong(row, SEQUENCE, sequence);
+    setStamp(row, stamp);
+    rows.insertAfter(node, previous, row);
+    heap.putInt(node, ROW_COUNT, getRowCount(node) + 1);
+  }
+
+  private void setStamp(int row, Stamp stamp) {
     heap.putLong(row, TIMESTAMP, stamp.timestamp());
     heap.putLong(row, ORIGIN_ID, stamp.originId());
-    heap.putInt(row, INDEX, stamp.index() | (row == previous ? HAS_OTHER_COPY : 0));
+    heap.putInt(row, INDEX, stamp.index());
+  }
+
+  void removeRow(int node, int row) {
+    rows.remove(node, row);
+    heap.free(row);
+    heap.putInt(node, ROW_COUNT, getRowCount(node) - 1);
   }
 
   void removeRowsThrough(int node, long sequence) {
     for (int row; (row = getFirstRow(node)) != NULL && getSequence(row) <= sequence; ) {
-      rows.remove(node, row);
-      heap.free(row);
-      heap.putInt(node, ROW_COUNT, getRowCount(node) - 1);
+      removeRow(node, row);
     }
   }
 

@@ -10,6 +10,7 @@ import io.oxbow.replay.TentativeValue;
 import io.oxbow.replay.TentativeView;
 import io.oxbow.replication.wire.Frame;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,6 +116,11 @@ public final class PublishedView {
   /** Returns the prediction of a write that ran as, or after, a fallback, and otherwise null. */
   public @Nullable Prediction findFallbackPrediction(SessionKey session, long sequence) {
     return replica.findFallbackPrediction(session, sequence);
+  }
+
+  /** Returns the tail's copies of a write that has its verdict. */
+  public List<Write> listUncommittedCopies(SessionKey session, long sequence) {
+    return replica.listUncommittedCopies(session, sequence);
   }
 
   public Write readWrite(Stamp stamp) {

@@ -25,6 +25,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -293,8 +294,11 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     // As at the peers, a copy of a write that is in the view or looks decided is only logged.
     if (session.findStamp(write.getSequence()) != null) {
       session.markOtherCopy(write.getSequence());
-    } else if (write.getSequence() > session.getVerdictSequence()
-        && !session.isDecidedInRebase(write.getSequence())) {
+      addOtherCopy(write, lastStamp);
+    } else if (write.getSequence() <= session.getVerdictSequence()
+        || session.isDecidedInRebase(write.getSequence())) {
+      addOtherCopy(write, lastStamp);
+    } else {
       if (followsInsertion) {
         view.appendUnexecuted(lastStamp, accepted);
         session.markInserting();
@@ -358,6 +362,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   public void handleTick(long elapsedMillis) {
     mergePolicy.handleTick(elapsedMillis);
     rebaseMillis += elapsedMillis;
+    sessions.getOtherCopies().sweepCopies(tail::holdsWrite);
   }
 
   /** Appends about {@code writeBudget} received writes to the view. Returns whether it had any. */
@@ -396,6 +401,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
           appendWrite(write);
           session.putStamp(write.getSequence(), lastStamp);
         } else {
+          addOtherCopy(write, lastStamp);
           Stamp first = noteOtherCopy(session, write);
           if (first != null && needsFallback(tail.readWrite(first), write)) {
             appendWrite(createFallback(lastStamp, write));
@@ -460,6 +466,21 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
         runner.watchCsn(write.getRequiredCsn());
       }
     }
+  }
+
+  private void addOtherCopy(Write write, Stamp stamp) {
+    sessions.getOtherCopies().addCopy(write.getSessionKey(), write.getSequence(), stamp);
+  }
+
+  /** Returns the tail's copies of a write that has its verdict. */
+  List<Write> listUncommittedCopies(SessionKey session, long sequence) {
+    // The session still names a copy if only the commit group, or the running rebase, has decided.
+    return Stream.concat(
+            Stream.ofNullable(getSession(session).findStamp(sequence)),
+            sessions.getOtherCopies().listStamps(session, sequence).stream())
+        .filter(tail::holdsWrite)
+        .map(tail::readWrite)
+        .toList();
   }
 
   /** Notes a received {@code write}, and returns the session's uncommitted copy of it, if any. */
@@ -628,7 +649,11 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     Stamp otherCopy = session.findStamp(write.getSequence());
     boolean hasUncommittedCopy = noteOtherCopy(session, write) != null;
     if (write.getSequence() <= session.getNextVerdictSequence()) {
+      addOtherCopy(write, stamp);
       return;
+    }
+    if (otherCopy != null) {
+      addOtherCopy(write, otherCopy.compareTo(stamp) < 0 ? stamp : otherCopy);
     }
     boolean isWaiting = write.getRequiredCsn() > targetCsn;
     if (otherCopy != null && otherCopy.compareTo(stamp) < 0) {

@@ -182,7 +182,11 @@ public final class SessionState {
    * Notes the verdicts of the running rebase. A write whose verdict came from another copy is not
    * covered by {@code committed}, so its stamp is added to {@code supersededStamps}.
    */
-  void expectVerdicts(long sequence, VersionVector committed, List<Stamp> supersededStamps) {
+  void expectVerdicts(
+      long sequence,
+      VersionVector committed,
+      List<Stamp> supersededStamps,
+      OtherCopies otherCopies) {
     nextVerdictSequence = sequence;
     for (int row = pending.getFirstRow(node);
         isRowThrough(row, sequence);
@@ -190,6 +194,7 @@ public final class SessionState {
       Stamp stamp = pending.getStamp(row);
       if (!committed.covers(stamp)) {
         supersededStamps.add(stamp);
+        otherCopies.addCopy(key, pending.getSequence(row), stamp);
       }
     }
   }

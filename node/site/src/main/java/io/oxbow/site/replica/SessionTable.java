@@ -34,6 +34,7 @@ public final class SessionTable {
 
   private final int maxCachedCount;
   private final PendingWrites pending;
+  private final OtherCopies otherCopies;
 
   /** Oldest first. */
   private final SequencedMap<SessionKey, SessionState> cachedSessions = new LinkedHashMap<>();
@@ -47,6 +48,11 @@ public final class SessionTable {
     this.published = published;
     this.maxCachedCount = maxCachedCount;
     pending = new PendingWrites(pages);
+    otherCopies = new OtherCopies(pages);
+  }
+
+  OtherCopies getOtherCopies() {
+    return otherCopies;
   }
 
   /** Returns the session, which stays valid until the replica's next step. */
@@ -119,6 +125,7 @@ public final class SessionTable {
     cachedSessions.values().forEach(SessionState::saveState);
     epoch = archive.transferLong(epoch);
     pending.transferState(archive);
+    otherCopies.transferState(archive);
   }
 
   private void startScan(Target rebase) {
@@ -162,7 +169,8 @@ public final class SessionTable {
               : Math.max(
                   session.getVerdictSequence(),
                   verdictSequences.getOrDefault(session.getKey(), 0L));
-      session.expectVerdicts(sequence, target.prefix().getVector(), target.supersededStamps());
+      session.expectVerdicts(
+          sequence, target.prefix().getVector(), target.supersededStamps(), otherCopies);
     }
   }
 }

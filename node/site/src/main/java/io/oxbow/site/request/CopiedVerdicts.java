@@ -1,6 +1,8 @@
 package io.oxbow.site.request;
 
 import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.Verdict;
@@ -10,6 +12,8 @@ import io.oxbow.service.Responder;
 import io.oxbow.service.Responders;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
+import io.oxbow.site.replica.CommittedPrefix;
+import io.oxbow.site.replica.PublishedView;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,7 +23,8 @@ import java.util.Set;
 /**
  * Replaces the verdicts that this replica set holds for its own duplicate of a write, where the
  * client is entitled to another: the detail was withheld by the site's rights and not the token's,
- * or the duplicate was not the client's write. The commit group has the first verdict.
+ * or the duplicate was not the client's write. The commit group has the first verdict. Each verdict
+ * is then compared with the predictions of the write's other copies.
  */
 final class CopiedVerdicts {
   private CopiedVerdicts() {}
@@ -40,7 +45,7 @@ final class CopiedVerdicts {
             }
           }
           if (ids.isEmpty()) {
-            responder.respond(results, token);
+            responder.respond(addCopyChanges(support, context, type, results), token);
             return;
           }
           RemoteVerdicts remote = new RemoteVerdicts(support, context);
@@ -63,10 +68,47 @@ final class CopiedVerdicts {
                     }
                   }
                 }
-                responder.respond(replaced, token);
+                responder.respond(addCopyChanges(support, context, type, replaced), token);
               });
         },
         responder::refuse);
+  }
+
+  /** A copy is in the tail until the prefix has any change of its prediction. */
+  private static <T extends WriteResult> List<T> addCopyChanges(
+      RequestSupport support, RequestContext context, Class<T> type, List<T> results) {
+    if (results.stream()
+        .noneMatch(each -> each instanceof WriteStatus status && status.isUnchanged())) {
+      return results;
+    }
+    PublishedView published = support.published();
+    CommittedPrefix prefix = published.getTargetPrefix();
+    List<T> changed =
+        new ArrayList<>(
+            WriteStatus.addCopyPredictions(
+                results,
+                type,
+                prefix.getState(),
+                prefix.getSetRecords().getReplicaSet(),
+                /* showsResults= */ true));
+    changed.replaceAll(
+        result ->
+            result instanceof WriteStatus status && status.isUnchanged()
+                ? type.cast(addTailChanges(published, context, status))
+                : result);
+    return changed;
+  }
+
+  private static WriteStatus addTailChanges(
+      PublishedView published, RequestContext context, WriteStatus verdict) {
+    SessionKey session = SessionKey.of(context.caller().principal(), verdict.session());
+    WriteStatus changed = verdict;
+    for (Write copy : published.listUncommittedCopies(session, verdict.sequence())) {
+      if (copy.getContentHash() == verdict.contentHash()) {
+        changed = changed.compareWithCopy(copy);
+      }
+    }
+    return changed;
   }
 
   /** Returns whether {@code verdict} rejects another write for having the id of the client's. */

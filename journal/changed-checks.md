@@ -93,6 +93,8 @@ These tests were deleted with their mechanism:
 | `RecoveryEnvironmentTest` | Has no variant in which headquarters' write must wait for a late site | A late site holds nobody up |
 | `RestoreTest.writeLogContinues...` | Loses a write of headquarters, not of a site | A site's write is resubmitted |
 | `RestoreScenario` | Stricter again: if the admin waits for every node, a write whose verdict a site held may not be listed as late | It had excused the order of every listed write |
+| `Verdict.mayHideDetail` | Also accepts `dependency_rejected` that is withheld together with its prediction | That write did not run, so nothing records which partitions its prediction shows, and another replica set gets neither. Seed 100040 carried such a device to another site |
+| `SiteRecoveryTest` | Expects a lost range to reach to the restore's start, also after a second gap | [The report forgot a range](bug-gap-report-forgets-range.md) |
 | `WitnessRestoreTest` | Compares `exact_through_csn` with the fork point | The report has no unconditional `exact` |
 
 ## Release 0.6.0

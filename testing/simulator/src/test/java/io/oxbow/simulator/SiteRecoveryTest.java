@@ -71,7 +71,12 @@ final class SiteRecoveryTest extends RecoveryTestBase {
         .isEqualTo(rejection.detail());
     assertThat(listWrites()).isEmpty();
     assertThat(getStatus())
-        .containsEntry("lost_csns", List.of(List.of(missingCsn, rejection.csn())));
+        .containsEntry("lost_csns", List.of(List.of(missingCsn, (1L << 45) - 1)));
+
+    recoverGroup(600);
+
+    assertThat(getStatus())
+        .containsEntry("lost_csns", List.of(List.of(missingCsn, (2L << 45) - 1)));
   }
 
   @Test

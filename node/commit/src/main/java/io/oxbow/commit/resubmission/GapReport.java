@@ -7,7 +7,6 @@ import io.oxbow.commit.admission.SiteReports;
 import io.oxbow.commit.requests.CommitReads;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.GapRecords;
-import io.oxbow.engine.Histories;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RestoreRecord;
@@ -43,7 +42,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -185,19 +183,18 @@ public final class GapReport {
     return nodes.stream().filter(filter).map(NodeProgress::getNodeName).toList();
   }
 
-  /** Returns the first and last CSN of each range that some node has seen and the history lacks. */
+  /**
+   * Returns the first and last CSN that each gap may have lost. No node knows the last commit of
+   * headquarters, so a range reaches to the restore's start.
+   */
   private static List<List<Long>> listLostRanges(List<NodeProgress> nodes, Restores restores) {
-    Map<Long, Long> lastByFirst = new TreeMap<>();
-    for (NodeProgress node : nodes) {
-      long csn = node.getOfferedCsn();
-      RestoreRecord fork = restores.findFork(csn);
-      if (fork != null) {
-        long startCsn = Histories.getStartCsn(Histories.getGeneration(csn));
-        lastByFirst.merge(Math.max(fork.forkCsn() + 1, startCsn), csn, Math::max);
-      }
-    }
-    return lastByFirst.entrySet().stream()
-        .map(range -> List.of(range.getKey(), range.getValue()))
+    return restores.listRecords().stream()
+        .filter(
+            restore ->
+                !restore.isExact()
+                    || nodes.stream()
+                        .anyMatch(node -> restore.equals(restores.findFork(node.getOfferedCsn()))))
+        .map(restore -> List.of(restore.forkCsn() + 1, restore.getStartCsn() - 1))
         .toList();
   }
 

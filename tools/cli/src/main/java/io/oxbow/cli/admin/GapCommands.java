@@ -200,7 +200,7 @@ final class GapCommands {
     report.path("catalog_changes").forEach(change -> lines.add(describeChange(change)));
     for (JsonNode range : report.path("lost_csns")) {
       lines.add(
-          "CSNs %d to %d were lost. No site resubmits headquarters' own writes among them."
+          "Any commits from CSN %d to %d were lost. No site resubmits headquarters' own writes among them."
               .formatted(range.path(0).asLong(), range.path(1).asLong()));
     }
     lines.add(describeProgress(report) + ".");

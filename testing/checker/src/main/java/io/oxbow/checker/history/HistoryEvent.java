@@ -132,14 +132,15 @@ public sealed interface HistoryEvent {
 
     /**
      * Returns whether this verdict may rightly hide {@code fullDetail}: it is marked as unreadable,
-     * or is a rejection without details that was withheld together with its prediction.
+     * or is a rejection that shows no record and was withheld together with its prediction.
      */
     public boolean mayHideDetail(Map<String, Object> fullDetail) {
       boolean hidesOnlyPrediction =
           isWithheld()
               && change != null
               && change.predictedResult().containsKey("withheld")
-              && Map.of().equals(fullDetail.get("details"));
+              && (Map.of().equals(fullDetail.get("details"))
+                  || "dependency_rejected".equals(fullDetail.get("code")));
       return (detail.containsKey(UNREADABLE) || hidesOnlyPrediction)
           && (isCommitted || Objects.equals(detail.get("code"), fullDetail.get("code")));
     }

@@ -71,6 +71,11 @@ class BulkImportTest {
       runForJson("cluster stop --dir %s", cluster);
       String found = "admin create-group --from %s --topology %s --data %s --node hq-1";
       assertThat(runForError(found, backup, topology, cluster)).contains("is not empty");
+      assertThat(
+              runForError(
+                  "admin restore %s --accept-gap --topology %s --data %s --node hq-1",
+                  backup, topology, files.resolve("restored")))
+          .contains("not a backup of the fleet");
       NodeDirectory.deleteRecursively(cluster);
 
       runForJson(

@@ -11,6 +11,7 @@ import io.oxbow.commit.restore.RestoreReport;
 import io.oxbow.engine.Histories;
 import io.oxbow.fleet.GroupFounder;
 import io.oxbow.fleet.NodeDirectory;
+import io.oxbow.fleet.load.OfflineLoader;
 import io.oxbow.server.RestoreTasks;
 import io.oxbow.server.config.Topology;
 import io.oxbow.storage.Disk;
@@ -107,6 +108,11 @@ final class RestoreCommand implements Callable<Integer> {
 
   private void checkOptions() {
     checkDirectory(backupDirectory);
+    if (OfflineLoader.isLoadedBackup(backupDirectory)) {
+      throw new CommandException(
+          backupDirectory
+              + " is the output of `oxbow import --bulk`, not a backup of the fleet; restore one that the fleet has taken");
+    }
     checkDirectory(archiveDirectory);
     if (generation < 0 || generation > Histories.MAX_GENERATION) {
       throw new CommandException(

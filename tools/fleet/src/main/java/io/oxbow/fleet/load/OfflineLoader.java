@@ -40,6 +40,8 @@ public final class OfflineLoader implements AutoCloseable {
   private static final long STORE_MEMORY_BYTES = 256 << 20;
 
   private static final String CHECKPOINT_DIRECTORY = "checkpoint";
+  private static final String COPY_DIRECTORY = "copy";
+  private static final String MARKER_FILE = "bulk-load";
   private static final String BACKUP_DIRECTORY = "backup";
   private static final String INTERNAL_FILE_PREFIX = "internal-";
   private static final int INTERNAL_FILE_VERSION = 1;
@@ -76,7 +78,7 @@ public final class OfflineLoader implements AutoCloseable {
             .setCsn(storedCatalog.getCsn() + 1)
             .build();
     disk = LocalDisk.open(workDirectory);
-    store = openStore(disk);
+    store = openStore(disk, CommitState.STORE_NAME);
     progress = LoadProgress.decode(store.getMetadata());
     List<String> outdated =
         progress.partitions().keySet().stream()
@@ -86,12 +88,17 @@ public final class OfflineLoader implements AutoCloseable {
     if (!progress.catalogDigest().equals(catalogDigest)) {
       store.close();
       disk.delete(CommitState.STORE_NAME);
-      store = openStore(disk);
+      store = openStore(disk, CommitState.STORE_NAME);
       progress = new LoadProgress(catalogDigest, new TreeMap<>());
       store.apply(storedCatalog.listRecords(), position, progress.encode());
     } else if (!outdated.isEmpty() || store.getUnfinishedInstallation() != null) {
       deletePartitions(outdated);
     }
+  }
+
+  /** Returns whether a load has written {@code backupDirectory}, and no fleet. */
+  public static boolean isLoadedBackup(Path backupDirectory) {
+    return Files.exists(backupDirectory.resolve(MARKER_FILE));
   }
 
   /** Returns the number of records of {@code partition}, if its current input has been loaded. */
@@ -106,8 +113,9 @@ public final class OfflineLoader implements AutoCloseable {
   public void finishBackup() throws IOException {
     inputIds.keySet().forEach(this::applyInternalEffects);
     disk.delete(BACKUP_DIRECTORY);
-    var _ = store.getKeyValueStore().createCheckpoint(CHECKPOINT_DIRECTORY);
+    createCheckpointWithoutProgress();
     Backups.writeLinkedBackup(disk, CHECKPOINT_DIRECTORY, workDirectory.resolve(BACKUP_DIRECTORY));
+    Files.createFile(workDirectory.resolve(BACKUP_DIRECTORY).resolve(MARKER_FILE));
     Files.move(workDirectory.resolve(BACKUP_DIRECTORY), backupDirectory);
     isFinished = true;
   }
@@ -168,6 +176,15 @@ public final class OfflineLoader implements AutoCloseable {
         INTERNAL_FILE_PREFIX + partition, INTERNAL_FILE_VERSION, output.toByteArray());
   }
 
+  /** A member has metadata of another format. The store keeps its own, in case of a crash. */
+  private void createCheckpointWithoutProgress() {
+    var _ = store.getKeyValueStore().createCheckpoint(COPY_DIRECTORY);
+    try (CommittedStore copy = openStore(disk, COPY_DIRECTORY)) {
+      copy.apply(List.of(), position, new byte[0]);
+      var _ = copy.getKeyValueStore().createCheckpoint(CHECKPOINT_DIRECTORY);
+    }
+  }
+
   /** Their partitions count as incomplete, so a later run deletes them first. */
   private void applyInternalEffects(String partition) {
     ByteReader input =
@@ -201,10 +218,10 @@ public final class OfflineLoader implements AutoCloseable {
     installation.finish(position, 0);
   }
 
-  private static CommittedStore openStore(Disk disk) {
+  private static CommittedStore openStore(Disk disk, String name) {
     return new CommittedStore(
         disk.openStore(
-            CommitState.STORE_NAME,
+            name,
             StoreOptions.forCommitNode(
                 STORE_MEMORY_BYTES, Runtime.getRuntime().availableProcessors())));
   }

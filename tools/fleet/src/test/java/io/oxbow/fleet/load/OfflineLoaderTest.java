@@ -3,15 +3,20 @@ package io.oxbow.fleet.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oxbow.commit.Backups;
+import io.oxbow.commit.state.StoredPosition;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SplitRecords;
 import io.oxbow.engine.value.Values;
 import io.oxbow.freight.FreightPack;
+import io.oxbow.storage.LocalDisk;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class OfflineLoaderTest {
   private static final LoadCatalog CATALOG = new LoadCatalog();
@@ -68,6 +73,21 @@ final class OfflineLoaderTest {
               PartitionLoader.RejectedException.class,
               error -> assertThat(error.getKey()).isEqualTo("pallet/1"))
           .hasMessageContaining("exists");
+    }
+  }
+
+  /** The progress of loads with these names has an odd and an even number of varints. */
+  @ParameterizedTest
+  @ValueSource(strings = {"global", "leeds"})
+  void backupHasTheMetadataOfAMember(String partition) throws Exception {
+    try (OfflineLoader loader = openLoader(CATALOG, Map.of(partition, "1"))) {
+      assertThat(loadPallet(loader, partition).finishPartition()).isOne();
+      loader.finishBackup();
+    }
+
+    try (LocalDisk disk = LocalDisk.open(directory.resolve("member"))) {
+      var _ = Backups.installLinkedBackup(directory.resolve("backup"), disk);
+      assertThat(StoredPosition.read(disk).index()).isZero();
     }
   }
 

@@ -235,6 +235,9 @@ public final class CommitBenchmark {
       buildBacklogs(stormIndex);
       runStorm(stormIndex, timelineFile);
     }
+    if (plan.measuresTransfers()) {
+      new TransferBenchmark(group, report, liveLatencyMicros).measureTransfers();
+    }
     liveLoads.forEach(LiveLoad::stop);
     headquarters.stop();
     fleet.waitUntil(sites, site -> site.countTentativeEntries() == 0);

@@ -17,6 +17,7 @@ import java.time.Duration;
  * @param outage how long the live load runs between building the backlogs and draining them
  * @param isTruncated whether the outage then goes on until the sites are behind every member's log
  * @param readsLog whether reads of the write log are measured after the drain
+ * @param measuresTransfers whether a backup, a restore and a rebuild are measured after the drain
  */
 public record CommitPlan(
     Workload workload,
@@ -32,6 +33,7 @@ public record CommitPlan(
     Duration outage,
     boolean isTruncated,
     boolean readsLog,
+    boolean measuresTransfers,
     DrainPlan drain) {
   private static final int MAX_SKU_BYTES = 128;
 

@@ -113,6 +113,12 @@ final class CommitCommand extends ReportCommand {
   boolean readsLog;
 
   @Option(
+      names = "--transfers",
+      description =
+          "Afterwards times a backup, a plain copy, a restore and a rebuild, under the live load.")
+  boolean measuresTransfers;
+
+  @Option(
       names = "--log-consumers",
       paramLabel = "N",
       description =
@@ -187,6 +193,9 @@ final class CommitCommand extends ReportCommand {
       throw new CommandException(
           "--kill and --direct-reads need a local group; with --topology, kill the member yourself, and set pipeline.direct_reads at its machine");
     }
+    if (measuresTransfers && (runningGroup != null || !plan.shape().isWarehouse())) {
+      throw new CommandException("--transfers needs a local group and --workload warehouse");
+    }
     try {
       LocalSetup setup = localOptions.createSetup(createDefaultSettings(plan));
       return runningGroup == null
@@ -223,6 +232,7 @@ final class CommitCommand extends ReportCommand {
         outage,
         isTruncated,
         readsLog,
+        measuresTransfers,
         new DrainPlan(
             Duration.ofMillis((long) (spreadSeconds * 1000)),
             killedMember,

@@ -6,6 +6,7 @@ import io.oxbow.commit.requests.CommitReads;
 import io.oxbow.commit.revert.RevertCommands;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.TransferControl;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.Responder;
 import io.oxbow.service.SessionToken;
@@ -34,6 +35,7 @@ final class AdminCommands {
   private final CommitReads reads;
   private final ReplicatedLog log;
   private final RevertCommands reverts;
+  private final TransferControl transfers;
   private final Executor backupLoop;
   private boolean backupRunning;
 
@@ -43,7 +45,9 @@ final class AdminCommands {
       ExecutionPipeline pipeline,
       CommitReads reads,
       ReplicatedLog log,
-      RevertCommands reverts) {
+      RevertCommands reverts,
+      TransferControl transfers) {
+    this.transfers = transfers;
     this.reverts = reverts;
     this.environment = environment;
     this.disk = disk;
@@ -136,7 +140,11 @@ final class AdminCommands {
     try {
       long copiedBytes =
           Backups.writeBackup(
-              disk, CHECKPOINT_DIRECTORY, Path.of(directory), base == null ? null : Path.of(base));
+              disk,
+              CHECKPOINT_DIRECTORY,
+              Path.of(directory),
+              base == null ? null : Path.of(base),
+              transfers);
       return Map.of("csn", csn, "copied_bytes", copiedBytes);
     } catch (DamagedDataException e) {
       environment.getMainLoop().schedule(STOP_DELAY_MILLIS, () -> environment.stopNode(e));

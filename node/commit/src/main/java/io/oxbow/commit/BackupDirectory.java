@@ -2,6 +2,7 @@ package io.oxbow.commit;
 
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.TransferControl;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.LocalDisk;
@@ -80,12 +81,13 @@ public final class BackupDirectory {
   /**
    * Copies the checkpoint in {@code checkpointDirectory}, reads the copy back, and publishes it.
    */
-  static void addBackup(Disk source, String checkpointDirectory, StoredBackup backup)
+  static void addBackup(
+      Disk source, String checkpointDirectory, StoredBackup backup, TransferControl control)
       throws IOException {
     Path incomplete = getIncompletePath(backup.path());
     try {
-      var _ = Backups.writeBackup(source, checkpointDirectory, incomplete, null);
-      Backups.verifyFiles(incomplete);
+      var _ = Backups.writeBackup(source, checkpointDirectory, incomplete, null, control);
+      Backups.verifyFiles(incomplete, control);
       ByteWriter output = new ByteWriter(40);
       output.writeLong(backup.historyId());
       output.writeVarint(backup.csn());

@@ -11,6 +11,7 @@ import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Metrics;
+import io.oxbow.runtime.TransferControl;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.UnusableDirectoryException;
 import java.io.IOException;
@@ -49,6 +50,7 @@ final class BackupSchedule {
       CommitState state,
       ExecutionPipeline pipeline,
       ReplicatedLog log,
+      TransferControl transfers,
       BooleanSupplier isReadyLeader) {}
 
   private final Environment environment;
@@ -223,7 +225,8 @@ final class BackupSchedule {
 
   private void storeBackup(Path directory, StoredBackup backup) {
     try {
-      BackupDirectory.addBackup(components.disk(), CHECKPOINT_DIRECTORY, backup);
+      BackupDirectory.addBackup(
+          components.disk(), CHECKPOINT_DIRECTORY, backup, components.transfers());
       LOG.info("wrote and verified the backup {}", backup.path());
       List<StoredBackup> backups = listOwnBackups(directory);
       for (int index = 0; index < backups.size() - settings.retainedCount(); index++) {

@@ -8,21 +8,24 @@ import io.oxbow.engine.Histories;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
+import io.oxbow.runtime.TransferControl;
+import io.oxbow.storage.BulkCopy;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
-import io.oxbow.storage.DiskFile;
 import io.oxbow.storage.LocalDisk;
 import io.oxbow.storage.UnusableDirectoryException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.ToLongBiFunction;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +38,6 @@ public final class Backups {
   private static final String FILES_DIRECTORY = "files";
   private static final String RESTORE_DIRECTORY = "restore";
   private static final String INCOMPLETE_RESTORE_FILE = "incomplete-restore";
-  private static final int COPY_BUFFER_BYTES = 1 << 20;
 
   private Backups() {}
 
@@ -47,62 +49,71 @@ public final class Backups {
    *     become hard links, so either backup is complete without the other
    * @throws DamagedDataException if the checkpoint is damaged, which the manifest would conceal
    */
-  public static long writeBackup(Disk source, String directory, Path target, @Nullable Path base) {
-    return writeBackup(source, directory, target, base, Backups::copyFile);
+  public static long writeBackup(
+      Disk source, String directory, Path target, @Nullable Path base, TransferControl control) {
+    if (base == null) {
+      return writeFiles(
+          source, directory, target, control, (copy, _, from, to) -> copy.copyFile(from, to));
+    }
+    if (!Files.exists(base.resolve(MANIFEST_FILE))) {
+      throw new UnusableDirectoryException("base " + base + " holds no complete backup");
+    }
+    AtomicLong linkedBytes = new AtomicLong();
+    try (Disk baseDisk = LocalDisk.openReadOnly(base)) {
+      // Names prove nothing, because members number their files independently, and the base may
+      // have been damaged since it was written.
+      FileTransfer transfer =
+          (copy, backup, from, to) -> {
+            OptionalLong checksum = copy.compareFile(from, baseDisk, to);
+            if (checksum.isEmpty()) {
+              return copy.copyFile(from, to);
+            }
+            linkFile(base.resolve(to), target.resolve(to));
+            linkedBytes.addAndGet(BulkCopy.readSizeBytes(backup, to));
+            return checksum.getAsLong();
+          };
+      return writeFiles(source, directory, target, control, transfer) - linkedBytes.get();
+    }
   }
 
   /** Writes a backup that shares the checkpoint's table files, of a store that is then deleted. */
   public static void writeLinkedBackup(Disk source, String directory, Path target) {
-    var _ = writeBackup(source, directory, target, null, Backups::linkOrCopyFile);
+    var _ = writeFiles(source, directory, target, TransferControl.NONE, createLinker(source));
   }
 
-  private static long writeBackup(
-      Disk source, String directory, Path target, @Nullable Path base, FileTransfer transfer) {
-    if (base != null && !Files.exists(base.resolve(MANIFEST_FILE))) {
-      throw new UnusableDirectoryException("base " + base + " holds no complete backup");
-    }
+  /** Returns the size of the backup's files. */
+  private static long writeFiles(
+      Disk source, String directory, Path target, TransferControl control, FileTransfer transfer) {
     try (Disk backup = LocalDisk.open(target)) {
-      return writeFiles(source, directory, backup, target, base, transfer);
+      if (backup.exists(MANIFEST_FILE) || backup.exists(FILES_DIRECTORY)) {
+        throw new UnusableDirectoryException("the directory already holds a backup");
+      }
+      source.openCheckpoint(directory).close();
+      Files.createDirectory(target.resolve(FILES_DIRECTORY));
+      List<String> paths =
+          source.listFiles(directory).stream().map(name -> directory + "/" + name).toList();
+      BulkCopy copy = new BulkCopy("backup", source, paths, backup, control);
+      List<Long> checksums =
+          copy.processFiles(
+              path -> {
+                long checksum =
+                    transfer.transferFile(
+                        copy, backup, path, FILES_DIRECTORY + "/" + getName(path));
+                // The paced transfer has just brought the file into the page cache.
+                source.verifyCheckpointFile(path);
+                return checksum;
+              });
+      ByteWriter manifest = new ByteWriter(1024);
+      for (int index = 0; index < paths.size(); index++) {
+        manifest.writeString(getName(paths.get(index)));
+        manifest.writeVarint(checksums.get(index));
+      }
+      backup.syncDirectory(FILES_DIRECTORY);
+      backup.replaceSmallFile(MANIFEST_FILE, FORMAT_VERSION, manifest.toByteArray());
+      return paths.stream().mapToLong(path -> BulkCopy.readSizeBytes(source, path)).sum();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write the backup: " + e, e);
     }
-  }
-
-  private static long writeFiles(
-      Disk source,
-      String directory,
-      Disk backup,
-      Path target,
-      @Nullable Path base,
-      FileTransfer transfer)
-      throws IOException {
-    if (backup.exists(MANIFEST_FILE) || backup.exists(FILES_DIRECTORY)) {
-      throw new UnusableDirectoryException("the directory already holds a backup");
-    }
-    source.openCheckpoint(directory).close();
-    ByteWriter manifest = new ByteWriter(1024);
-    long copiedBytes = 0;
-    Files.createDirectory(target.resolve(FILES_DIRECTORY));
-    for (String name : source.listFiles(directory)) {
-      String sourcePath = directory + "/" + name;
-      String path = FILES_DIRECTORY + "/" + name;
-      source.verifyCheckpointFile(sourcePath);
-      manifest.writeString(name);
-      OptionalLong checksum =
-          base == null
-              ? OptionalLong.empty()
-              : compareFiles(source, sourcePath, base.resolve(path));
-      if (base != null && checksum.isPresent()) {
-        Files.createLink(target.resolve(path), base.resolve(path));
-        manifest.writeVarint(checksum.getAsLong());
-      } else {
-        manifest.writeVarint(transfer.transferFile(source, sourcePath, backup, path));
-        copiedBytes += Files.size(target.resolve(path));
-      }
-    }
-    backup.syncDirectory(FILES_DIRECTORY);
-    backup.replaceSmallFile(MANIFEST_FILE, FORMAT_VERSION, manifest.toByteArray());
-    return copiedBytes;
   }
 
   /**
@@ -127,7 +138,8 @@ public final class Backups {
    * position. No member starts on {@code disk} before {@link #markRestoreComplete}.
    */
   public static Position installBackup(Path backupDirectory, Disk disk) {
-    return installBackup(backupDirectory, disk, Backups::copyFile);
+    return installBackup(
+        backupDirectory, disk, _ -> (copy, _, from, to) -> copy.copyFile(from, to));
   }
 
   /**
@@ -135,10 +147,11 @@ public final class Backups {
    * system. Damage to one then reaches both, so this is only for a backup that can be built again.
    */
   public static Position installLinkedBackup(Path backupDirectory, Disk disk) {
-    return installBackup(backupDirectory, disk, Backups::linkOrCopyFile);
+    return installBackup(backupDirectory, disk, Backups::createLinker);
   }
 
-  private static Position installBackup(Path backupDirectory, Disk disk, FileTransfer transfer) {
+  private static Position installBackup(
+      Path backupDirectory, Disk disk, Function<Disk, FileTransfer> createTransfer) {
     if (disk.exists(INCOMPLETE_RESTORE_FILE)) {
       disk.listFiles("").stream()
           .filter(name -> !name.equals(INCOMPLETE_RESTORE_FILE))
@@ -148,7 +161,7 @@ public final class Backups {
     }
     markRestoreIncomplete(disk);
     try (Disk backup = LocalDisk.openReadOnly(backupDirectory)) {
-      installFiles(backup, disk, transfer);
+      installFiles(backup, disk, createTransfer.apply(backup));
     }
     return StoredPosition.read(disk).toPosition();
   }
@@ -186,9 +199,9 @@ public final class Backups {
   }
 
   /** Reads a new backup back, and throws {@link UnusableDirectoryException} if it is damaged. */
-  static void verifyFiles(Path backupDirectory) {
+  static void verifyFiles(Path backupDirectory, TransferControl control) {
     try (Disk backup = LocalDisk.openReadOnly(backupDirectory)) {
-      checkFiles(backup, (path, _) -> readFile(backup, path, (_, _, _) -> {}));
+      checkFiles("backup verification", backup, backup, control, BulkCopy::computeChecksum);
     } catch (DamagedDataException e) {
       throw new UnusableDirectoryException(backupDirectory + ": " + e.getMessage(), e);
     }
@@ -220,25 +233,53 @@ public final class Backups {
 
   private static void installFiles(Disk backup, Disk disk, FileTransfer transfer) {
     checkFiles(
+        "restore",
         backup,
-        (path, name) -> transfer.transferFile(backup, path, disk, RESTORE_DIRECTORY + "/" + name));
+        disk,
+        TransferControl.NONE,
+        (copy, path) ->
+            transfer.transferFile(copy, disk, path, RESTORE_DIRECTORY + "/" + getName(path)));
     disk.syncDirectory(RESTORE_DIRECTORY);
     disk.installCheckpoint(RESTORE_DIRECTORY, CommitState.STORE_NAME);
   }
 
-  /** {@code reader} gets each file's path and name, and returns its checksum. */
-  private static void checkFiles(Disk backup, ToLongBiFunction<String, String> reader) {
+  /** {@code reader} gets each file's path, and returns its checksum. */
+  private static void checkFiles(
+      String operation,
+      Disk backup,
+      Disk target,
+      TransferControl control,
+      ToLongBiFunction<BulkCopy, String> reader) {
     byte[] manifest = backup.readSmallFile(MANIFEST_FILE, FORMAT_VERSION);
     if (manifest == null) {
       throw new UnusableDirectoryException("the backup has no manifest, so it is incomplete");
     }
+    Map<String, Long> checksumsByPath = new LinkedHashMap<>();
     for (ByteReader input = new ByteReader(manifest); input.hasRemaining(); ) {
-      String name = input.readString();
-      String path = FILES_DIRECTORY + "/" + name;
-      if (!backup.exists(path) || reader.applyAsLong(path, name) != input.readVarint()) {
-        throw new DamagedDataException("backup file " + name + " does not match the manifest");
-      }
+      String path = FILES_DIRECTORY + "/" + input.readString();
+      checkFile(path, backup.exists(path));
+      checksumsByPath.put(path, input.readVarint());
     }
+    BulkCopy copy =
+        new BulkCopy(operation, backup, List.copyOf(checksumsByPath.keySet()), target, control);
+    var _ =
+        copy.processFiles(
+            path -> {
+              long checksum = reader.applyAsLong(copy, path);
+              checkFile(path, Objects.equals(checksumsByPath.get(path), checksum));
+              return checksum;
+            });
+  }
+
+  private static void checkFile(String path, boolean matchesManifest) {
+    if (!matchesManifest) {
+      throw new DamagedDataException(
+          "backup file " + getName(path) + " does not match the manifest");
+    }
+  }
+
+  private static String getName(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
   }
 
   private static PendingRestore createPendingRestore(
@@ -257,71 +298,24 @@ public final class Backups {
     return new PendingRestore(historyId, position.getCsn(), generation, members);
   }
 
-  /**
-   * Returns the checksum of both files if they are equal. Names prove nothing, because members
-   * number their files independently, and the base may have been damaged since it was written.
-   */
-  private static OptionalLong compareFiles(Disk disk, String path, Path other) throws IOException {
-    try (DiskFile file = disk.openFile(path)) {
-      long sizeBytes = file.getSizeBytes();
-      if (!Files.exists(other) || Files.size(other) != sizeBytes) {
-        return OptionalLong.empty();
-      }
-      try (CheckedInputStream input =
-          new CheckedInputStream(Files.newInputStream(other), new CRC32C())) {
-        for (long position = 0; position < sizeBytes; position += COPY_BUFFER_BYTES) {
-          int length = (int) Math.min(COPY_BUFFER_BYTES, sizeBytes - position);
-          if (!Arrays.equals(file.read(position, length), input.readNBytes(length))) {
-            return OptionalLong.empty();
-          }
-        }
-        return OptionalLong.of(input.getChecksum().getValue());
-      }
-    }
+  /** Links the table files of {@code source}, which never change, and copies the others. */
+  private static FileTransfer createLinker(Disk source) {
+    return (copy, target, from, to) ->
+        from.endsWith(".sst") && target.tryLinkFile(source, from, to)
+            ? copy.computeChecksum(from)
+            : copy.copyFile(from, to);
   }
 
-  /** Only table files never change. */
-  private static long linkOrCopyFile(Disk from, String fromPath, Disk to, String toPath) {
-    return fromPath.endsWith(".sst") && to.tryLinkFile(from, fromPath, toPath)
-        ? readFile(to, toPath, (_, _, _) -> {})
-        : copyFile(from, fromPath, to, toPath);
-  }
-
-  /** Copies and syncs a file, and returns its checksum. */
-  private static long copyFile(Disk from, String fromPath, Disk to, String toPath) {
-    try (DiskFile target = to.openFile(toPath)) {
-      long checksum =
-          readFile(
-              from,
-              fromPath,
-              (position, buffer, length) -> target.write(position, buffer, 0, length));
-      target.sync();
-      return checksum;
+  private static void linkFile(Path existing, Path link) {
+    try {
+      Files.createLink(link, existing);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write the backup: " + e, e);
     }
-  }
-
-  /** Passes a file to {@code consumer}, and returns its checksum. */
-  private static long readFile(Disk disk, String path, BufferConsumer consumer) {
-    CRC32C checksum = new CRC32C();
-    try (DiskFile file = disk.openFile(path)) {
-      long sizeBytes = file.getSizeBytes();
-      byte[] buffer = new byte[(int) Math.min(COPY_BUFFER_BYTES, sizeBytes)];
-      for (long position = 0; position < sizeBytes; position += buffer.length) {
-        int length = (int) Math.min(buffer.length, sizeBytes - position);
-        file.read(position, buffer, 0, length);
-        consumer.accept(position, buffer, length);
-        checksum.update(buffer, 0, length);
-      }
-    }
-    return checksum.getValue();
   }
 
   private interface FileTransfer {
     /** Returns the file's checksum. */
-    long transferFile(Disk from, String fromPath, Disk to, String toPath);
-  }
-
-  private interface BufferConsumer {
-    void accept(long position, byte[] buffer, int length);
+    long transferFile(BulkCopy copy, Disk target, String sourcePath, String targetPath);
   }
 }

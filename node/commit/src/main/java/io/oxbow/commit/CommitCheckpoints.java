@@ -7,8 +7,13 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.StoreMetadata;
 import io.oxbow.consensus.CheckpointStore;
 import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.runtime.Clock;
+import io.oxbow.runtime.Progress;
+import io.oxbow.runtime.TransferControl;
+import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.StoreOptions;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -21,10 +26,19 @@ final class CommitCheckpoints implements CheckpointStore {
   private final CommitState state;
   private final FeedLog feedLog;
   private final Supplier<ExecutionPipeline> pipeline;
+  private final TransferControl transfers;
+  private final Clock clock;
 
   /** Takes a supplier, because the pipeline is created after the log that calls this. */
   CommitCheckpoints(
-      Disk disk, CommitState state, FeedLog feedLog, Supplier<ExecutionPipeline> pipeline) {
+      Disk disk,
+      CommitState state,
+      FeedLog feedLog,
+      Supplier<ExecutionPipeline> pipeline,
+      TransferControl transfers,
+      Clock clock) {
+    this.transfers = transfers;
+    this.clock = clock;
     this.disk = disk;
     this.state = state;
     this.feedLog = feedLog;
@@ -56,9 +70,19 @@ final class CommitCheckpoints implements CheckpointStore {
   @Override
   public CompletableFuture<Long> installCheckpoint(String directory, long appliedIndex) {
     if (IncrementalCheckpoint.isIncremental(disk, directory)) {
+      long startCsn = state.getApplied().csn();
+      Progress progress =
+          new Progress(
+              "catch-up",
+              "CSNs",
+              readEndCsn(directory) - startCsn,
+              () -> state.getApplied().csn() - startCsn,
+              clock::getMonotonicNanos);
+      transfers.addProgress(progress);
       return pipeline
           .get()
           .importChanges(disk, directory)
+          .whenComplete((_, _) -> transfers.removeProgress(progress))
           .thenApply(_ -> state.getApplied().index());
     }
     return pipeline
@@ -69,6 +93,20 @@ final class CommitCheckpoints implements CheckpointStore {
               CommitRepair.checkInstalledIndex(state.getApplied().index(), appliedIndex);
               return appliedIndex;
             });
+  }
+
+  /** The importer reports a damaged descriptor. */
+  private long readEndCsn(String directory) {
+    try {
+      return Objects.requireNonNull(IncrementalCheckpoint.readDescriptor(disk, directory)).csn();
+    } catch (DamagedDataException _) {
+      return state.getApplied().csn();
+    }
+  }
+
+  @Override
+  public TransferControl getTransferControl() {
+    return transfers;
   }
 
   @Override

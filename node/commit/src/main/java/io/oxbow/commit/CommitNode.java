@@ -54,6 +54,7 @@ import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
+import io.oxbow.service.Responders;
 import io.oxbow.service.ScanRequest;
 import io.oxbow.service.SessionStatus;
 import io.oxbow.service.SessionToken;
@@ -97,6 +98,7 @@ public final class CommitNode implements NodeService {
   private final GapReport gapReport;
   private final SealMonitor seals;
   private final BackupSchedule backups;
+  private final MemberTransfers transfers;
 
   /** Opens a member of a fleet without witnesses. */
   public CommitNode(
@@ -131,6 +133,9 @@ public final class CommitNode implements NodeService {
     feedLog = new FeedLog(disk, settings.log(), recovered.csn());
     StateMachine stateMachine = new StateMachine(nodeName);
     DeferredLoop listenerLoop = new DeferredLoop(executorLoop);
+    DeferredLoop probeLoop = new DeferredLoop(environment.getMainLoop());
+    transfers =
+        new MemberTransfers(environment.getClock(), probeLoop, this::startProbe, this::hasQuorum);
     log =
         RaftGroup.open(
             environment,
@@ -141,7 +146,8 @@ public final class CommitNode implements NodeService {
             recovered.index(),
             listenerLoop,
             stateMachine,
-            new CommitCheckpoints(disk, state, feedLog, this::getPipeline),
+            new CommitCheckpoints(
+                disk, state, feedLog, this::getPipeline, transfers, environment.getClock()),
             new MemberProtection(witnessNames, state));
     readiness = new MemberReadiness(log, state);
     generations = new GenerationStarter(executorLoop, log, state, readiness);
@@ -205,14 +211,19 @@ public final class CommitNode implements NodeService {
             settings.requests(),
             settings.pipeline(),
             new RevertCommands.Components(disk, state, reads, forwarder, new RevertBases(state)));
-    adminCommands = new AdminCommands(environment, disk, pipeline, reads, log, reverts);
+    adminCommands = new AdminCommands(environment, disk, pipeline, reads, log, reverts, transfers);
     new VerdictExpiry(environment, settings.retention(), state, readers, admission).start();
     backups =
         new BackupSchedule(
             environment,
             settings.backup(),
             new BackupSchedule.Components(
-                disk, state, pipeline, log, () -> admission.isLeader() && readiness.isReady()));
+                disk,
+                state,
+                pipeline,
+                log,
+                transfers,
+                () -> admission.isLeader() && readiness.isReady()));
     new VerdictDigestWriter(
             environment.getMainLoop(),
             admission,
@@ -242,6 +253,7 @@ public final class CommitNode implements NodeService {
     registerGauges(environment.getMetrics());
     MemberProtection.registerGauges(environment.getMetrics(), log);
     listenerLoop.start();
+    probeLoop.start();
   }
 
   /** Makes {@code disk}, which must be empty, that of a founder of a new group. */
@@ -411,6 +423,7 @@ public final class CommitNode implements NodeService {
     details.put("log_retention_bytes", feedLog.getRetentionBytes());
     details.put("log_covered_hours", feedLog.getCoveredMillis() / 3.6e6);
     backups.describe(details);
+    details.put("operations", transfers.describeOperations());
     if (archiver != null) {
       details.put("archived_csn", archiver.getArchivedCsn());
     }
@@ -457,6 +470,14 @@ public final class CommitNode implements NodeService {
     var _ = log.close();
     feedLog.close();
     state.close();
+  }
+
+  private void startProbe(Runnable onEnd) {
+    reads.readLatestCsn(Responders.create((_, _) -> onEnd.run(), _ -> onEnd.run()));
+  }
+
+  private boolean hasQuorum() {
+    return log.getHealth() != MemberHealth.NO_QUORUM;
   }
 
   private ExecutionPipeline getPipeline() {

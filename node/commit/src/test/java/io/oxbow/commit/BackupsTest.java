@@ -3,6 +3,7 @@ package io.oxbow.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oxbow.runtime.TransferControl;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.DiskFile;
@@ -35,7 +36,13 @@ final class BackupsTest {
       }
 
       assertThatThrownBy(
-              () -> Backups.writeBackup(source, "checkpoint", directory.resolve("backup"), null))
+              () ->
+                  Backups.writeBackup(
+                      source,
+                      "checkpoint",
+                      directory.resolve("backup"),
+                      null,
+                      TransferControl.NONE))
           .isInstanceOf(DamagedDataException.class);
       assertThat(directory.resolve("backup/manifest")).doesNotExist();
     }
@@ -48,12 +55,12 @@ final class BackupsTest {
     try (Disk source = LocalDisk.open(directory.resolve("data"));
         KeyValueStore store = source.openStore("state", StoreOptions.forSiteNode())) {
       var _ = store.createCheckpoint("checkpoint");
-      var _ = Backups.writeBackup(source, "checkpoint", backup, null);
+      var _ = Backups.writeBackup(source, "checkpoint", backup, null, TransferControl.NONE);
     }
-    Backups.verifyFiles(backup);
+    Backups.verifyFiles(backup, TransferControl.NONE);
     Files.writeString(backup.resolve("files/CURRENT"), "MANIFEST-999999\n");
 
-    assertThatThrownBy(() -> Backups.verifyFiles(backup))
+    assertThatThrownBy(() -> Backups.verifyFiles(backup, TransferControl.NONE))
         .isInstanceOf(UnusableDirectoryException.class)
         .hasMessageContaining("CURRENT does not match the manifest");
   }

@@ -31,6 +31,9 @@ final class CheckpointFetch {
   /** Replaces {@code MAX_TICKS_DURING_TRANSFER} while commits wait for this member. */
   private static final int MAX_TICKS_BLOCKING_COMMITS = 3 * RETRY_TICKS;
 
+  /** What a download reaches while its sender yields to live writes. */
+  private static final long EXPECTED_BYTES_PER_SECOND = 200L << 20;
+
   /** How far requests may catch up with the rate limit, since timers fire late. */
   private static final long MAX_BURST_NANOS = 50_000_000;
 
@@ -163,7 +166,10 @@ final class CheckpointFetch {
   /** Returns how long a new download would take to get as far as this one. */
   private long getRepeatedDownloadTicks() {
     long bytes = files == null ? resumedBytes : files.getWrittenBytes();
-    long downloadMillis = bytes * 1000 / context.settings().checkpointBytesPerSecond();
+    long downloadMillis =
+        bytes
+            * 1000
+            / Math.min(EXPECTED_BYTES_PER_SECOND, context.settings().checkpointBytesPerSecond());
     return downloadMillis / context.getHeartbeatMillis();
   }
 

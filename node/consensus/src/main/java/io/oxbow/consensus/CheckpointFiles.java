@@ -3,9 +3,9 @@ package io.oxbow.consensus;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.oxbow.consensus.wire.ManifestFile;
+import io.oxbow.storage.BulkCopy;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
-import io.oxbow.storage.DiskFile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,14 +52,8 @@ final class CheckpointFiles {
         .allMatch(
             file ->
                 disk.exists(directory + "/" + file.getName())
-                    && readSizeBytes(disk, directory + "/" + file.getName())
+                    && BulkCopy.readSizeBytes(disk, directory + "/" + file.getName())
                         >= file.getSizeBytes());
-  }
-
-  static long readSizeBytes(Disk disk, String path) {
-    try (DiskFile file = disk.openFile(path)) {
-      return file.getSizeBytes();
-    }
   }
 
   static long sumSizeBytes(List<ManifestFile> files) {

@@ -1,8 +1,5 @@
 package io.oxbow.consensus;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import io.oxbow.consensus.wire.Chunk;
 import io.oxbow.consensus.wire.ChunkRange;
 import io.oxbow.consensus.wire.DamageReport;
 import io.oxbow.consensus.wire.LogBase;
@@ -12,9 +9,8 @@ import io.oxbow.consensus.wire.ManifestRequest;
 import io.oxbow.consensus.wire.OutgoingCheckpoint;
 import io.oxbow.consensus.wire.TransferMessage;
 import io.oxbow.runtime.Link;
-import io.oxbow.runtime.Metrics;
+import io.oxbow.storage.BulkCopy;
 import io.oxbow.storage.Disk;
-import io.oxbow.storage.DiskFile;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -60,7 +56,7 @@ final class CheckpointSource {
   private final Disk disk;
   private final CheckpointTransfers.Host host;
   private final BiConsumer<String, TransferMessage.Builder> sender;
-  private final Metrics.Counter sentBytes;
+  private final ChunkSender chunks;
   private final Map<String, Checkpoint> checkpointsByPeer = new TreeMap<>();
   private final Set<String> peersInCreation = new TreeSet<>();
   private volatile long truncationLimit = Long.MAX_VALUE;
@@ -69,16 +65,13 @@ final class CheckpointSource {
   CheckpointSource(
       MemberContext context,
       CheckpointTransfers.Host host,
-      BiConsumer<String, TransferMessage.Builder> sender) {
+      BiConsumer<String, TransferMessage.Builder> sender,
+      ChunkSender chunks) {
     this.context = context;
     this.disk = context.disk();
     this.host = host;
     this.sender = sender;
-    sentBytes =
-        context
-            .environment()
-            .getMetrics()
-            .getCounter("consensus_checkpoint_sent_bytes", "Checkpoint data sent to peers");
+    this.chunks = chunks;
   }
 
   /** Any thread may call this. */
@@ -178,18 +171,8 @@ final class CheckpointSource {
     WireFormat.checkRange("length", range.getLength(), Link.MAX_MESSAGE_BYTES / 2);
     WireFormat.checkRange(
         "offset", range.getOffset(), description.getSizeBytes() - range.getLength());
-    ByteString data;
-    try (DiskFile file =
-        disk.openFile(getDirectory(range.getCheckpointId()) + "/" + description.getName())) {
-      data = UnsafeByteOperations.unsafeWrap(file.read(range.getOffset(), range.getLength()));
-    }
-    Chunk.Builder chunk =
-        Chunk.newBuilder()
-            .setRange(range)
-            .setData(data)
-            .setCrc32C(CheckpointTransfers.computeChecksum(data));
-    sentBytes.add(data.size());
-    sender.accept(peer, TransferMessage.newBuilder().setChunk(chunk));
+    chunks.sendChunk(
+        peer, getDirectory(range.getCheckpointId()) + "/" + description.getName(), range);
   }
 
   /**
@@ -275,7 +258,7 @@ final class CheckpointSource {
               .setBase(base)
               .setAfterPosition(request.getAfterPosition());
       for (String name : disk.listFiles(directory)) {
-        long sizeBytes = CheckpointFiles.readSizeBytes(disk, directory + "/" + name);
+        long sizeBytes = BulkCopy.readSizeBytes(disk, directory + "/" + name);
         manifest.addFiles(ManifestFile.newBuilder().setName(name).setSizeBytes(sizeBytes));
       }
       CheckpointFiles.writeDescriptor(

@@ -1,5 +1,6 @@
 package io.oxbow.consensus;
 
+import io.oxbow.runtime.TransferControl;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -57,4 +58,9 @@ public interface CheckpointStore {
 
   /** Like {@link #getStateBytes}, for the space that {@link #discardState} would free. */
   long getDiscardableBytes();
+
+  /** Returns what paces outgoing checkpoints, and shows downloads. It arrives on any thread. */
+  default TransferControl getTransferControl() {
+    return TransferControl.NONE;
+  }
 }

@@ -39,6 +39,7 @@ final class CheckpointTransfers {
   private final MemberContext context;
   private final long historyId;
   private final GroupLinks links;
+  private final ChunkSender chunks;
   private final CheckpointSource source;
 
   // Owned by the checkpoint loop.
@@ -66,7 +67,8 @@ final class CheckpointTransfers {
     this.senders = new SenderSelector(peerReports);
     this.links =
         new GroupLinks(context, Channel.CATCH_UP, context.checkpointLoop(), this::handleMessage);
-    this.source = new CheckpointSource(context, host, this::sendMessage);
+    this.chunks = new ChunkSender(context, historyId, links::send);
+    this.source = new CheckpointSource(context, host, this::sendMessage, chunks);
   }
 
   static int computeChecksum(ByteString data) {
@@ -184,7 +186,7 @@ final class CheckpointTransfers {
               closed = true;
               stopFetch();
               links.close();
-              context.verificationLoop().execute(onClosed);
+              chunks.close(() -> context.verificationLoop().execute(onClosed));
             });
   }
 

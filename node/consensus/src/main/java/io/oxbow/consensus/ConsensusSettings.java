@@ -18,7 +18,7 @@ import io.oxbow.runtime.Setting;
  * @param maxPendingEntries entries that are appended and not committed; the same on all members
  * @param markerIntervalEntries entries between Raft's marker snapshots
  * @param checkpointChunkBytes the unit of checkpoint transfer
- * @param checkpointBytesPerSecond the rate at which a member downloads a checkpoint
+ * @param checkpointBytesPerSecond the highest rate at which a member downloads a checkpoint
  */
 public record ConsensusSettings(
     @Setting("consensus.leader_timeout_millis") int leaderTimeoutMillis,
@@ -46,7 +46,7 @@ public record ConsensusSettings(
           4_096,
           8_192,
           1 << 20,
-          200L << 20);
+          4L << 30);
 
   public ConsensusSettings {
     checkRange("consensus.leader_timeout_millis", leaderTimeoutMillis, 100, 600_000);

@@ -6,11 +6,14 @@ import io.oxbow.consensus.wire.DamageReport;
 import io.oxbow.consensus.wire.DownloadProgress;
 import io.oxbow.consensus.wire.Manifest;
 import io.oxbow.consensus.wire.ManifestFile;
+import io.oxbow.runtime.Progress;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.DiskFile;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +40,8 @@ final class IncomingCheckpoint {
   private final Manifest manifest;
   private final long sizeBytes;
   private final Consumer<@Nullable DamageReport> onEnd;
-  private long writtenBytes;
+  private volatile @Nullable Progress shownProgress;
+  private final AtomicLong writtenBytes = new AtomicLong();
   private long savedBytes;
   private volatile boolean closed;
 
@@ -69,7 +73,7 @@ final class IncomingCheckpoint {
   }
 
   long getWrittenBytes() {
-    return writtenBytes;
+    return writtenBytes.get();
   }
 
   /**
@@ -85,11 +89,19 @@ final class IncomingCheckpoint {
           long missingBytes = sizeBytes - start.getSavedBytes() - context.disk().getFreeBytes();
           runOnCheckpointLoop(
               () -> {
-                writtenBytes = start.getSavedBytes();
-                savedBytes = writtenBytes;
+                writtenBytes.set(start.getSavedBytes());
+                savedBytes = writtenBytes.get();
                 if (missingBytes > 0) {
                   onShortage.accept(missingBytes);
                 } else {
+                  shownProgress =
+                      new Progress(
+                          manifest.getAfterPosition() == 0 ? "rebuild" : "catch-up download",
+                          "bytes",
+                          sizeBytes,
+                          this::getWrittenBytes,
+                          context.environment().getClock()::getMonotonicNanos);
+                  context.checkpointStore().getTransferControl().addProgress(shownProgress);
                   onPrepared.accept(start);
                 }
               });
@@ -103,17 +115,19 @@ final class IncomingCheckpoint {
     try (DiskFile file = context.disk().openFile(getPath(fileIndex))) {
       file.write(range.getOffset(), chunk.getData().toByteArray());
     }
-    writtenBytes += range.getLength();
+    writtenBytes.addAndGet(range.getLength());
+    Objects.requireNonNull(shownProgress).logIfDue();
     long endOffset = range.getOffset() + range.getLength();
     if (endOffset == manifest.getFiles(fileIndex).getSizeBytes()) {
       runOnVerificationLoop(() -> finishFile(fileIndex));
     }
     // A saved position lies before the end of its file, so every earlier file has been verified.
-    if (writtenBytes - savedBytes >= Math.min(sizeBytes / MIN_SAVE_COUNT, MAX_UNSAVED_BYTES)) {
+    if (writtenBytes.get() - savedBytes
+        >= Math.min(sizeBytes / MIN_SAVE_COUNT, MAX_UNSAVED_BYTES)) {
       boolean isFileComplete = endOffset == manifest.getFiles(fileIndex).getSizeBytes();
       int nextFileIndex = isFileComplete ? fileIndex + 1 : fileIndex;
       if (nextFileIndex < manifest.getFilesCount()) {
-        savedBytes = writtenBytes;
+        savedBytes = writtenBytes.get();
         DownloadProgress progress =
             DownloadProgress.newBuilder()
                 .setPeer(peer)
@@ -131,6 +145,10 @@ final class IncomingCheckpoint {
   /** Ends the callbacks, and skips the work that has not started. */
   void close() {
     closed = true;
+    Progress progress = shownProgress;
+    if (progress != null) {
+      context.checkpointStore().getTransferControl().removeProgress(progress);
+    }
   }
 
   private DownloadProgress recoverProgress() {

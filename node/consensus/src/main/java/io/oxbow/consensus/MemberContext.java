@@ -6,6 +6,7 @@ import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -15,6 +16,7 @@ import java.util.function.Function;
  * @param raftLoop owns all state, except that of checkpoint transfers
  * @param syncLoop writes and syncs the log
  * @param checkpointLoop owns checkpoint transfers
+ * @param chunkReaders read and encode the chunks of outgoing checkpoints
  * @param verificationLoop syncs, verifies and deletes the files of the incoming checkpoint
  */
 record MemberContext(
@@ -27,6 +29,7 @@ record MemberContext(
     EventLoop syncLoop,
     EventLoop checkpointLoop,
     EventLoop verificationLoop,
+    Executor chunkReaders,
     EventLoop listenerLoop,
     LogListener listener,
     CheckpointStore checkpointStore,

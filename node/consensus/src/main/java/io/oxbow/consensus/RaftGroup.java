@@ -101,6 +101,7 @@ public final class RaftGroup {
             environment.createLoop("raft-sync"),
             environment.createLoop("checkpoint"),
             environment.createLoop("checkpoint-verify"),
+            environment.createWorkerPool("checkpoint-read", ChunkSender.READER_COUNT),
             listenerLoop,
             listener,
             checkpointStore,

@@ -23,6 +23,7 @@ import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.Metrics;
+import io.oxbow.runtime.TransferControl;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.ForkCheck;
 import io.oxbow.service.LogPage;
@@ -357,7 +358,7 @@ final class ExactRestoreTest {
       state.createCheckpoint("checkpoint");
     }
     Path wrong = directory.resolve("wrong");
-    var _ = Backups.writeBackup(disk, "checkpoint", wrong, null);
+    var _ = Backups.writeBackup(disk, "checkpoint", wrong, null, TransferControl.NONE);
 
     assertThatThrownBy(() -> steps.runDrill(wrong)).hasMessageContaining("other verdicts");
   }

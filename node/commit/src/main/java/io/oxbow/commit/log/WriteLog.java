@@ -70,7 +70,11 @@ public final class WriteLog implements AutoCloseable {
     IndexedLog.importSegments(disk, storeDirectory + EXPORT_PREFIX, directory);
     log =
         new IndexedLog(
-            disk, directory, settings.retentionBytes(), settings.retentionMillis(), range.endCsn());
+            disk,
+            directory,
+            settings.deriveRetentionBytes(disk.getCapacityBytes()),
+            settings.retentionMillis(),
+            range.endCsn());
     this.range = range;
     Batch first = log.findBatchAfter(range.startCsn());
     Batch last = log.findLastBatch();

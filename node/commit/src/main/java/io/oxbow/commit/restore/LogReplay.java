@@ -13,6 +13,7 @@ import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.Restores;
 import io.oxbow.engine.StartRecord;
 import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.Progress;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.UnusableDirectoryException;
 import io.oxbow.witness.Branch;
@@ -27,8 +28,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Advances an installed backup along the witnesses' log, through the start records of earlier
@@ -36,9 +35,6 @@ import org.slf4j.LoggerFactory;
  * which it blocks on the disk.
  */
 final class LogReplay {
-  private static final Logger LOG = LoggerFactory.getLogger(LogReplay.class);
-  private static final long PROGRESS_INTERVAL_MILLIS = 10_000;
-
   /** A state of the log that an archive can name, since it is known by CSN as well as by index. */
   private record Anchor(long index, long csn) {}
 
@@ -49,7 +45,7 @@ final class LogReplay {
   private final @Nullable ArchiveReplay archive;
   private PipelineReplay.Totals totals = PipelineReplay.Totals.ZERO;
   private long replayMillis;
-  private long progressMillis;
+  private long replayedIndex;
   private long lastEntryMillis;
 
   LogReplay(
@@ -63,7 +59,6 @@ final class LogReplay {
     this.settings = settings;
     this.client = client;
     this.archive = archive;
-    progressMillis = environment.getClock().getMonotonicMillis();
   }
 
   /** Returns what has been replayed from the witnesses so far. */
@@ -186,6 +181,14 @@ final class LogReplay {
     }
     long startMillis = environment.getClock().getMonotonicMillis();
     WitnessReader reader = client.openReader(survey, afterIndex, throughIndex);
+    replayedIndex = afterIndex;
+    Progress progress =
+        new Progress(
+            "replay",
+            "log entries",
+            survey.getLastIndex() - afterIndex,
+            () -> replayedIndex - afterIndex,
+            environment.getClock()::getMonotonicNanos);
     return PipelineReplay.replayEntries(
             environment,
             disk,
@@ -193,7 +196,7 @@ final class LogReplay {
             settings.log(),
             settings.writeLog(),
             settings.retention(),
-            () -> reader.readNext().thenApply(entries -> convertBatch(entries, survey)))
+            () -> reader.readNext().thenApply(entries -> convertBatch(entries, progress)))
         .thenAccept(
             added -> {
               totals = totals.add(added);
@@ -201,12 +204,9 @@ final class LogReplay {
             });
   }
 
-  private List<CommittedEntry> convertBatch(List<WitnessEntry> entries, WitnessSurvey survey) {
-    long nowMillis = environment.getClock().getMonotonicMillis();
-    if (!entries.isEmpty() && nowMillis - progressMillis >= PROGRESS_INTERVAL_MILLIS) {
-      progressMillis = nowMillis;
-      LOG.info("replaying entry {} of {}", entries.getFirst().index(), survey.getLastIndex());
-    }
+  private List<CommittedEntry> convertBatch(List<WitnessEntry> entries, Progress progress) {
+    progress.logIfDue();
+    replayedIndex += entries.size();
     entries.reversed().stream()
         .filter(entry -> entry.command().length > 0)
         .findFirst()

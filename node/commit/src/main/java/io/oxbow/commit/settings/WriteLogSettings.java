@@ -3,12 +3,14 @@ package io.oxbow.commit.settings;
 import static io.oxbow.runtime.SettingRanges.checkRange;
 
 import io.oxbow.runtime.Setting;
+import io.oxbow.storage.Disk;
 
 /**
  * The write log. Its retention does not affect that of verdicts, which move to the store before
  * their part of the log is truncated.
  *
- * @param retentionBytes the oldest writes are truncated while the log is larger than this
+ * @param retentionBytes the oldest writes are truncated while the log is larger than this, which
+ *     may be {@link Disk#SIZE_FROM_CAPACITY}
  * @param retentionMillis writes are truncated once they are older than this
  * @param minRunBytes a verdict run of this size is stored as a reference to the log. A smaller run
  *     would save little beside its key, and would make each read of it decode a record of the log
@@ -23,7 +25,9 @@ public record WriteLogSettings(
     @Setting("write_log.min_run_bytes") int minRunBytes,
     @Setting("write_log.archive_directory") String archiveDirectory) {
   public static final WriteLogSettings DEFAULTS =
-      new WriteLogSettings(64L << 30, 14 * 86_400_000L, 512);
+      new WriteLogSettings(Disk.SIZE_FROM_CAPACITY, 14 * 86_400_000L, 512);
+
+  private static final long MIN_DERIVED_BYTES = 64L << 30;
 
   /** Settings without an archive. */
   public WriteLogSettings(long retentionBytes, long retentionMillis, int minRunBytes) {
@@ -31,8 +35,16 @@ public record WriteLogSettings(
   }
 
   public WriteLogSettings {
-    checkRange("write_log.retention_bytes", retentionBytes, 0, Long.MAX_VALUE);
+    checkRange(
+        "write_log.retention_bytes", retentionBytes, Disk.SIZE_FROM_CAPACITY, Long.MAX_VALUE);
     checkRange("write_log.retention_millis", retentionMillis, 0, Long.MAX_VALUE);
     checkRange("write_log.min_run_bytes", minRunBytes, 0, Integer.MAX_VALUE);
+  }
+
+  /** An eighth of the disk for 2 TB of records holds a day at peak, for a member that is away. */
+  public long deriveRetentionBytes(long capacityBytes) {
+    return retentionBytes == Disk.SIZE_FROM_CAPACITY
+        ? Math.max(MIN_DERIVED_BYTES, capacityBytes / 8)
+        : retentionBytes;
   }
 }

@@ -6,6 +6,7 @@ import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.client.ClientOptions;
 import io.oxbow.client.OxbowClient;
+import io.oxbow.client.OxbowException;
 import io.oxbow.commit.Backups;
 import io.oxbow.fleet.GroupFounder;
 import io.oxbow.fleet.NodeDirectory;
@@ -17,6 +18,9 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,6 +33,8 @@ import picocli.CommandLine.Parameters;
 final class GroupCommands {
   /** A backup or a new member's catch-up copies the whole store. */
   private static final Duration COPY_TIMEOUT = Duration.ofHours(24);
+
+  private static final long PROGRESS_SECONDS = 10;
 
   private GroupCommands() {}
 
@@ -204,9 +210,28 @@ final class GroupCommands {
     OxbowClient client = new OxbowClient(options);
     // The short timeout reports a node that is silent; the command itself may take hours.
     client.getStatus();
-    JsonNode result = client.runAdminCommand(command, arguments, COPY_TIMEOUT);
+    JsonNode result;
+    try (ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          poller.scheduleWithFixedDelay(
+              () -> printOperations(client, output),
+              PROGRESS_SECONDS,
+              PROGRESS_SECONDS,
+              TimeUnit.SECONDS);
+      result = client.runAdminCommand(command, arguments, COPY_TIMEOUT);
+    }
     String outcome =
         result.path("changed").asBoolean(true) ? " is done" : " has nothing left to do";
     output.printResult(command + outcome + (result.isEmpty() ? "." : ": " + result), result);
+  }
+
+  private static void printOperations(OxbowClient client, Output output) {
+    try {
+      for (JsonNode operation : client.getStatus().details().path("operations")) {
+        output.printProgress(operation.path("summary").asText());
+      }
+    } catch (OxbowException e) {
+      output.printProgress("The progress is unknown: " + e.getMessage());
+    }
   }
 }

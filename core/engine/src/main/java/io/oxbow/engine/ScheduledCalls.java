@@ -43,6 +43,9 @@ public final class ScheduledCalls {
   /** The field of a call's record for {@link #listGrantedPartitions}; absent if there are none. */
   private static final String GRANTED_PARTITIONS = "granted_partitions";
 
+  /** The field of a call's record that {@link #markLoaded} adds. */
+  private static final String LOADED_PARTITION = "loaded_partition";
+
   private static final HexFormat HEX = HexFormat.of();
 
   /** When a call is due: once {@code queue} has reached {@code threshold}. */
@@ -78,6 +81,33 @@ public final class ScheduledCalls {
   /** Returns the site of the write that scheduled the call with this {@code record}. */
   public static String getSite(byte[] record) {
     return Encoding.readString(Objects.requireNonNull(MapValues.splitMap(record).get("site")), 0);
+  }
+
+  /**
+   * Returns the record of a call that a bulk load of {@code partition} has scheduled. A load
+   * precedes the topology, so the call waits for that, and runs as the partition's owner if it has
+   * one.
+   */
+  public static byte[] markLoaded(byte[] record, String partition) {
+    Map<String, byte[]> fields = MapValues.splitMap(record);
+    fields.put(LOADED_PARTITION, Values.fromJava(partition));
+    return MapValues.joinMap(fields);
+  }
+
+  /** Returns whether the call with this {@code record} must not run yet, although it is due. */
+  public static boolean awaitsTopology(Catalog catalog, byte[] record) {
+    return catalog.getTopologyRevision() == 0
+        && catalog.getSites().isEmpty()
+        && MapValues.splitMap(record).containsKey(LOADED_PARTITION);
+  }
+
+  private static String findRunningSite(Catalog catalog, ValueNode call) {
+    ValueNode partition = call.getField(LOADED_PARTITION);
+    String owner =
+        partition.isPresent() ? catalog.getOwners().findOwner(partition.getString()) : null;
+    return owner == null
+        ? call.getField("site").getString()
+        : catalog.getReplicaSetMembers(owner).getFirst().name();
   }
 
   /** Returns the request that runs the call under {@code key}, unless it has already run. */
@@ -240,7 +270,7 @@ public final class ScheduledCalls {
         return null;
       }
       ValueNode call = ValueNode.decode("call", record);
-      String site = call.getField("site").getString();
+      String site = findRunningSite(catalog, call);
       Caller caller =
           new Caller(
               call.getField("principal").getString(),

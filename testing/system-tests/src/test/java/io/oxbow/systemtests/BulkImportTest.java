@@ -55,6 +55,12 @@ class BulkImportTest {
           .contains("stock.csv line 1502: ");
       assertThat(backup).doesNotExist();
       Files.writeString(stock, stockRows);
+      Files.write(
+          site.resolve("expired.jsonl"),
+          List.of(
+              formatRow(
+                  "reservation/cart",
+                  "\"sku\":\"CART\",\"quantity\":5,\"holder_site\":\"site-001\",\"expires_at\":\"2020-01-01T00:00:00Z\"")));
 
       JsonNode summary = runForJson(LOAD, files.resolve("input"), topology);
 
@@ -85,7 +91,12 @@ class BulkImportTest {
           TestClusters.QUICK_START_OPTION,
           backup);
 
-      assertThat(readSiteState(cluster)).isEqualTo(imported);
+      Commands.waitUntil(
+          "the reservation that was due before the topology has expired in the owned partition",
+          () -> readSiteState(cluster).stream().anyMatch(BulkImportTest::isExpiredStock));
+      assertThat(readSiteState(cluster))
+          .filteredOn(record -> !isExpiredStock(record))
+          .isEqualTo(imported);
       runForJson("fault wipe hq-2 --dir %s", cluster);
       JsonNode claim =
           runForJson(
@@ -122,6 +133,11 @@ class BulkImportTest {
             "reservation/r",
             "\"sku\":\"S1\",\"quantity\":2,\"holder_site\":\"site-001\",\"expires_at\":\"2099-01-01T00:00:00Z\""));
     return rows;
+  }
+
+  private static boolean isExpiredStock(JsonNode record) {
+    return record.path("key").asText().equals("stock/CART")
+        && record.path("available").asInt() == 5;
   }
 
   private static String formatRow(String key, String fields) {

@@ -186,7 +186,8 @@ public final class CallScheduler {
             boundsByQueue.put(deadline.queue(), followsBound ? position : bound);
             continue;
           }
-          if (!isDue.test(deadline)) {
+          if (!isDue.test(deadline)
+              || ScheduledCalls.awaitsTopology(components.state().getApplied().catalog(), call)) {
             position = deadline.createQueueEndKey();
             break;
           }

@@ -4,6 +4,7 @@ import io.oxbow.commit.Backups;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.ScheduledCalls;
 import io.oxbow.fleet.ClusterException;
 import io.oxbow.fleet.GroupFounder;
 import io.oxbow.fleet.NodeDirectory;
@@ -169,7 +170,11 @@ public final class OfflineLoader implements AutoCloseable {
     for (Effect effect : effects) {
       if (!effect.isDeletion()) {
         output.writeBytes(effect.key().getEncoded());
-        output.writeBytes(effect.getLiveValue());
+        boolean isCall = effect.key().getPartition().equals(ScheduledCalls.PARTITION);
+        output.writeBytes(
+            isCall
+                ? ScheduledCalls.markLoaded(effect.getLiveValue(), partition)
+                : effect.getLiveValue());
       }
     }
     disk.replaceSmallFile(

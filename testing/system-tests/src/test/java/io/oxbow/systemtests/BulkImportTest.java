@@ -7,10 +7,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.oxbow.fleet.NodeDirectory;
+import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.KeyRange;
+import io.oxbow.replication.state.StateCursor;
+import io.oxbow.replication.state.StateView;
+import io.oxbow.storage.LocalDisk;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +38,8 @@ class BulkImportTest {
       "cluster start --dir %s --jvm-option hq=%s --jvm-option sites=%s --sites 1 --owners --base-port 0";
   private static final String INTERVAL =
       "\"start\":\"2027-03-01T08:00:00Z\",\"end\":\"2027-03-01T09:00:00Z\"";
+
+  private static final int KILLED_PARTITION_COUNT = 120;
 
   @TempDir private Path files;
 
@@ -51,7 +63,12 @@ class BulkImportTest {
       Path mistyped = Files.copy(records, files.resolve("input/site-01.jsonl"));
       assertThat(runForError(LOAD, files.resolve("input"), topology)).contains("partition site-01");
       Files.delete(mistyped);
-      assertThat(runForError(LOAD, files.resolve("input"), topology))
+      Commands.Result refused = Commands.runCommand(LOAD, files.resolve("input"), topology);
+      assertThat(refused.exitCode()).isOne();
+      assertThat(refused.errors().lines().filter(line -> !line.startsWith("Loaded ")))
+          .singleElement()
+          .asString()
+          .startsWith("oxbow: ")
           .contains("stock.csv line 1502: ");
       assertThat(backup).doesNotExist();
       Files.writeString(stock, stockRows);
@@ -113,6 +130,54 @@ class BulkImportTest {
     } finally {
       Commands.runCommand("cluster stop --dir %s", cluster);
     }
+  }
+
+  @Test
+  void killedLoadResumesAndGivesTheRowsOfAnUninterruptedOne() throws Exception {
+    Path input = Files.createDirectory(files.resolve("input"));
+    for (int index = 0; index < KILLED_PARTITION_COUNT; index++) {
+      Files.write(input.resolve("p" + index + ".jsonl"), createRecords().subList(1, 1_201));
+    }
+    String load = "import --bulk %s --output %s --allow-unknown-partition --freight-indexes";
+    Path partial = files.resolve("resumed.partial");
+    ProcessBuilder builder = Commands.createProcess(files, load, input, files.resolve("resumed"));
+    builder.command().add(1, "-XX:ActiveProcessorCount=2");
+    Process process = builder.redirectOutput(files.resolve("killed.log").toFile()).start();
+    try {
+      // Each of the two workers creates such a file just before it stores its partition.
+      Commands.waitUntil(
+          "a partition is stored",
+          () ->
+              partial.toFile().isDirectory()
+                  && partial.toFile().list((_, name) -> name.matches("internal-p\\d+")).length > 2);
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+
+    JsonNode summary = runForJson(load, input, files.resolve("resumed"));
+    runForJson(load, input, files.resolve("uninterrupted"));
+
+    assertThat(summary.path("record_count").asInt()).isEqualTo(KILLED_PARTITION_COUNT * 1_200);
+    assertThat(summary.path("earlier_count").asInt())
+        .isBetween(1_200, (KILLED_PARTITION_COUNT - 1) * 1_200);
+    assertThat(readRows("resumed"))
+        .hasSizeGreaterThan(KILLED_PARTITION_COUNT * 3_000)
+        .isEqualTo(readRows("uninterrupted"));
+  }
+
+  /** Returns each stored key with the hash of its value. */
+  private Map<String, Integer> readRows(String backupName) {
+    Map<String, Integer> rows = new HashMap<>();
+    try (LocalDisk disk = LocalDisk.openReadOnly(files.resolve(backupName));
+        CommittedStore store = new CommittedStore(disk.openCheckpoint("files"));
+        StateView view = store.openView();
+        StateCursor cursor =
+            view.openCursor(KeyRange.ALL_RECORDS, StateCursor.Direction.ASCENDING)) {
+      for (Effect row = cursor.readNext(); row != null; row = cursor.readNext()) {
+        rows.put(HexFormat.of().formatHex(row.key().getEncoded()), Arrays.hashCode(row.value()));
+      }
+    }
+    return rows;
   }
 
   /** The booking precedes its day, and is in another chunk. */

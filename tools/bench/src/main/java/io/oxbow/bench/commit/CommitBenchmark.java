@@ -5,6 +5,7 @@ import io.oxbow.bench.load.LoadException;
 import io.oxbow.bench.load.ParallelTasks;
 import io.oxbow.bench.load.ProgressLog;
 import io.oxbow.bench.report.BenchmarkReport;
+import io.oxbow.bench.report.Figure;
 import io.oxbow.bench.scenario.DirectoryTrees;
 import io.oxbow.bench.scenario.LocalSetup;
 import io.oxbow.bench.workload.HeadquartersWorkload;
@@ -329,8 +330,9 @@ public final class CommitBenchmark {
     long earlierCount = countColdKeys();
     ParallelTasks.runOnProcessors(backlogSites, site -> buildBacklog(site, stormIndex));
     if (plan.shape().isWarehouse()) {
-      report.putField(
-          "cold_keys_per_write", (countColdKeys() - earlierCount) / countStormWrites(stormIndex));
+      report.putFigure(
+          Figure.COLD_KEYS_PER_WRITE,
+          (countColdKeys() - earlierCount) / countStormWrites(stormIndex));
     }
   }
 

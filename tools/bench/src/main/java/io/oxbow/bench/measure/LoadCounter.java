@@ -22,6 +22,8 @@ public enum LoadCounter {
   BLOCKED_WRITES,
   /** Writes that cut sites acknowledged between the cut and their reconnection. */
   BACKLOG_WRITES,
+  /** The distinct pallets and SKUs of their own partitions that those sites' backlogs name. */
+  COLD_KEYS,
   /** Writes that cut sites acknowledged from the cut to the end of the measurement. */
   UPLOADED_WRITES,
   /** Bytes that cut sites sent from the cut to the end of the measurement. */

@@ -78,6 +78,11 @@ public final class LoadFigures {
     report.putField("best_heal_seconds", WallClock.toSeconds(healMicros.getMin()));
     report.putField("storm_seconds", stormSeconds);
     report.putFigure(Figure.VERDICTS_PER_SECOND, backlogCount / stormSeconds + liveRate);
+    if (measurements.getCount(LoadCounter.COLD_KEYS) > 0) {
+      report.putFigure(
+          Figure.COLD_KEYS_PER_WRITE,
+          measurements.getCount(LoadCounter.COLD_KEYS) / (double) backlogCount);
+    }
     if (measurements.getCount(LoadCounter.UPLOADED_BYTES) > 0) {
       double writeCount = (double) measurements.getCount(LoadCounter.UPLOADED_WRITES);
       report.putFigure(

@@ -12,7 +12,12 @@ import io.oxbow.bench.measure.Measurements.Recovery;
 import io.oxbow.bench.measure.WallClock;
 import io.oxbow.bench.workload.SiteWorkload;
 import io.oxbow.bench.workload.WorkloadShape;
+import io.oxbow.bench.workload.WorkloadWrite;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**
@@ -94,11 +99,29 @@ public final class StormSteps {
     List<SiteClient> clients = getCutClients();
     clients.forEach(SiteClient::stopForeground);
     awaitAcknowledgements(clients);
+    LongAdder coldKeyCount = new LongAdder();
     for (SiteClient client : clients) {
+      Set<Object> namedIds = new HashSet<>();
       client.startBulkLoad(
-          SiteWorkload::nextWrite, storm.backlog(), SiteClient.MAX_BATCH_WRITES, deadlineMicros);
+          workload -> {
+            WorkloadWrite write = workload.nextWrite();
+            Map<String, Object> arguments = write.operation().arguments();
+            Object id = arguments.getOrDefault("pallet_id", arguments.get("sku"));
+            if (load.shape().isWarehouse()
+                && id != null
+                && client.getSiteName().equals(arguments.get("partition"))
+                && namedIds.add(id)) {
+              coldKeyCount.increment();
+            }
+            return write;
+          },
+          storm.backlog(),
+          SiteClient.MAX_BATCH_WRITES,
+          deadlineMicros);
     }
     awaitAcknowledgements(clients);
+    driver.updateMeasurements(
+        measurements -> measurements.addCount(LoadCounter.COLD_KEYS, coldKeyCount.sum()));
   }
 
   public void resumeForeground() {

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads a directory of files into the backup from which a new fleet starts. */
 final class BulkImport {
-  private static final int PROGRESS_RECORD_COUNT = 4096;
+  private static final int PROGRESS_RECORD_COUNT = 1024;
 
   private record Summary(
       String backup, int partitionCount, long recordCount, long earlierCount, double seconds) {}
@@ -47,6 +47,7 @@ final class BulkImport {
   private final LongAdder loadedBytes = new LongAdder();
   private final Map<String, String> errorsByPartition = new ConcurrentSkipListMap<>();
   private long totalBytes;
+  private double preparationSeconds;
 
   /** {@code sourceFactory} gets a partition and one of its files. */
   BulkImport(Output output, BiFunction<String, Path, RecordSource> sourceFactory) {
@@ -113,6 +114,7 @@ final class BulkImport {
     }
     remaining.sort(Comparator.comparingLong(Partition::sizeBytes).reversed());
     totalBytes = remaining.stream().mapToLong(Partition::sizeBytes).sum();
+    preparationSeconds = meter.getElapsedSeconds();
     long bufferBytes = PartitionLoader.computeBufferBytes(remaining.size());
     Map<String, RuntimeException> failures = new ConcurrentSkipListMap<>();
     // No worker may outlive the store, so none throws.
@@ -152,7 +154,6 @@ final class BulkImport {
       var _ = loadFile(loader, partition.name(), file, /* isDependent= */ true);
     }
     var _ = loader.finishPartition();
-    loadedBytes.add(partition.sizeBytes());
   }
 
   /** Loads the file's bookings or its other rows, and returns whether it has left any out. */
@@ -161,6 +162,8 @@ final class BulkImport {
     RecordSource source = sourceFactory.apply(partition, file);
     AtomicBoolean hasOtherRows = new AtomicBoolean();
     try {
+      // A second pass, for the bookings, is not part of the estimate.
+      FileProgress progress = new FileProgress(file, isDependent ? new LongAdder() : loadedBytes);
       try {
         var _ =
             InputCheck.checkRecords(
@@ -168,12 +171,13 @@ final class BulkImport {
                 (record, value) -> {
                   if (record.key().startsWith(Chunker.DEPENDENT_KEY_PREFIX) == isDependent) {
                     loader.addRecord(record.key(), value);
-                    countRecord(record);
+                    countRecord(record, progress);
                   } else {
                     hasOtherRows.set(true);
                   }
                 });
         loader.flushChunk();
+        progress.finishFile();
       } catch (PartitionLoader.RejectedException e) {
         throw new InputException(
             source.findLine(partition, e.getKey()),
@@ -188,17 +192,16 @@ final class BulkImport {
     return hasOtherRows.get();
   }
 
-  private void countRecord(ImportRecord record) {
+  private void countRecord(ImportRecord record, FileProgress progress) {
     recordCount.increment();
     if (record.lineNumber() % PROGRESS_RECORD_COUNT == 0) {
+      progress.advanceToLine(record.lineNumber());
       double share = loadedBytes.doubleValue() / totalBytes;
       meter.reportProgress(
-          "Loaded %,d records%s",
+          "Loaded %,d records (%.0f%%); about %.0f s remain",
           recordCount.sum(),
-          share == 0
-              ? ""
-              : "; about %d s remain"
-                  .formatted(Math.round(meter.getElapsedSeconds() * (1 - share) / share)));
+          100 * share,
+          (meter.getElapsedSeconds() - preparationSeconds) * (1 - share) / share);
     }
   }
 

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * warehouse workload, and otherwise none. Thread-safe.
  */
 public final class LoadedStore implements InitialRecords {
+  private static final int MIN_RECORD_BYTES = 50;
   private static final int PROGRESS_SITE_COUNT = 20;
 
   private final WorkloadShape shape;
@@ -81,7 +82,9 @@ public final class LoadedStore implements InitialRecords {
       ParallelTasks.runOnProcessors(
           sites,
           site -> {
-            PartitionLoader partition = new PartitionLoader(loader, site, bufferBytes);
+            PartitionLoader partition =
+                new PartitionLoader(
+                    loader, site, (long) MIN_RECORD_BYTES * shape.palletsPerSite(), bufferBytes);
             new LoadedRecords(shape, site).visitRecords(partition::addRecord);
             var _ = partition.finishPartition();
             int count = finishedCount.incrementAndGet();

@@ -123,7 +123,9 @@ final class BulkImport {
         partition -> {
           try {
             if (failures.isEmpty()) {
-              loadPartition(new PartitionLoader(loader, partition.name(), bufferBytes), partition);
+              loadPartition(
+                  new PartitionLoader(loader, partition.name(), partition.sizeBytes(), bufferBytes),
+                  partition);
             }
           } catch (CommandException e) {
             errorsByPartition.put(partition.name(), String.valueOf(e.getMessage()));

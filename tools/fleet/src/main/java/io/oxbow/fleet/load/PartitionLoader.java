@@ -3,6 +3,7 @@ package io.oxbow.fleet.load;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteExecutor;
 import io.oxbow.engine.WriteRefusedException;
@@ -12,8 +13,6 @@ import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectRuns;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -27,11 +26,6 @@ public final class PartitionLoader {
   private static final int MAX_CHUNK_RECORDS = 1000;
   private static final int MAX_CHUNK_BYTES = 128 << 10;
   private static final long MAX_BUFFER_BYTES = 2L << 30;
-  private static final int BATCH_EFFECT_COUNT = 1024;
-
-  /** The heap that the objects of one buffered effect take, besides its key and value. */
-  private static final int EFFECT_OVERHEAD_BYTES = 160;
-
   private static final byte[] TRUE = Values.fromJava(true);
 
   /** A chunk of records cannot be loaded. */
@@ -61,19 +55,23 @@ public final class PartitionLoader {
   private final String partition;
   private final RecordKey partitionPrefix;
   private final long maxBufferBytes;
+  private final long expectedBufferBytes;
   private final WriteValidator validator = new WriteValidator();
   private final WriteExecutor executor = WriteExecutor.createForCommitGroup();
   private final Map<String, byte[]> chunk = new HashMap<>();
-  private final Map<RecordKey, Effect> buffer = new HashMap<>();
   private final Map<RecordKey, Effect> internalEffects = new HashMap<>();
+  private RowBuffer buffer;
   private String firstChunkKey = "";
   private int chunkBytes;
   private long chunkCount;
-  private long bufferBytes;
   private long recordCount;
-  private boolean hasStoredRuns;
+  private RecordReader storedRows = _ -> null;
 
-  public PartitionLoader(OfflineLoader loader, String partition, long maxBufferBytes) {
+  /** {@code inputBytes} estimates the size of the keys and values. */
+  public PartitionLoader(
+      OfflineLoader loader, String partition, long inputBytes, long maxBufferBytes) {
+    expectedBufferBytes = Math.min(2 * inputBytes, maxBufferBytes);
+    buffer = new RowBuffer(expectedBufferBytes, loader.getCsn());
     this.loader = loader;
     this.partition = partition;
     this.maxBufferBytes = maxBufferBytes;
@@ -109,8 +107,10 @@ public final class PartitionLoader {
     recordCount += chunk.size();
     chunk.clear();
     chunkBytes = 0;
-    if (bufferBytes >= maxBufferBytes) {
+    if (buffer.getSizeBytes() >= maxBufferBytes) {
       storeBuffer(OptionalLong.empty());
+      buffer = new RowBuffer(expectedBufferBytes, loader.getCsn());
+      storedRows = loader::readStored;
     }
   }
 
@@ -175,19 +175,17 @@ public final class PartitionLoader {
     if (!key.hasSamePartition(partitionPrefix)) {
       throw createUnsupportedError("reads " + key);
     }
-    Effect buffered = buffer.get(key);
-    return buffered != null ? buffered.value() : hasStoredRuns ? loader.readStored(key) : null;
+    return buffer.readRow(key, storedRows);
   }
 
   private void bufferEffects(Execution execution) {
     for (int index = 0; index < execution.getEffectCount(); index++) {
       RecordKey key = execution.getEffectKey(index);
-      Effect effect = new Effect(key, loader.getCsn(), execution.getEffectValue(index));
+      byte[] value = execution.getEffectValue(index);
       if (key.hasSamePartition(partitionPrefix)) {
-        buffer.put(key, effect);
-        bufferBytes += effect.getSizeBytes() + EFFECT_OVERHEAD_BYTES;
+        buffer.putRow(key, value);
       } else if (key.isInternal()) {
-        internalEffects.put(key, effect);
+        internalEffects.put(key, new Effect(key, loader.getCsn(), value));
       } else {
         throw createUnsupportedError("changes " + key);
       }
@@ -203,19 +201,10 @@ public final class PartitionLoader {
   }
 
   private void storeBuffer(OptionalLong finalCount) {
-    Effect[] effects = buffer.values().toArray(Effect[]::new);
-    buffer.clear();
-    bufferBytes = 0;
-    Arrays.sort(effects, Comparator.comparing(Effect::key));
     try (EffectRuns runs = loader.createRuns()) {
-      for (int start = 0; start < effects.length; start += BATCH_EFFECT_COUNT) {
-        runs.addEffects(
-            Arrays.asList(effects)
-                .subList(start, Math.min(start + BATCH_EFFECT_COUNT, effects.length)));
-      }
+      buffer.writeRows(runs);
       runs.finishRun();
       loader.ingestRuns(partition, runs, finalCount);
     }
-    hasStoredRuns = true;
   }
 }

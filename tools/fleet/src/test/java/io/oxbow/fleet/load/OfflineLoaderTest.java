@@ -97,7 +97,7 @@ final class OfflineLoaderTest {
 
   /** The buffer is so small that the record is stored at once. */
   private static PartitionLoader loadPallet(OfflineLoader loader, String name) {
-    PartitionLoader partition = new PartitionLoader(loader, name, 1);
+    PartitionLoader partition = new PartitionLoader(loader, name, 0, 1);
     partition.addRecord(
         "pallet/1", Values.fromJava(Map.of("location", "yard", "notes", "x".repeat(600))));
     partition.flushChunk();

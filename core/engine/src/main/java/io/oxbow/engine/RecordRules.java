@@ -6,9 +6,12 @@ import io.oxbow.engine.expression.ExecutionLimits;
 import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.procedure.ProgramFeature;
 import io.oxbow.engine.procedure.RuleScope;
-import io.oxbow.engine.value.MapValues;
+import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.Values;
+import io.oxbow.runtime.ByteWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,11 +30,16 @@ final class RecordRules implements RecordReader {
   /** A rule sees an inline write as a call of this procedure. */
   private static final String IMPORT_PROCEDURE = "put_records";
 
+  private static final byte[] TRUE = {Encoding.TRUE};
+  private static final byte[] FALSE = {Encoding.FALSE};
+
   private final Catalog catalog;
   private final Write write;
   private final RecordReader reader;
   private final SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
   private final Map<RecordKey, byte @Nullable []> previousValues = new HashMap<>();
+  private final ByteWriter argumentFields = new ByteWriter(256);
+  private final byte[] header = new byte[Encoding.MAX_HEADER_BYTES];
   private long byteCount;
 
   private RecordRules(Catalog catalog, Write write, RecordReader reader) {
@@ -81,7 +89,8 @@ final class RecordRules implements RecordReader {
         if (!keyName.startsWith(scope.prefix())) {
           continue;
         }
-        Execution ruleExecution = runRule(rule, createArguments(scope, key), key, transaction);
+        Execution ruleExecution =
+            runRule(rule, createArguments(scope, key, keyName), key, transaction);
         if (ruleExecution.getOutcome() == Outcome.CONFLICT) {
           return ruleExecution;
         }
@@ -142,27 +151,48 @@ final class RecordRules implements RecordReader {
     return effects.containsKey(key) && effects.get(key) == null && readPrevious(key) != null;
   }
 
-  private byte[] createArguments(RuleScope scope, RecordKey key) {
-    Map<String, byte[]> arguments = new HashMap<>();
+  /** The parameters are in the order of a canonical map's keys. */
+  private byte[] createArguments(RuleScope scope, RecordKey key, String keyName) {
+    argumentFields.truncate(0);
     for (String name : scope.parameters()) {
-      byte[] value =
-          switch (name) {
-            case "partition" -> Values.fromJava(key.getPartition());
-            case "key" -> Values.fromJava(key.getKey());
-            case "id" -> Values.fromJava(key.getKey().substring(scope.prefix().length()));
-            case "procedure" ->
-                Values.fromJava(write.isInline() ? IMPORT_PROCEDURE : write.getProcedure());
-            case "observes" -> Values.fromJava(hasObservations());
-            case "is_inline" -> Values.fromJava(write.isInline());
-            case RuleScope.IS_REVERT -> Values.fromJava(reader instanceof Compensation);
-            case "predicted" -> encodePrediction();
-            default -> readPrevious(key);
-          };
-      if (value != null) {
-        arguments.put(name, value);
+      switch (name) {
+        case "partition" -> addText(name, key.getPartition());
+        case "key" -> addText(name, keyName);
+        case "id" -> addText(name, keyName.substring(scope.prefix().length()));
+        case "procedure" ->
+            addText(name, write.isInline() ? IMPORT_PROCEDURE : write.getProcedure());
+        case "observes" -> addArgument(name, hasObservations() ? TRUE : FALSE);
+        case "is_inline" -> addArgument(name, write.isInline() ? TRUE : FALSE);
+        case RuleScope.IS_REVERT ->
+            addArgument(name, reader instanceof Compensation ? TRUE : FALSE);
+        case "predicted" -> addArgument(name, encodePrediction());
+        default -> addArgument(name, readPrevious(key));
       }
     }
-    return MapValues.joinMap(arguments);
+    int length = argumentFields.getLength();
+    int headerLength = Encoding.writeHeader(header, 0, Encoding.MAP, length);
+    byte[] arguments = Arrays.copyOf(header, headerLength + length);
+    System.arraycopy(argumentFields.getBuffer(), 0, arguments, headerLength, length);
+    return arguments;
+  }
+
+  private void addText(String name, String text) {
+    writeString(name);
+    writeString(text);
+  }
+
+  private void addArgument(String name, byte @Nullable [] value) {
+    if (value != null) {
+      writeString(name);
+      argumentFields.writeRaw(value);
+    }
+  }
+
+  private void writeString(String text) {
+    byte[] content = text.getBytes(StandardCharsets.UTF_8);
+    argumentFields.writeRaw(
+        header, 0, Encoding.writeHeader(header, 0, Encoding.STRING, content.length));
+    argumentFields.writeRaw(content);
   }
 
   private boolean hasObservations() {

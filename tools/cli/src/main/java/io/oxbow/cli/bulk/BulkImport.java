@@ -183,7 +183,11 @@ final class BulkImport {
       } catch (PartitionLoader.RejectedException e) {
         throw new InputException(
             source.findLine(partition, e.getKey()),
-            (e.isKeyAtFault() ? "" : "one of up to 1,000 rows from here on is rejected: ")
+            (e.isKeyAtFault()
+                    ? ""
+                    : "one of up to "
+                        + PartitionLoader.MAX_CHUNK_RECORDS
+                        + " rows from here on is rejected: ")
                 + e.getMessage());
       }
     } catch (InputException e) {

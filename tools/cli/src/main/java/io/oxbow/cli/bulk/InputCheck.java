@@ -88,9 +88,15 @@ final class InputCheck {
   }
 
   private static boolean hasInvalidCharacter(String text) {
-    return text.codePoints()
-        .anyMatch(
-            code -> Character.isISOControl(code) || Character.getType(code) == Character.SURROGATE);
+    for (int index = 0; index < text.length(); ) {
+      int code = text.codePointAt(index);
+      if (Character.isISOControl(code)
+          || (Character.isBmpCodePoint(code) && Character.isSurrogate((char) code))) {
+        return true;
+      }
+      index += Character.charCount(code);
+    }
+    return false;
   }
 
   /** Equal hashes are only candidates, so a second pass compares their keys. */

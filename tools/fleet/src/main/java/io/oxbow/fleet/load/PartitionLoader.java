@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * the effects as sorted table files. One thread uses it.
  */
 public final class PartitionLoader {
-  private static final int MAX_CHUNK_RECORDS = 1000;
+  /** So few that the maps of an execution stay in the processor's cache. */
+  public static final int MAX_CHUNK_RECORDS = 100;
+
   private static final int MAX_CHUNK_BYTES = 128 << 10;
   private static final long MAX_BUFFER_BYTES = 2L << 30;
   private static final byte[] TRUE = Values.fromJava(true);

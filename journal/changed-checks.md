@@ -181,3 +181,9 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 - The simulator has no HTTP layer, so `RestoreReader` applies `ForkCheck` itself.
 - A scanner may drop its read guarantees after a disk loss that took no write which it had read. Its pending writes' predictions then also escape the check of `conflict_reported`.
 - About one new seed in 300 failed while the fixes of 0.3.0 were made, so more seeds will probably find more bugs.
+
+## Point reads from table files
+
+- `KeyFilterTest`, `BatchReadsTest` and `StoreFetcherTest.readsConsecutiveIdsOnTheCallingThread` were deleted with their mechanisms. `TableReadsTest` covers their successor.
+- The contract test and `RocksStoreFaultTest` now call the store's `getLeadingValues`, which has a byte limit and throws on damage where the snapshot's method ended early.
+- `RocksRunTest` reopens its store with other options, since no file gets a whole-file filter any more.

@@ -1,6 +1,8 @@
 package io.oxbow.storage;
 
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An ordered store without a write-ahead log: its owner has a log from which it can redo recent
@@ -8,6 +10,43 @@ import java.util.List;
  * may use it; concurrent changes have no defined order.
  */
 public interface KeyValueStore extends KeyValueReader, AutoCloseable {
+  /**
+   * The work of point reads since the store was opened.
+   *
+   * @param blockReadCount blocks of table files that were read, filters and indexes included
+   * @param fallbackCount keys that took the slow path, as those of the memtable do
+   * @param metadataBytes the filters and indexes that are on the heap now
+   */
+  record ReadStatistics(long blockReadCount, long fallbackCount, long metadataBytes) {
+    public static final ReadStatistics NONE = new ReadStatistics(0, 0, 0);
+  }
+
+  /**
+   * Returns the latest values of {@code keys} in their order, with null for an absent one. The list
+   * ends once they reach {@code maxBytes}. A concurrent change may show in only some of them.
+   */
+  default List<byte @Nullable []> getLeadingValues(List<byte[]> keys, long maxBytes) {
+    List<byte @Nullable []> values = new ArrayList<>(keys.size());
+    for (long sizeBytes = 0; values.size() < keys.size() && sizeBytes < maxBytes; ) {
+      byte[] value = get(keys.get(values.size()));
+      values.add(value);
+      sizeBytes += value == null ? 0 : value.length;
+    }
+    return values;
+  }
+
+  /** Returns whether one call of {@link #getLeadingValues} keeps many reads at the disk. */
+  default boolean overlapsReads() {
+    return false;
+  }
+
+  default ReadStatistics getReadStatistics() {
+    return ReadStatistics.NONE;
+  }
+
+  /** Frees the files that compactions have replaced. The owner calls it every few seconds. */
+  default void releaseObsoleteFiles() {}
+
   /** Applies {@code batch} atomically. It blocks only while flushes or compactions lag. */
   void write(StoreBatch batch);
 

@@ -21,8 +21,11 @@ import org.rocksdb.Priority;
 final class RocksConfiguration implements AutoCloseable {
   private static final int BLOOM_BITS_PER_KEY = 10;
 
+  /** A new id is probed in up to five levels, with 0.2% of false positives in each. */
+  private static final int LEVEL_BLOOM_BITS_PER_KEY = 14;
+
   /** A read probes dozens of ingested files, and each false positive is a read of the disk. */
-  private static final int RUN_BLOOM_BITS_PER_KEY = 16;
+  private static final int RUN_BLOOM_BITS_PER_KEY = 20;
 
   /** Without a reserve, data blocks that are read once evict the indexes and filters. */
   private static final double INDEX_AND_FILTER_CACHE_RATIO = 0.8;
@@ -37,16 +40,20 @@ final class RocksConfiguration implements AutoCloseable {
    */
   private static final Duration LAST_LEVEL_REWRITE_DELAY = Duration.ofDays(1);
 
-  /** A smaller cache might evict a whole-file filter, and then read it again for each probe. */
-  private static final long MIN_CACHE_BYTES_FOR_WHOLE_FILTERS = 256 << 20;
-
+  private final StoreOptions settings;
   private final Cache cache;
-  private final Filter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final Filter filter;
   private final Filter runFilter = new BloomFilter(RUN_BLOOM_BITS_PER_KEY);
   private final Options options = createBaseOptions();
   private final Options runOptions;
 
   RocksConfiguration(StoreOptions settings) {
+    this.settings = settings;
+    filter =
+        new BloomFilter(
+            settings.writePath() == StoreOptions.WritePath.INGESTION
+                ? LEVEL_BLOOM_BITS_PER_KEY
+                : BLOOM_BITS_PER_KEY);
     cache =
         new LRUCache(
             settings.cacheBytes(),
@@ -62,7 +69,7 @@ final class RocksConfiguration implements AutoCloseable {
             .setPartitionFilters(true)
             .setCacheIndexAndFilterBlocks(true)
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
-            .setPinL0FilterAndIndexBlocksInCache(true)
+            .setPinL0FilterAndIndexBlocksInCache(settings.metadataCacheBytes() == 0)
             .setPinTopLevelIndexAndFilter(true);
     options
         .setTableFormatConfig(tables)
@@ -91,14 +98,7 @@ final class RocksConfiguration implements AutoCloseable {
       case MEMTABLE -> configureForMemtable(settings);
       case INGESTION -> configureForIngestion(settings);
     }
-    // A read probes every ingested file, and a whole-file filter needs no index search.
-    runOptions =
-        new Options(options)
-            .setTableFormatConfig(
-                tables
-                    .setFilterPolicy(runFilter)
-                    .setPartitionFilters(
-                        settings.cacheBytes() < MIN_CACHE_BYTES_FOR_WHOLE_FILTERS));
+    runOptions = new Options(options).setTableFormatConfig(tables.setFilterPolicy(runFilter));
   }
 
   private static Options createBaseOptions() {
@@ -141,6 +141,10 @@ final class RocksConfiguration implements AutoCloseable {
         .setHardPendingCompactionBytesLimit(0);
     // The process's stores share this pool.
     options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
+  }
+
+  StoreOptions getSettings() {
+    return settings;
   }
 
   Options getOptions() {

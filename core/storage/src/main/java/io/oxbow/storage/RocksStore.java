@@ -28,9 +28,6 @@ import org.rocksdb.WriteOptions;
 final class RocksStore implements KeyValueStore {
   private static final long CLOSE_TIMEOUT_SECONDS = 30;
 
-  /** Bounds the values that one batched read pins outside the heap. */
-  private static final long MAX_BATCH_READ_BYTES = 256 << 10;
-
   private final LocalDisk disk;
   private final RocksConfiguration configuration;
   private final RocksDB database;
@@ -40,6 +37,11 @@ final class RocksStore implements KeyValueStore {
   private final Set<RocksSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
   private final CountDownLatch freed = new CountDownLatch(1);
   private final RocksReader reader;
+
+  /** Null if RocksDB answers every read. {@link #changeLock} serializes its changes. */
+  private final @Nullable TableReads tables;
+
+  private final Object changeLock = new Object();
   private boolean compactionPaused;
 
   private RocksStore(LocalDisk disk, RocksConfiguration configuration, RocksDB database) {
@@ -47,6 +49,11 @@ final class RocksStore implements KeyValueStore {
     this.configuration = configuration;
     this.database = database;
     this.reader = new RocksReader(database, readOptions, references);
+    StoreOptions options = configuration.getSettings();
+    tables =
+        options.metadataCacheBytes() > 0 && LinuxCalls.IS_SUPPORTED
+            ? new TableReads(database, reader, options)
+            : null;
   }
 
   static RocksStore open(LocalDisk disk, String name, StoreOptions options) {
@@ -77,12 +84,38 @@ final class RocksStore implements KeyValueStore {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    return reader.get(key);
+    return tables == null ? reader.get(key) : multiGet(List.of(key)).getFirst();
   }
 
   @Override
   public List<byte @Nullable []> multiGet(List<byte[]> keys) {
-    return reader.multiGet(keys);
+    return getLeadingValues(keys, Long.MAX_VALUE);
+  }
+
+  @Override
+  public List<byte @Nullable []> getLeadingValues(List<byte[]> keys, long maxBytes) {
+    return tables == null
+        ? KeyValueStore.super.getLeadingValues(keys, maxBytes)
+        : tables.getLeadingValues(keys, maxBytes);
+  }
+
+  @Override
+  public boolean overlapsReads() {
+    return tables != null && BlockReader.hasRing();
+  }
+
+  @Override
+  public ReadStatistics getReadStatistics() {
+    return tables == null ? ReadStatistics.NONE : tables.getStatistics();
+  }
+
+  @Override
+  public void releaseObsoleteFiles() {
+    if (tables != null) {
+      synchronized (changeLock) {
+        runNative(() -> tables.refreshFiles(/* isFlushed= */ false));
+      }
+    }
   }
 
   @Override
@@ -92,6 +125,17 @@ final class RocksStore implements KeyValueStore {
 
   @Override
   public void write(StoreBatch batch) {
+    if (tables == null) {
+      writeBatch(batch);
+      return;
+    }
+    synchronized (changeLock) {
+      tables.recordWrite(batch);
+      writeBatch(batch);
+    }
+  }
+
+  private void writeBatch(StoreBatch batch) {
     runNative(
         () -> {
           try (WriteBatch nativeBatch = new WriteBatch(batch.toByteArray())) {
@@ -120,6 +164,7 @@ final class RocksStore implements KeyValueStore {
             database.ingestExternalFile(paths, options.setMoveFiles(true));
           }
         });
+    releaseObsoleteFiles();
     runs.forEach(PreparedRun::close);
     // A store that only ingests can miss its compactions. Setting an option schedules them.
     applyCompactionPause();
@@ -127,6 +172,17 @@ final class RocksStore implements KeyValueStore {
 
   @Override
   public void flush() {
+    if (tables == null) {
+      flushMemtable();
+      return;
+    }
+    synchronized (changeLock) {
+      flushMemtable();
+      runNative(() -> tables.refreshFiles(/* isFlushed= */ true));
+    }
+  }
+
+  private void flushMemtable() {
     runNative(
         () -> {
           try (FlushOptions options = new FlushOptions()) {
@@ -139,8 +195,7 @@ final class RocksStore implements KeyValueStore {
   public StoreSnapshot openSnapshot() {
     references.retain();
     Snapshot snapshot = database.getSnapshot();
-    ReadOptions options =
-        new ReadOptions().setSnapshot(snapshot).setValueSizeSoftLimit(MAX_BATCH_READ_BYTES);
+    ReadOptions options = new ReadOptions().setSnapshot(snapshot);
     Runnable freeSnapshot =
         () -> {
           options.close();
@@ -252,6 +307,9 @@ final class RocksStore implements KeyValueStore {
   }
 
   private void freeResources() {
+    if (tables != null) {
+      tables.close();
+    }
     database.close();
     writeOptions.close();
     readOptions.close();

@@ -10,6 +10,8 @@ package io.oxbow.storage;
  * @param writePath how most data enters the store
  * @param backgroundThreadCount threads for flushes and compactions, at least 2
  * @param usesDirectReads whether reads of table files bypass the page cache
+ * @param metadataCacheBytes heap for the indexes and filters of {@link TableReads}; with 0, RocksDB
+ *     answers every read
  */
 public record StoreOptions(
     long cacheBytes,
@@ -18,7 +20,8 @@ public record StoreOptions(
     int level0FileCount,
     WritePath writePath,
     int backgroundThreadCount,
-    boolean usesDirectReads) {
+    boolean usesDirectReads,
+    long metadataCacheBytes) {
   public static final int COMMIT_NODE_LEVEL0_FILE_COUNT = 32;
 
   private static final long MIN_COMMIT_NODE_BYTES = 16 << 20;
@@ -68,10 +71,11 @@ public record StoreOptions(
         level0FileCount,
         writePath,
         backgroundThreadCount,
-        /* usesDirectReads= */ false);
+        /* usesDirectReads= */ false,
+        /* metadataCacheBytes= */ 0);
   }
 
-  public StoreOptions withDirectReads(boolean usesDirectReads) {
+  public StoreOptions withReads(boolean usesDirectReads, long metadataCacheBytes) {
     return new StoreOptions(
         cacheBytes,
         memtableBytes,
@@ -79,7 +83,8 @@ public record StoreOptions(
         level0FileCount,
         writePath,
         backgroundThreadCount,
-        usesDirectReads);
+        usesDirectReads,
+        metadataCacheBytes);
   }
 
   /** Returns options with 14 MiB of cache and memtables, for many nodes on one machine. */

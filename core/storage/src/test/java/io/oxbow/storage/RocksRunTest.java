@@ -16,20 +16,21 @@ final class RocksRunTest {
   @TempDir Path directory;
 
   @Test
-  void readsIngestedRecordsAfterTheFilterLayoutChanges() {
-    StoreOptions wholeFilters = StoreOptions.forCommitNode(512 << 20, 2);
-    StoreOptions partitionedFilters = StoreOptions.forSiteNode();
+  void readsIngestedRecordsWithOtherOptions() {
+    StoreOptions commitOptions =
+        StoreOptions.forCommitNode(512 << 20, 2).withReads(/* usesDirectReads= */ false, 1 << 20);
+    StoreOptions siteOptions = StoreOptions.forSiteNode();
     List<byte[]> values = IntStream.of(VALUE_LENGTHS).mapToObj(RocksRunTest::createValue).toList();
     StoreBatch batch = new StoreBatch();
     for (int index = 0; index < values.size(); index++) {
       batch.put(new byte[] {(byte) index}, values.get(index));
     }
     try (Disk disk = LocalDisk.open(directory)) {
-      try (KeyValueStore store = disk.openStore("state", wholeFilters)) {
+      try (KeyValueStore store = disk.openStore("state", commitOptions)) {
         store.ingest(List.of(store.prepareRun(batch)));
         assertRecords(store, values);
       }
-      try (KeyValueStore store = disk.openStore("state", partitionedFilters)) {
+      try (KeyValueStore store = disk.openStore("state", siteOptions)) {
         assertRecords(store, values);
       }
     }

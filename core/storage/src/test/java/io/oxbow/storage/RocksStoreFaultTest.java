@@ -53,11 +53,8 @@ final class RocksStoreFaultTest {
       try (KeyValueStore store = disk.openStore("state", OPTIONS);
           StoreIterator iterator = store.openIterator(encodeKey(0), encodeKey(keyCount))) {
         assertThatThrownBy(() -> keys.forEach(store::get)).isInstanceOf(DamagedDataException.class);
-        try (StoreSnapshot snapshot = store.openSnapshot()) {
-          assertThat(snapshot.getLeadingValues(keys))
-              .hasSizeLessThan(keyCount)
-              .doesNotContainNull();
-        }
+        assertThatThrownBy(() -> store.getLeadingValues(keys, Long.MAX_VALUE))
+            .isInstanceOf(DamagedDataException.class);
         assertThatThrownBy(() -> store.multiGet(keys)).isInstanceOf(DamagedDataException.class);
         assertThatThrownBy(
                 () -> {

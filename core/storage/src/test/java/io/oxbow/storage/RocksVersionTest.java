@@ -13,7 +13,7 @@ class RocksVersionTest {
     assertThat(RocksDB.rocksdbVersion())
         .as(
             "NativeTableWriter builds a rocksdb_sstfilewriter_t. Before changing the expected"
-                + " version, check in RocksDB's db/c.cc that its only field is an SstFileWriter*")
+                + " version, check in RocksDB's db/c.cc that its only field is an SstFileWriter*. TableReads parses table files, and leaves a format that it does not know to RocksDB: TableReadsTest must pass")
         .hasToString("11.8.1");
   }
 }

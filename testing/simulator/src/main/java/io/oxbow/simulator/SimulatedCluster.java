@@ -315,7 +315,7 @@ final class SimulatedCluster {
   }
 
   /**
-   * All members share one heap, and each start allocates an eighth of the cache as a key filter.
+   * All members share one heap, and each start allocates an eighth of the cache for its buckets.
    */
   static CommitSettings limitCache(CommitSettings settings) {
     long cacheBytes = Math.min(MAX_CACHE_BYTES, settings.pipeline().cacheBytes());

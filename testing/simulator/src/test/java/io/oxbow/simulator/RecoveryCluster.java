@@ -35,7 +35,7 @@ final class RecoveryCluster {
   private static final long POLL_INTERVAL_MILLIS = 50;
   private static final RecordKey STOCK_KEY = RecordKey.of("global", "stock/bolt");
 
-  /** Each start of a member allocates a key filter of an eighth of the cache. */
+  /** Each start of a member allocates an eighth of the cache for its buckets. */
   static final CommitSettings COMMIT_SETTINGS =
       SettingsRecords.replaceComponents(
           CommitSettings.DEFAULTS,

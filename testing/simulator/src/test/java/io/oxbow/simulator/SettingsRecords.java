@@ -9,7 +9,7 @@ import java.util.Map;
 
 /** Derives a test's settings from the defaults. */
 final class SettingsRecords {
-  /** The default cache has a key filter of 256 MiB for each member, too much for two clusters. */
+  /** The default cache has buckets of 128 MiB for each member, too much for two clusters. */
   static final CommitSettings SMALL_CACHE =
       replaceComponents(
           CommitSettings.DEFAULTS,

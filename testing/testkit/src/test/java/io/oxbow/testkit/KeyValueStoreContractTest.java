@@ -67,20 +67,15 @@ final class KeyValueStoreContractTest {
   }
 
   @Test
-  void readsLeadingValuesUpToALargeOne() {
-    byte[] largestValue = new byte[KeyValueStore.MAX_BATCHED_VALUE_BYTES];
+  void readsLeadingValuesUntilTheyReachTheLimit() {
     StoreBatch batch = createBatch("a", "f");
     batch.put(encode("c"), new byte[0]);
-    batch.put(encode("d"), largestValue);
-    batch.put(encode("e"), new byte[largestValue.length + 1]);
+    batch.put(encode("d"), new byte[100]);
     store.write(batch);
-    List<byte[]> keys =
-        List.of(encode("a"), encode("b"), encode("c"), encode("d"), encode("e"), encode("f"));
-    try (StoreSnapshot snapshot = store.openSnapshot()) {
-      store.write(createBatch("b"));
-      assertThat(snapshot.getLeadingValues(keys))
-          .containsExactly(encode("a"), null, new byte[0], largestValue);
-    }
+    List<byte[]> keys = List.of(encode("a"), encode("b"), encode("c"), encode("d"), encode("f"));
+
+    assertThat(store.getLeadingValues(keys, 100))
+        .containsExactly(encode("a"), null, new byte[0], new byte[100]);
   }
 
   @Test

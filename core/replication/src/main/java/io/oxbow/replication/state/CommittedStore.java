@@ -1,14 +1,12 @@
 package io.oxbow.replication.state;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.Invariants;
 import io.oxbow.storage.KeyValueStore;
 import io.oxbow.storage.StoreBatch;
 import io.oxbow.storage.StoreIterator;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -66,17 +64,6 @@ public final class CommittedStore implements AutoCloseable {
     return store;
   }
 
-  /** Returns about the number of keys that are neither bodies nor a replica set's records. */
-  public long estimateHeadCount() {
-    KeyRange bodies = StoredRecords.getBodyRange(KeyRange.ALL_RECORDS);
-    byte[] firstSetKey = Catalog.getSetPartition("").getBytes(StandardCharsets.UTF_8);
-    byte[] endSetKey = firstSetKey.clone();
-    endSetKey[endSetKey.length - 1]++;
-    return store.estimateKeyCount()
-        - store.estimateKeyCount(bodies.startKey(), bodies.endKey())
-        - store.estimateKeyCount(firstSetKey, endSetKey);
-  }
-
   /** Returns the current state, without I/O; during an installation, the state before it. */
   public StateView openView() {
     synchronized (viewLock) {
@@ -95,6 +82,12 @@ public final class CommittedStore implements AutoCloseable {
   /** Returns {@link #get} of each key. A concurrent change may show in only some of them. */
   public List<@Nullable Effect> multiGet(List<RecordKey> keys) {
     return StoredRecords.readLiveRecords(store, keys);
+  }
+
+  /** Like {@link #multiGet}, but the list ends once the records reach about {@code maxBytes}. */
+  public List<@Nullable Effect> getLeadingRecords(List<RecordKey> keys, long maxBytes) {
+    return StoredRecords.decodeLiveRecords(
+        keys, store.getLeadingValues(StoredRecords.listStoredKeys(keys), maxBytes));
   }
 
   /** Applies {@code effects} in order and moves to {@code position}, atomically. */

@@ -29,14 +29,6 @@ public interface StateView extends AutoCloseable {
   }
 
   /**
-   * Returns {@link #get} of the keys in some prefix of {@code keys}, which may be empty. It is
-   * cheaper for each key, and returns only small records.
-   */
-  default List<@Nullable Effect> getLeadingRecords(List<RecordKey> keys) {
-    return List.of();
-  }
-
-  /**
    * Returns the {@linkplain SplitRecords body} with {@code bodyHash} that {@code bodyKey} has, or
    * had in this node's store since its log starts; otherwise null.
    */
@@ -47,11 +39,6 @@ public interface StateView extends AutoCloseable {
 
   /** Opens a cursor over {@code range}, which may be empty. Close it before the view. */
   StateCursor openCursor(KeyRange range, Direction direction);
-
-  /** Like an ascending {@link #openCursor}, but it may leave out bodies, and so not read them. */
-  default StateCursor openHeadCursor(KeyRange range) {
-    return openCursor(range, Direction.ASCENDING);
-  }
 
   /** Returns the first {@code limit} live records under {@code prefix} and after {@code after}. */
   default List<Effect> scan(RecordKey prefix, @Nullable RecordKey after, int limit) {

@@ -47,10 +47,18 @@ final class StoredRecords {
 
   /** Returns the live record of each key, or null. */
   static List<@Nullable Effect> readLiveRecords(KeyValueReader store, List<RecordKey> keys) {
-    List<byte @Nullable []> stored =
-        store.multiGet(keys.stream().map(StoredRecords::getStoredKey).toList());
-    List<@Nullable Effect> records = new ArrayList<>(keys.size());
-    for (int index = 0; index < keys.size(); index++) {
+    return decodeLiveRecords(keys, store.multiGet(listStoredKeys(keys)));
+  }
+
+  static List<byte[]> listStoredKeys(List<RecordKey> keys) {
+    return keys.stream().map(StoredRecords::getStoredKey).toList();
+  }
+
+  /** {@code stored} has the rows of a prefix of {@code keys}. */
+  static List<@Nullable Effect> decodeLiveRecords(
+      List<RecordKey> keys, List<byte @Nullable []> stored) {
+    List<@Nullable Effect> records = new ArrayList<>(stored.size());
+    for (int index = 0; index < stored.size(); index++) {
       records.add(decodeLiveRecord(keys.get(index), stored.get(index)));
     }
     return records;

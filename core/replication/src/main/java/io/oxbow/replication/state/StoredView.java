@@ -6,8 +6,6 @@ import io.oxbow.replication.wire.Position;
 import io.oxbow.storage.ReferenceCount;
 import io.oxbow.storage.StoreIterator;
 import io.oxbow.storage.StoreSnapshot;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -59,35 +57,12 @@ final class StoredView implements StateView {
   }
 
   @Override
-  public List<@Nullable Effect> getLeadingRecords(List<RecordKey> keys) {
-    checkOpen();
-    List<byte[]> encodedKeys =
-        keys.stream()
-            .takeWhile(key -> key.getPartitionLength() > 0)
-            .map(StoredRecords::getStoredKey)
-            .toList();
-    List<@Nullable Effect> records = new ArrayList<>(keys.size());
-    if (!encodedKeys.isEmpty()) {
-      for (byte[] stored : snapshot.getLeadingValues(encodedKeys)) {
-        records.add(StoredRecords.decodeLiveRecord(keys.get(records.size()), stored));
-      }
-    }
-    return records;
-  }
-
-  @Override
   public StateCursor openCursor(KeyRange range, Direction direction) {
     checkOpen();
     KeyRange records = range.intersect(KeyRange.ALL_RECORDS);
     return mayContainBodies(records)
         ? new MergeCursor(records, direction)
         : new Cursor(records, direction);
-  }
-
-  @Override
-  public StateCursor openHeadCursor(KeyRange range) {
-    checkOpen();
-    return new Cursor(range.intersect(KeyRange.ALL_RECORDS), Direction.ASCENDING);
   }
 
   @Override

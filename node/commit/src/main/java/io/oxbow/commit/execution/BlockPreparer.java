@@ -90,9 +90,8 @@ public final class BlockPreparer {
     this.clock = environment.getClock();
     this.loop = environment.getMainLoop();
     this.producer = producer;
-    // A block that waits for the disk occupies no worker.
     maxRunningCount = settings.workerThreadCount();
-    workers = environment.createBackgroundPool("commit-prepare", Math.ceilDiv(maxRunningCount, 2));
+    workers = environment.createBackgroundPool("commit-prepare", maxRunningCount);
     minBlockBytes = settings.preparedBlockBytes();
     maxLookaheadBytes =
         Math.min(MAX_RETAINED_BYTES, settings.getHintStoreBytes() / MEMBERS_PER_HINT_STORE);

@@ -26,7 +26,7 @@ record ExecutionMetrics(
         metrics.getCounter("commit_duplicates", "Writes whose sequence already had a verdict"),
         metrics.getCounter("commit_executions", "Runs of a write, speculative ones included"),
         metrics.getCounter("commit_serial_executions", "Runs of a write on the executor loop"),
-        metrics.getCounter("commit_store_reads", "Reads that missed the write-back cache"),
+        metrics.getCounter("commit_store_reads", "Records that were read from the store"),
         metrics.getCounter("commit_hinted_reads", "Reads of a record that a hint has saved"),
         metrics.getCounter("commit_installed_writes", "Writes whose results came from a hint"),
         metrics.getCounter("commit_confirmed_passes", "Commands whose worker wrote the verdicts"),

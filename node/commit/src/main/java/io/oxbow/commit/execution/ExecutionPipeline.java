@@ -463,7 +463,6 @@ public final class ExecutionPipeline {
     }
 
     private void putEffect(Effect effect, Generation generation) {
-      state.getKeyFilter().add(effect.key());
       long address = state.getCache().put(effect.key(), effect.version(), effect.value(), true);
       generation.addChange(
           effect.key(), address, RecordCache.getEntryBytes(effect.key(), effect.value()));

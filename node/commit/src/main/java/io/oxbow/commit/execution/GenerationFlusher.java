@@ -3,7 +3,6 @@ package io.oxbow.commit.execution;
 import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.EntrySorter;
 import io.oxbow.commit.cache.Generation;
-import io.oxbow.commit.cache.KeyFilter;
 import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.feed.ChunkEncoder;
 import io.oxbow.commit.feed.FeedLog;
@@ -20,7 +19,6 @@ import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectBatch;
 import io.oxbow.replication.state.EffectRuns;
-import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
@@ -78,6 +76,7 @@ final class GenerationFlusher {
   private long compactionDeferredUntilMillis = Long.MIN_VALUE;
   private volatile long compactionDebtBytes;
   private volatile long level0FileCount;
+  private volatile KeyValueStore.ReadStatistics readStatistics = KeyValueStore.ReadStatistics.NONE;
 
   /** An action that runs once its parts, and all earlier steps, are complete. */
   private static final class Step {
@@ -130,7 +129,23 @@ final class GenerationFlusher {
             "commit_level0_files",
             "Table files that await their first compaction",
             () -> level0FileCount);
+    registerReadGauges(environment.getMetrics());
     loop.execute(this::runUpkeep);
+  }
+
+  private void registerReadGauges(Metrics metrics) {
+    metrics.registerGauge(
+        "commit_store_block_reads",
+        "Blocks that point reads have taken from the store's files since it was opened",
+        () -> readStatistics.blockReadCount());
+    metrics.registerGauge(
+        "commit_store_slow_reads",
+        "Point reads that RocksDB had to answer since the store was opened",
+        () -> readStatistics.fallbackCount());
+    metrics.registerGauge(
+        "commit_store_metadata_bytes",
+        "The store's filters and indexes on the heap",
+        () -> readStatistics.metadataBytes());
   }
 
   CommandLogger getLogger() {
@@ -312,6 +327,8 @@ final class GenerationFlusher {
   /** Samples what compaction has to do, and pauses it while a deferral has room. */
   private void updateCompaction() {
     KeyValueStore store = state.getStore().getKeyValueStore();
+    store.releaseObsoleteFiles();
+    readStatistics = store.getReadStatistics();
     compactionDebtBytes = store.getCompactionDebtBytes();
     level0FileCount = store.getLevel0FileCount();
     store.setCompactionPaused(
@@ -352,12 +369,6 @@ final class GenerationFlusher {
             .getWriteLog()
             .getHistorySummaries()
             .buildSummaries(clock.getMonotonicMillis() < compactionDeferredUntilMillis);
-    KeyFilter keyFilter = state.getKeyFilter();
-    if (keyFilter.isLoading()) {
-      try (StateView stored = store.openView()) {
-        keyFilter.loadKeys(stored, retention.sweepRecordCount());
-      }
-    }
-    loop.schedule(retention.getSweepDelayMillis(hasMore || keyFilter.isLoading()), this::runUpkeep);
+    loop.schedule(retention.getSweepDelayMillis(hasMore), this::runUpkeep);
   }
 }

@@ -63,11 +63,6 @@ final class HintedKey {
     return (flags & flag) != 0;
   }
 
-  /** Returns whether installing the key may give it its first record. */
-  boolean mayBeCreated() {
-    return lastWriterIndex >= 0 && baseVersion == 0 && baseValue.length() == CacheWindow.NO_VALUE;
-  }
-
   byte @Nullable [] copyValue(ValueRange value) {
     return value.length() == CacheWindow.NO_VALUE
         ? null

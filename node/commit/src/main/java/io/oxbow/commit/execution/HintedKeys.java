@@ -2,11 +2,9 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.Generation;
-import io.oxbow.commit.cache.KeyFilter;
 import io.oxbow.commit.cache.Prefetching;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.engine.KeySlice;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of one hint, by index and by hash. Any thread may call {@link #findKey}. */
@@ -32,17 +30,6 @@ final class HintedKeys {
   @Nullable HintedKey findKey(KeySlice slice) {
     int entry = table[findTableIndex(slice)];
     return entry == 0 ? null : keys[entry - 1];
-  }
-
-  /** Adds every key that the hint may create, whether or not its component is installed. */
-  void addToFilter(KeyFilter filter) {
-    HintedKey[] created =
-        Arrays.stream(keys).filter(HintedKey::mayBeCreated).toArray(HintedKey[]::new);
-    filter.prefetchWords(
-        Arrays.stream(created).mapToInt(key -> key.slice.localityHash()).toArray());
-    for (HintedKey key : created) {
-      filter.add(key.slice.copyKey());
-    }
   }
 
   void prefetchChains(RecordCache cache) {

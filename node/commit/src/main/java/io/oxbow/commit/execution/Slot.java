@@ -35,9 +35,6 @@ final class Slot {
   /** Whether an execution has accessed the key, or more than one hint has it. */
   boolean isExecutionKey;
 
-  /** Whether the command has added the key to the key filter. */
-  boolean addedToFilter;
-
   /** The pass in which {@link MemoryBudget} was last charged for the key. */
   int chargedPass;
 

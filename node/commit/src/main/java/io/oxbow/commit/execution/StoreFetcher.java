@@ -1,10 +1,8 @@
 package io.oxbow.commit.execution;
 
-import io.oxbow.commit.state.BatchReads;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.state.Effect;
-import io.oxbow.replication.state.StateView;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -13,9 +11,9 @@ import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one command's cache misses on many threads. A read that waits for the disk blocks its
- * thread, so their number is the depth of the disk queue, however few commands are in the pipeline.
- * Any thread may use it.
+ * Reads one command's cache misses as a batch. A store that overlaps its reads gets them all on the
+ * caller's thread. Otherwise each read blocks a thread, so they are split over many. Any thread may
+ * use it.
  */
 final class StoreFetcher {
   /** Handing a slice to another thread costs about as much as one read from the block cache. */
@@ -32,8 +30,8 @@ final class StoreFetcher {
   }
 
   /**
-   * Reads the distinct, ascending {@code keys}, of which there must be at least one. No read starts
-   * once the records reach {@code maxBytes}.
+   * Reads the distinct, ascending {@code keys}, of which there must be at least one. It leaves keys
+   * out once the records reach {@code maxBytes}.
    *
    * @param onRecord gets each read key's live record, or null, and its index; from several threads
    * @param onFinished runs on the thread that ends last, and sees all that {@code onRecord} did
@@ -43,20 +41,21 @@ final class StoreFetcher {
       long maxBytes,
       ObjIntConsumer<@Nullable Effect> onRecord,
       Runnable onFinished) {
-    int sliceKeyCount = Math.max(MIN_SLICE_KEY_COUNT, keys.size() / threadCount);
-    List<List<RecordKey>> slices = BatchReads.splitKeys(keys, sliceKeyCount);
+    int sliceCount =
+        state.useStore(store -> store.getKeyValueStore().overlapsReads())
+            ? 1
+            : Math.clamp(keys.size() / MIN_SLICE_KEY_COUNT, 1, threadCount);
     AtomicLong remainingBytes = new AtomicLong(maxBytes);
-    AtomicInteger pendingSliceCount = new AtomicInteger(slices.size());
-    Executor executor = slices.size() == 1 ? Runnable::run : threads;
-    int nextIndex = 0;
-    for (List<RecordKey> slice : slices) {
-      int startIndex = nextIndex;
-      nextIndex += slice.size();
+    AtomicInteger pendingSliceCount = new AtomicInteger(sliceCount);
+    Executor executor = sliceCount == 1 ? Runnable::run : threads;
+    for (long slice = 0; slice < sliceCount; slice++) {
+      int start = (int) (keys.size() * slice / sliceCount);
+      int end = (int) (keys.size() * (slice + 1) / sliceCount);
       executor.execute(
           () -> {
-            @Nullable Effect[] records = readSlice(slice, remainingBytes);
-            for (int index = 0; index < records.length; index++) {
-              onRecord.accept(records[index], startIndex + index);
+            List<@Nullable Effect> records = readSlice(keys.subList(start, end), remainingBytes);
+            for (int index = 0; index < records.size(); index++) {
+              onRecord.accept(records.get(index), start + index);
             }
             if (pendingSliceCount.decrementAndGet() == 0) {
               onFinished.run();
@@ -66,12 +65,12 @@ final class StoreFetcher {
   }
 
   /** Slices may see different flushes; the final pass finds all such changes in the cache. */
-  private @Nullable Effect[] readSlice(List<RecordKey> keys, AtomicLong remainingBytes) {
-    return state.useStore(
-        store -> {
-          try (StateView view = store.openView()) {
-            return BatchReads.readRecords(view, keys, remainingBytes);
-          }
-        });
+  private List<@Nullable Effect> readSlice(List<RecordKey> keys, AtomicLong remainingBytes) {
+    List<@Nullable Effect> records =
+        state.useStore(store -> store.getLeadingRecords(keys, remainingBytes.get()));
+    for (Effect record : records) {
+      remainingBytes.addAndGet(record == null ? 0 : -record.getSizeBytes());
+    }
+    return records;
   }
 }

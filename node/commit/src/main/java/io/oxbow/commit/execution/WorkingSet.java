@@ -2,7 +2,6 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.Generation;
-import io.oxbow.commit.cache.KeyFilter;
 import io.oxbow.commit.cache.Prefetching;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.execution.Slot.Source;
@@ -28,14 +27,11 @@ final class WorkingSet implements Predecessor {
   /** Each key that a command reads is looked up in all of its predecessors. */
   static final int MAX_PREDECESSOR_COUNT = 8;
 
-  /** A command is cold once it has read the store this often, and for one of this many keys. */
-  private static final int MIN_READS_TO_DEFER = 16;
-
-  private static final int MAX_KEYS_PER_READ_TO_DEFER = 8;
+  /** After this many cache misses, a speculative pass leaves the others to one batch. */
+  private static final int MAX_SINGLE_MISS_COUNT = 4;
 
   private final CommitState state;
   private final RecordCache cache;
-  private final KeyFilter keyFilter;
   private final MemoryBudget budget;
   private final SlotTable table;
 
@@ -61,11 +57,12 @@ final class WorkingSet implements Predecessor {
   private int[] localityHashes = {};
 
   /**
-   * Whether a cache miss counts as absent until the pass ends. That lets one seek answer for many
-   * new ids, and lets reads wait for the disk in parallel. It costs a second pass, so it is for
-   * when the key filter cannot answer for new ids, or many existing keys miss the cache.
+   * Whether a cache miss counts as absent until the pass ends. A batch probes the filters and reads
+   * the disk at a fraction of the cost of single keys, but one that exists costs a second pass.
    */
   private boolean defersStoreReads;
+
+  private int missCount;
 
   private boolean speculating = true;
 
@@ -88,8 +85,6 @@ final class WorkingSet implements Predecessor {
     this.budget = budget;
     this.state = state;
     this.cache = state.getCache();
-    this.keyFilter = state.getKeyFilter();
-    this.defersStoreReads = !keyFilter.isSelective();
     this.startAddress = state.getApplied().endAddress();
     this.table = new SlotTable(expectedKeyCount);
     this.slots = table.getSlots();
@@ -128,7 +123,6 @@ final class WorkingSet implements Predecessor {
   /** Adds the keys of a hint, before the first pass. */
   void addHintedKeys(HintedKeys keys) {
     table.addHintedKeys(keys);
-    keys.addToFilter(keyFilter);
   }
 
   @Override
@@ -286,7 +280,6 @@ final class WorkingSet implements Predecessor {
    * another speculative pass is useful.
    */
   void loadAssumedSlots(StoreFetcher fetcher, Consumer<Boolean> onLoaded) {
-    assumedSlots.removeIf(this::confirmAbsence);
     hasWrongAssumption = false;
     if (assumedSlots.isEmpty()) {
       onLoaded.accept(false);
@@ -310,8 +303,8 @@ final class WorkingSet implements Predecessor {
         hasWrongAssumption = true;
         continue;
       }
-      storeReadCount++;
       if (slot.baseValue != null) {
+        storeReadCount++;
         anyPresent = true;
         budget.chargeAccess(slot.baseValue);
       }
@@ -324,10 +317,8 @@ final class WorkingSet implements Predecessor {
   /** Does on the worker what {@link #endSpeculation} and {@link #install} can be spared. */
   void prepareCommit() {
     localityHashes = listLocalityHashes(slots);
-    keyFilter.prefetchWords(localityHashes);
     for (Slot slot : slots) {
       if (slot.writtenPass == getPass()) {
-        addToFilter(slot);
         slot.speculativelyWritten = true;
         slot.speculatedValue = slot.writtenValue;
       }
@@ -382,14 +373,12 @@ final class WorkingSet implements Predecessor {
   /** Puts the last pass's writes in the cache, and the records that it only read as clean ones. */
   void install(Generation generation) {
     int[] finalPassHashes = listLocalityHashes(slots.subList(localityHashes.length, slots.size()));
-    keyFilter.prefetchWords(finalPassHashes);
     cache.prefetchPuts(finalPassHashes);
     table.getHintedKeySets().forEach(keys -> keys.install(getPass(), cache, generation));
     long agingAddress = cache.getAgingAddress();
     for (Slot slot : slots) {
       boolean mayBeCached = slot.source != Source.STORE;
       if (slot.writtenPass == getPass()) {
-        addToFilter(slot);
         long address = cache.put(slot.key, slot.writtenVersion, slot.writtenValue, mayBeCached);
         generation.addChange(
             slot.key, address, RecordCache.getEntryBytes(slot.key, slot.writtenValue));
@@ -443,14 +432,11 @@ final class WorkingSet implements Predecessor {
     if (mayAssumeAbsent) {
       slot.source = Source.ASSUMED_ABSENT;
       assumedSlots.add(slot);
-    } else if (!confirmAbsence(slot)) {
-      setStoredBase(slot, state.<@Nullable Effect>useStore(store -> store.get(slot.key)));
-      storeReadCount++;
-      defersStoreReads |=
-          speculating
-              && storeReadCount >= MIN_READS_TO_DEFER
-              && storeReadCount * MAX_KEYS_PER_READ_TO_DEFER >= slots.size();
+      return;
     }
+    setStoredBase(slot, state.<@Nullable Effect>useStore(store -> store.get(slot.key)));
+    storeReadCount += slot.baseValue == null ? 0 : 1;
+    defersStoreReads |= speculating && ++missCount >= MAX_SINGLE_MISS_COUNT;
   }
 
   private boolean inheritBase(Slot slot) {
@@ -462,24 +448,6 @@ final class WorkingSet implements Predecessor {
       }
     }
     return false;
-  }
-
-  /** Returns whether the filter proves that the key of {@code slot}, a cache miss, is absent. */
-  private boolean confirmAbsence(Slot slot) {
-    if (keyFilter.mayContain(slot.key)) {
-      return false;
-    }
-    slot.source = Source.STORE;
-    slot.baseVersion = 0;
-    slot.baseValue = null;
-    return true;
-  }
-
-  private void addToFilter(Slot slot) {
-    if (slot.baseValue == null && !slot.addedToFilter) {
-      keyFilter.add(slot.key);
-      slot.addedToFilter = true;
-    }
   }
 
   private static void setCachedBase(Slot slot, CacheWindow window, long address) {

@@ -8,11 +8,11 @@ import io.oxbow.runtime.Setting;
  * The resources of execution and flushing.
  *
  * @param workerThreadCount threads that decode and speculatively execute commands
- * @param fetchThreadCount threads that read cache misses from the store, which is the depth of the
- *     disk queue for cold keys
+ * @param fetchThreadCount threads that read cache misses from the store where io_uring is
+ *     unavailable
  * @param flushThreadCount threads that sort and write a generation; as many again compact
  * @param cacheBytes the write-back cache, on the heap; at most three quarters are unflushed. The
- *     filter of existing keys takes another eighth
+ *     store's filters and indexes take up to another quarter
  * @param storeMemoryBytes the store's block cache and memtables, outside the heap
  * @param generationBytes changes that are flushed together; at most a quarter of the cache
  * @param generationPartitionBytes a generation also ends once one partition has this many bytes in
@@ -56,6 +56,7 @@ public record PipelineSettings(
     @Setting("pipeline.hint_audit_interval") int hintAuditInterval,
     @Setting("pipeline.direct_reads") boolean usesDirectReads) {
 
+  private static final long MIN_METADATA_CACHE_BYTES = 4 << 20;
   private static final long MIN_HINT_STORE_BYTES = 256 << 10;
 
   public static final PipelineSettings DEFAULTS =
@@ -106,9 +107,9 @@ public record PipelineSettings(
         usesDirectReads);
   }
 
-  /** Returns the size of the filter of existing keys. */
-  public long getKeyFilterBytes() {
-    return cacheBytes / 8;
+  /** Returns the limit on the store's filters and indexes on the heap. */
+  public long getMetadataCacheBytes() {
+    return Math.max(MIN_METADATA_CACHE_BYTES, cacheBytes / 4);
   }
 
   /** Returns the limit on the hints that await their blocks. */

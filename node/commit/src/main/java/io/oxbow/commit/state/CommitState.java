@@ -1,7 +1,6 @@
 package io.oxbow.commit.state;
 
 import io.oxbow.commit.cache.Generation;
-import io.oxbow.commit.cache.KeyFilter;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.log.WriteLog;
 import io.oxbow.commit.settings.PipelineSettings;
@@ -53,7 +52,6 @@ public final class CommitState implements AutoCloseable {
   private volatile CommittedStore store;
   private volatile WriteLog writeLog;
   private volatile RecordCache cache;
-  private volatile KeyFilter keyFilter;
   private volatile AppliedState applied;
   private volatile CatalogStart catalogStart;
   private volatile SessionMarks sessionMarks = new SessionMarks(Catalog.EMPTY);
@@ -68,7 +66,6 @@ public final class CommitState implements AutoCloseable {
     store = openStore(disk, settings);
     writeLog = openWriteLog();
     cache = new RecordCache(settings.cacheBytes(), store.getPosition().getCsn());
-    keyFilter = createKeyFilter(store, settings);
     applied = loadAppliedState(store, cache);
     catalogStart = new CatalogStart(applied.catalog(), applied.index());
   }
@@ -78,7 +75,7 @@ public final class CommitState implements AutoCloseable {
         disk.openStore(
             STORE_NAME,
             StoreOptions.forCommitNode(settings.storeMemoryBytes(), settings.flushThreadCount())
-                .withDirectReads(settings.usesDirectReads())));
+                .withReads(settings.usesDirectReads(), settings.getMetadataCacheBytes())));
   }
 
   /** Durably moves a backup's state to the start of the history that {@code restore} describes. */
@@ -175,10 +172,6 @@ public final class CommitState implements AutoCloseable {
     return cache;
   }
 
-  public KeyFilter getKeyFilter() {
-    return keyFilter;
-  }
-
   /** Returns the current store. Only the flush loop and its workers may use it without a lock. */
   public CommittedStore getStore() {
     return store;
@@ -256,7 +249,6 @@ public final class CommitState implements AutoCloseable {
       store = openStore(disk, settings);
       writeLog = openWriteLog();
       cache = new RecordCache(settings.cacheBytes(), store.getPosition().getCsn());
-      keyFilter = createKeyFilter(store, settings);
       applied = loadAppliedState(store, cache);
       catalogStart = new CatalogStart(applied.catalog(), applied.index());
       callChanges.recordStoreReplacement();
@@ -278,10 +270,6 @@ public final class CommitState implements AutoCloseable {
         writeLogSettings,
         StoreMetadata.decode(store.getMetadata()).writeLogRange(),
         metrics);
-  }
-
-  private static KeyFilter createKeyFilter(CommittedStore store, PipelineSettings settings) {
-    return new KeyFilter(settings.getKeyFilterBytes(), store.estimateHeadCount());
   }
 
   private static AppliedState loadAppliedState(CommittedStore store, RecordCache cache) {

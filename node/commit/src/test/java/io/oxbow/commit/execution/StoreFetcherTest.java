@@ -69,14 +69,6 @@ final class StoreFetcherTest {
     assertThat(fetchedRecords.values()).filteredOn(record -> record != null).hasSize(1);
   }
 
-  @Test
-  void readsConsecutiveIdsOnTheCallingThread() {
-    startFetch(createKeys("id-%03d"), Long.MAX_VALUE);
-    assertThat(tasks).isEmpty();
-    assertThat(finishCount).isEqualTo(1);
-    assertThat(fetchedRecords.values()).hasSize(KEY_COUNT).containsOnlyNulls();
-  }
-
   private void startFetch(List<RecordKey> keys, long maxBytes) {
     new StoreFetcher(state, tasks::add, THREAD_COUNT)
         .fetchRecords(

@@ -1,0 +1,365 @@
+package io.oxbow.storage;
+
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks a batch of keys up in a store's table files. The filters first give each key its candidate
+ * files. Each round then reads, for all keys at once, one block of the newest candidate.
+ *
+ * <p>Whatever it cannot read, it leaves {@link State#UNKNOWN}, so that RocksDB answers for that key
+ * or reports the damage. One thread uses it.
+ */
+final class TableLookup {
+  private static final int DELETION_TYPE = 0;
+  private static final int VALUE_TYPE = 1;
+  private static final int MAX_CONTENT_BYTES = 64 << 10;
+
+  /** What is known of a key. */
+  enum State {
+    /** No file has shown the key so far. At the end, it is absent. */
+    SEARCHING,
+    FOUND,
+    DELETED,
+    UNKNOWN
+  }
+
+  /** One key, and its result. */
+  static final class Key {
+    final byte[] bytes;
+    final long hash;
+    State state = State.SEARCHING;
+    byte @Nullable [] value;
+
+    /** The files that may have it, newest first. */
+    private @Nullable Candidate candidates;
+
+    Key(byte[] bytes) {
+      this.bytes = bytes;
+      hash = TableBlocks.hashKey(MemorySegment.ofArray(bytes));
+    }
+  }
+
+  /** A file that may have a key; {@code layout} is null if it is unreadable. */
+  private static final class Candidate {
+    final int runIndex;
+    final @Nullable TableLayout layout;
+    final int filterIndex;
+    @Nullable Candidate next;
+
+    Candidate(int runIndex, @Nullable TableLayout layout, int filterIndex) {
+      this.runIndex = runIndex;
+      this.layout = layout;
+      this.filterIndex = filterIndex;
+    }
+  }
+
+  /** A block to read, for some adjacent keys. */
+  private record BlockRead(
+      BlockReader.Source source,
+      long position,
+      int length,
+      Consumer<@Nullable MemorySegment> onRead)
+      implements BlockReader.Request {
+    @Override
+    public void complete(@Nullable MemorySegment bytes) {
+      onRead.accept(bytes);
+    }
+  }
+
+  private final List<List<TableFile>> runs;
+  private final List<BlockRead> queuedReads = new ArrayList<>();
+  private @Nullable BlockCursor cursor;
+  private byte[] content = {};
+  private Key[] keys;
+  private long remainingBytes;
+  private int readCount;
+
+  /**
+   * Starts a look-up of {@code keys}, an array that it reorders.
+   *
+   * @param runs each file of level 0 and each other level, newest first, with its files in key
+   *     order
+   */
+  TableLookup(List<List<TableFile>> runs, Key[] keys) {
+    this.runs = runs;
+    this.keys = keys;
+    Arrays.sort(keys, (left, right) -> Arrays.compareUnsigned(left.bytes, right.bytes));
+  }
+
+  /** Returns the number of blocks that it has read. */
+  int getReadCount() {
+    return readCount;
+  }
+
+  private void probeFilters() {
+    for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
+      List<TableFile> files = runs.get(runIndex);
+      for (int start = 0; start < keys.length; ) {
+        int fileIndex = findFile(files, keys[start].bytes);
+        if (fileIndex == files.size()) {
+          break;
+        }
+        TableFile file = files.get(fileIndex);
+        start = findEnd(start, keys.length, file.smallestKey, /* isIncluded= */ false);
+        int end = findEnd(start, keys.length, file.largestKey, /* isIncluded= */ true);
+        if (start < end) {
+          probeFile(runIndex, file, start, end);
+        }
+        start = end;
+      }
+    }
+    runQueuedReads();
+  }
+
+  /** Gives each key its state. Keys that it finds beyond {@code maxBytes} stay unknown. */
+  void readValues(long maxBytes) {
+    remainingBytes = maxBytes;
+    probeFilters();
+    for (retainOpenKeys(); keys.length > 0; retainOpenKeys()) {
+      for (int start = 0, end; start < keys.length; start = end) {
+        TableLayout layout = getCandidate(keys[start]).layout;
+        end = start + 1;
+        if (layout == null) {
+          keys[start].state = State.UNKNOWN;
+          continue;
+        }
+        int partition = layout.indexPartitions().findBlock(keys[start].bytes);
+        while (end < keys.length
+            && layout == getCandidate(keys[end]).layout
+            && layout.indexPartitions().findBlock(keys[end].bytes) == partition) {
+          end++;
+        }
+        searchIndex(layout, partition, start, end);
+      }
+      runQueuedReads();
+    }
+  }
+
+  private void probeFile(int runIndex, TableFile file, int firstKey, int endKey) {
+    TableLayout layout = file.findLayout();
+    if (layout == null) {
+      addCandidates(runIndex, null, 0, null, firstKey, endKey);
+      return;
+    }
+    for (int start = firstKey, end; start < endKey; start = end) {
+      int partition = layout.filterPartitions().findBlock(keys[start].bytes);
+      byte[] bound = start + 1 == endKey ? null : layout.filterPartitions().copyBound(partition);
+      end = bound == null ? endKey : findEnd(start + 1, endKey, bound, /* isIncluded= */ true);
+      byte[] filter = layout.filters().findValue(partition);
+      // Most keys that reach the oldest run are in it, except in the ranges that get new ids.
+      boolean isWorthReading = runIndex < runs.size() - 1 || layout.hasMissedKeys()[partition];
+      if (filter == null && isWorthReading) {
+        readFilter(runIndex, layout, partition, start, end);
+      } else {
+        addCandidates(runIndex, layout, partition, filter, start, end);
+      }
+    }
+  }
+
+  private void readFilter(int runIndex, TableLayout layout, int partition, int start, int end) {
+    long position = layout.filterPartitions().getPosition(partition);
+    queueRead(
+        layout,
+        layout.filterPartitions(),
+        partition,
+        stored -> {
+          byte[] filter = TableBlocks.decodeBlock(stored, position, layout.checksumSeed());
+          if (filter != null && TableBlocks.isSupportedFilter(filter)) {
+            layout.filters().putValue(partition, filter, filter.length);
+            addCandidates(runIndex, layout, partition, filter, start, end);
+          } else {
+            addCandidates(runIndex, null, 0, null, start, end);
+          }
+        });
+  }
+
+  private void addCandidates(
+      int runIndex,
+      @Nullable TableLayout layout,
+      int partition,
+      byte @Nullable [] filter,
+      int start,
+      int end) {
+    for (int index = start; index < end; index++) {
+      Key key = keys[index];
+      if (filter == null || TableBlocks.mayMatchFilter(filter, key.hash)) {
+        insertCandidate(key, new Candidate(runIndex, layout, partition));
+      }
+    }
+  }
+
+  /** Filters that had to be read answer out of order. */
+  private static void insertCandidate(Key key, Candidate added) {
+    Candidate previous = null;
+    for (added.next = key.candidates;
+        added.next != null && added.next.runIndex < added.runIndex;
+        added.next = added.next.next) {
+      previous = added.next;
+    }
+    if (previous == null) {
+      key.candidates = added;
+    } else {
+      previous.next = added;
+    }
+  }
+
+  private void searchIndex(TableLayout layout, int partition, int start, int end) {
+    BlockIndex cached = layout.indexes().findValue(partition);
+    if (cached != null) {
+      readDataBlocks(layout, cached, start, end);
+      return;
+    }
+    long position = layout.indexPartitions().getPosition(partition);
+    queueRead(
+        layout,
+        layout.indexPartitions(),
+        partition,
+        stored -> {
+          BlockIndex index =
+              BlockIndex.parseBlock(
+                  TableBlocks.decodeBlock(stored, position, layout.checksumSeed()),
+                  layout.keySuffixBytes());
+          if (index == null) {
+            markUnknown(start, end);
+          } else {
+            layout.indexes().putValue(partition, index, index.getSizeBytes());
+            readDataBlocks(layout, index, start, end);
+          }
+        });
+  }
+
+  private void readDataBlocks(TableLayout layout, BlockIndex index, int firstKey, int endKey) {
+    int block = index.findBlock(keys[firstKey].bytes);
+    for (int start = firstKey, end = firstKey + 1; start < endKey; end++) {
+      int nextBlock = end == endKey ? -1 : index.findBlock(keys[end].bytes);
+      if (nextBlock != block) {
+        readDataBlock(layout, index, block, start, end);
+        start = end;
+        block = nextBlock;
+      }
+    }
+  }
+
+  private void readDataBlock(TableLayout layout, BlockIndex index, int block, int start, int end) {
+    queueRead(
+        layout,
+        index,
+        block,
+        stored -> {
+          BlockCursor entries =
+              stored == null
+                  ? null
+                  : openDataBlock(stored, index.getPosition(block), layout.checksumSeed());
+          if (entries == null) {
+            markUnknown(start, end);
+            return;
+          }
+          for (int keyIndex = start; keyIndex < end; keyIndex++) {
+            searchDataBlock(layout, entries, keys[keyIndex]);
+          }
+        });
+  }
+
+  private @Nullable BlockCursor openDataBlock(
+      MemorySegment stored, long position, int checksumSeed) {
+    int length = TableBlocks.verifyBlock(stored, position, checksumSeed);
+    if (length < 0 || length > MAX_CONTENT_BYTES) {
+      return null;
+    }
+    if (length > content.length) {
+      content = new byte[length + length / 8];
+    }
+    cursor = cursor == null ? new BlockCursor() : cursor;
+    return TableBlocks.copyContent(stored, content, length) && cursor.openBlock(content, length)
+        ? cursor
+        : null;
+  }
+
+  private void searchDataBlock(TableLayout layout, BlockCursor entries, Key key) {
+    if (!entries.findKey(key.bytes)) {
+      Candidate missed = getCandidate(key);
+      layout.hasMissedKeys()[missed.filterIndex] = true;
+      key.candidates = missed.next;
+    } else if (entries.getValueType() == VALUE_TYPE && remainingBytes > 0) {
+      key.state = State.FOUND;
+      key.value = entries.copyValue();
+      remainingBytes -= key.value.length;
+    } else {
+      key.state = entries.getValueType() == DELETION_TYPE ? State.DELETED : State.UNKNOWN;
+    }
+  }
+
+  private void queueRead(
+      TableLayout layout, BlockIndex index, int block, Consumer<@Nullable MemorySegment> onRead) {
+    if (index.getLength(block) > BlockReader.MAX_RANGE_BYTES) {
+      onRead.accept(null);
+    } else {
+      queuedReads.add(
+          new BlockRead(layout.source(), index.getPosition(block), index.getLength(block), onRead));
+    }
+  }
+
+  /** Also runs those that they queue. */
+  private void runQueuedReads() {
+    while (!queuedReads.isEmpty()) {
+      List<BlockRead> reads = List.copyOf(queuedReads);
+      queuedReads.clear();
+      readCount += reads.size();
+      BlockReader.readAll(reads);
+    }
+  }
+
+  private void markUnknown(int start, int end) {
+    for (int index = start; index < end; index++) {
+      keys[index].state = State.UNKNOWN;
+    }
+  }
+
+  private void retainOpenKeys() {
+    int count = 0;
+    for (Key key : keys) {
+      if (key.state == State.SEARCHING && key.candidates != null) {
+        keys[count++] = key;
+      }
+    }
+    keys = Arrays.copyOf(keys, count);
+  }
+
+  private static Candidate getCandidate(Key key) {
+    return Objects.requireNonNull(key.candidates);
+  }
+
+  /** Returns the index of the first file that does not end before {@code key}. */
+  private static int findFile(List<TableFile> files, byte[] key) {
+    int low = 0;
+    for (int high = files.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (Arrays.compareUnsigned(files.get(middle).largestKey, key) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Returns the end of the keys in [start, end) that are below {@code bound}, or equal to it. */
+  private int findEnd(int start, int end, byte[] bound, boolean isIncluded) {
+    int low = start;
+    for (int high = end; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (Arrays.compareUnsigned(keys[middle].bytes, bound) < (isIncluded ? 1 : 0)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

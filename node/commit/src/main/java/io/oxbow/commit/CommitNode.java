@@ -179,7 +179,12 @@ public final class CommitNode implements NodeService {
                     log,
                     feed,
                     new HintExchange(
-                        environment, settings.link(), nodeName, log, settings.pipeline()),
+                        environment,
+                        settings.link(),
+                        nodeName,
+                        log,
+                        settings.pipeline(),
+                        state.getSuppliedValues()),
                     environment.getMetrics()),
                 stateMachine::reportResult));
     admission =

@@ -1,5 +1,6 @@
 package io.oxbow.commit;
 
+import io.oxbow.commit.cache.ValueBatch;
 import io.oxbow.commit.execution.PipelineHost;
 import io.oxbow.commit.feed.Epoch;
 import io.oxbow.commit.feed.FeedServer;
@@ -67,6 +68,11 @@ record MemberPipelineHost(
   @Override
   public void publishHint(Hint.Builder hint) {
     hints.publishHint(hint);
+  }
+
+  @Override
+  public void publishValues(ValueBatch batch) {
+    hints.publishValues(batch);
   }
 
   /** Either member may be the faulty one, so the repair is left to {@link CommitIntegrity}. */

@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
- * Loses, delays, duplicates and damages a share of the hints between members. It goes on after the
- * other faults have ended, since progress must not depend on a hint either.
+ * Loses, delays, duplicates and damages a share of the hints and supplied values between members.
+ * It goes on after the other faults have ended, since progress must not depend on a hint either.
  */
 final class HintFaults implements MessageInterceptor {
   private final RunContext run;
@@ -64,7 +64,8 @@ final class HintFaults implements MessageInterceptor {
 
   private static boolean isHint(byte[] message) {
     try {
-      return Envelope.parseFrom(message).hasHint();
+      Envelope envelope = Envelope.parseFrom(message);
+      return envelope.hasHint() || envelope.hasSuppliedValues();
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("a member sent a malformed envelope on a hint link", e);
     }

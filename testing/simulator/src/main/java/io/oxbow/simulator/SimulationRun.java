@@ -77,6 +77,8 @@ public final class SimulationRun {
           "commit_rewritten_sessions",
           "commit_restarted_passes",
           "commit_audited_hints",
+          "commit_supplied_reads",
+          "commit_audited_records",
           "commit_duplicates",
           "commit_resent_blocks",
           "commit_moved_uploads",

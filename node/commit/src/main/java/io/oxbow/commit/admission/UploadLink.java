@@ -147,7 +147,7 @@ final class UploadLink {
     receivedBytes += rawBytes;
     heldBytes += getHeldBytes(block);
     if (settings.enabled()) {
-      stream.addBlock(payload, () -> forwardBlock(block));
+      stream.addBlock(payload, !isBacklogged, () -> forwardBlock(block));
     } else {
       forwardBlock(block);
     }

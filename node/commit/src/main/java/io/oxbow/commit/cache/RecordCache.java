@@ -3,6 +3,7 @@ package io.oxbow.commit.cache;
 import io.oxbow.engine.KeySlice;
 import io.oxbow.engine.LiveKeyCache;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.state.Effect;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
@@ -119,6 +120,24 @@ public final class RecordCache {
    */
   public boolean holdsAllChangesAfter(long csn) {
     return evictedCsn <= csn;
+  }
+
+  /** Returns the CSN after which the cache holds all changes. */
+  public long getEvictedCsn() {
+    return evictedCsn;
+  }
+
+  /** Returns a copy of the newest entry of {@code key}, or null if there is none. */
+  public @Nullable Effect findRecord(RecordKey key) {
+    while (true) {
+      CacheWindow current = window;
+      long address = find(current, key, 0);
+      if (address != STALE_WINDOW) {
+        return address == NOT_FOUND
+            ? null
+            : new Effect(key, current.getVersion(address), current.copyValue(address));
+      }
+    }
   }
 
   /**

@@ -20,6 +20,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,12 +48,15 @@ public final class BlockPreparer {
   /** While no preparation ends for this long, as on a stalled disk, blocks pass without hints. */
   private static final long STALL_TIMEOUT_MILLIS = 2_000;
 
+  /** Backlog counts as present for this long after its latest block has arrived. */
+  private static final long BACKLOG_TIMEOUT_MILLIS = 1_000;
+
   private static final long TIMEOUT_CHECK_MILLIS = 500;
 
   private static final Comparator<UploadStream> BY_LOOKAHEAD =
       Comparator.comparingInt(stream -> stream.unapplied.size());
 
-  private record WaitingBlock(Command.Section section, Runnable onPrepared) {}
+  private record WaitingBlock(Command.Section section, boolean isLive, Runnable onPrepared) {}
 
   /** {@code changes} is null if it did not fit {@link #MAX_RETAINED_BYTES}. */
   private record UnappliedBlock(
@@ -61,6 +65,10 @@ public final class BlockPreparer {
   private final Clock clock;
   private final EventLoop loop;
   private final HintProducer producer;
+
+  /** Gets the payload of each block that is released without a hint. */
+  private final Consumer<byte[]> supplyValues;
+
   private final Executor workers;
   private final int minBlockBytes;
   private final int maxRunningCount;
@@ -84,9 +92,15 @@ public final class BlockPreparer {
   private int unappliedCount;
   private long retainedBytes;
   private long lastProgressMillis;
+  private long backlogEndMillis = Long.MIN_VALUE;
   private boolean isStalled;
 
-  BlockPreparer(Environment environment, PipelineSettings settings, HintProducer producer) {
+  BlockPreparer(
+      Environment environment,
+      PipelineSettings settings,
+      HintProducer producer,
+      Consumer<byte[]> supplyValues) {
+    this.supplyValues = supplyValues;
     this.clock = environment.getClock();
     this.loop = environment.getMainLoop();
     this.producer = producer;
@@ -123,10 +137,13 @@ public final class BlockPreparer {
      * Calls {@code onPrepared}, perhaps at once, when the block and all earlier ones may be
      * ordered.
      */
-    public void addBlock(byte[] payload, Runnable onPrepared) {
+    public void addBlock(byte[] payload, boolean isLive, Runnable onPrepared) {
       Command.Section section =
           new Command.Section(Command.Kind.UPLOAD, replicaSet, /* submitterId= */ 0, payload);
-      waiting.add(new WaitingBlock(section, onPrepared));
+      if (!isLive) {
+        backlogEndMillis = clock.getMonotonicMillis() + BACKLOG_TIMEOUT_MILLIS;
+      }
+      waiting.add(new WaitingBlock(section, isLive, onPrepared));
       releaseUnpreparedBlocks();
       if (waiting.size() == 1) {
         startPreparations();
@@ -147,10 +164,15 @@ public final class BlockPreparer {
     /** Releases the first blocks as long as they get no hint, and queues for a worker otherwise. */
     private void releaseUnpreparedBlocks() {
       while (running == null && !waiting.isEmpty()) {
-        if (!isStalled && waiting.element().section().payload().length >= minBlockBytes) {
+        WaitingBlock block = waiting.element();
+        // A live block must not wait for backlog, at the low priority of these workers.
+        boolean mayWait = !block.isLive() || clock.getMonotonicMillis() >= backlogEndMillis;
+        if (!isStalled && mayWait && block.section().payload().length >= minBlockBytes) {
           startable.add(this);
           return;
         }
+        startable.remove(this);
+        supplyValues.accept(block.section().payload());
         waiting.remove().onPrepared().run();
       }
     }

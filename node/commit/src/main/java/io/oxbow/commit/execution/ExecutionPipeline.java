@@ -121,7 +121,9 @@ public final class ExecutionPipeline {
         new BlockPreparer(
             environment,
             settings,
-            new HintProducer(state, prefetcher, metrics, components.host()::publishHint));
+            new HintProducer(state, prefetcher, metrics, components.host()::publishHint),
+            new ValueSupplier(environment, state, fetcher, components.host()::publishValues)
+                ::addBlock);
     queue = createQueue();
     startFromApplied();
     loop.schedule(settings.generationMillis(), this::closeAgedGeneration);

@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.commit.cache.ValueBatch;
 import io.oxbow.commit.feed.Epoch;
 import io.oxbow.commit.hints.HintStore;
 import io.oxbow.commit.log.VerdictDigest;
@@ -29,6 +30,8 @@ public interface PipelineHost {
   HintStore getHintStore();
 
   void publishHint(Hint.Builder hint);
+
+  void publishValues(ValueBatch batch);
 
   /** Reports whether the pipeline's own verdicts have the {@code logged} digest. */
   void reportComparison(VerdictDigest logged, boolean isEqual);

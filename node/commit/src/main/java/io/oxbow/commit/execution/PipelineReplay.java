@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.commit.cache.ValueBatch;
 import io.oxbow.commit.feed.Epoch;
 import io.oxbow.commit.feed.FeedLog;
 import io.oxbow.commit.hints.HintStore;
@@ -142,6 +143,9 @@ public final class PipelineReplay implements PipelineHost {
 
   @Override
   public void publishHint(Hint.Builder hint) {}
+
+  @Override
+  public void publishValues(ValueBatch batch) {}
 
   @Override
   public void reportComparison(VerdictDigest logged, boolean isEqual) {

@@ -426,7 +426,7 @@ final class WorkingSet implements Predecessor {
   }
 
   private void loadBase(Slot slot, boolean mayAssumeAbsent) {
-    if (loadCachedBase(slot)) {
+    if (loadCachedBase(slot) || loadSuppliedBase(slot)) {
       return;
     }
     if (mayAssumeAbsent) {
@@ -437,6 +437,15 @@ final class WorkingSet implements Predecessor {
     setStoredBase(slot, state.<@Nullable Effect>useStore(store -> store.get(slot.key)));
     storeReadCount += slot.baseValue == null ? 0 : 1;
     defersStoreReads |= speculating && ++missCount >= MAX_SINGLE_MISS_COUNT;
+  }
+
+  /** Returns false unless another member has read the key of {@code slot}, a cache miss. */
+  private boolean loadSuppliedBase(Slot slot) {
+    Effect record = state.takeSuppliedRecord(slot.key, cache);
+    if (record != null) {
+      setStoredBase(slot, record);
+    }
+    return record != null;
   }
 
   private boolean inheritBase(Slot slot) {

@@ -1,5 +1,8 @@
 package io.oxbow.commit.hints;
 
+import com.google.protobuf.UnsafeByteOperations;
+import io.oxbow.commit.cache.SuppliedValues;
+import io.oxbow.commit.cache.ValueBatch;
 import io.oxbow.commit.hints.HintStore.HeldHint;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.state.MemberLinks;
@@ -14,13 +17,16 @@ import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
 
 /**
- * Sends this member's hints to every other member, and stores theirs. Nothing is acknowledged or
- * repeated, since a member that lacks a hint executes the block. It runs on its own loop.
+ * Sends this member's hints and supplied values to every other member, and stores theirs. Nothing
+ * is acknowledged or repeated, since a member that lacks a hint executes the block. It runs on its
+ * own loop.
  */
 public final class HintExchange {
 
   /** A hint that is queued behind this many bytes would arrive after its block. */
   private static final long MAX_QUEUED_BYTES = 8 << 20;
+
+  private static final long MAX_QUEUED_VALUE_BYTES = 1 << 20;
 
   private final Environment environment;
   private final EventLoop loop;
@@ -30,13 +36,19 @@ public final class HintExchange {
   private final HintStore store;
   private final Metrics.Counter publishedBytes;
   private final MemberLinks members;
+  private final SuppliedValues values;
+
+  /** Values have links of their own, since they would be late behind a backlog's hints. */
+  private final MemberLinks valueLinks;
 
   public HintExchange(
       Environment environment,
       MessageLink.Timeouts timeouts,
       String nodeName,
       ReplicatedLog log,
-      PipelineSettings settings) {
+      PipelineSettings settings,
+      SuppliedValues values) {
+    this.values = values;
     this.environment = environment;
     this.loop = environment.createLoop("commit-hints");
     this.nodeName = nodeName;
@@ -50,9 +62,17 @@ public final class HintExchange {
         "commit_held_hint_bytes", "Hints that await their blocks", store::getSizeBytes);
     members =
         new MemberLinks(
-            environment, loop, timeouts, Channel.HINTS, nodeName, log, this::receiveHint);
+            environment, loop, timeouts, Channel.HINTS, nodeName, log, this::receiveMessage);
     MessageLink.listen(environment, loop, timeouts, Channel.HINTS, _ -> members);
     members.start();
+    valueLinks =
+        new MemberLinks(
+            environment, loop, timeouts, Channel.HINTS, nodeName, log, this::receiveMessage);
+    valueLinks.start();
+    metrics.registerGauge(
+        "commit_held_value_bytes",
+        "Supplied records that await their blocks",
+        values::getSizeBytes);
   }
 
   public HintStore getStore() {
@@ -68,7 +88,27 @@ public final class HintExchange {
     loop.execute(() -> members.broadcastEnvelope(envelope, MAX_QUEUED_BYTES));
   }
 
-  private void receiveHint(MessageLink link, Envelope message) {
+  /** Gives {@code batch} to every member, this one included. Any thread may call this. */
+  public void publishValues(ValueBatch batch) {
+    values.addBatch(batch, nodeName);
+    byte[] envelope =
+        Envelope.newBuilder()
+            .setSuppliedValues(
+                UnsafeByteOperations.unsafeWrap(batch.encode(log.getStatus().historyId())))
+            .build()
+            .toByteArray();
+    loop.execute(() -> valueLinks.broadcastEnvelope(envelope, MAX_QUEUED_VALUE_BYTES));
+  }
+
+  private void receiveMessage(MessageLink link, Envelope message) {
+    if (message.hasSuppliedValues()) {
+      ValueBatch batch =
+          ValueBatch.decode(message.getSuppliedValues().toByteArray(), log.getStatus().historyId());
+      if (batch != null) {
+        values.addBatch(batch, link.getPeerName());
+      }
+      return;
+    }
     if (!message.hasHint()) {
       throw new MalformedDataException(message.getBodyCase() + " on a hint link");
     }

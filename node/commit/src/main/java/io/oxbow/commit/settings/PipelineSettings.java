@@ -117,6 +117,11 @@ public record PipelineSettings(
     return Math.max(MIN_HINT_STORE_BYTES, cacheBytes / 16);
   }
 
+  /** Returns the limit on the records that members have read for blocks that await their turn. */
+  public long getSuppliedValueBytes() {
+    return getHintStoreBytes() / 4;
+  }
+
   /** Returns the size at which a generation ends, so that three fit in the unflushed share. */
   public long getGenerationLimitBytes() {
     return Math.min(generationBytes, cacheBytes / 4);

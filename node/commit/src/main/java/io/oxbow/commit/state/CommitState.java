@@ -2,10 +2,12 @@ package io.oxbow.commit.state;
 
 import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.cache.RecordCache;
+import io.oxbow.commit.cache.SuppliedValues;
 import io.oxbow.commit.log.WriteLog;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.engine.Catalog;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.SessionMarks;
 import io.oxbow.engine.SiteRecord;
@@ -48,6 +50,9 @@ public final class CommitState implements AutoCloseable {
 
   private final CallChanges callChanges = new CallChanges();
   private final UnprotectedCsns unprotectedCsns;
+  private final SuppliedValues suppliedValues;
+  private final Metrics.Counter usedSuppliedRecords;
+  private final Metrics.Counter auditedSuppliedRecords;
 
   private volatile CommittedStore store;
   private volatile WriteLog writeLog;
@@ -63,6 +68,14 @@ public final class CommitState implements AutoCloseable {
     this.writeLogSettings = writeLogSettings;
     this.metrics = metrics;
     unprotectedCsns = new UnprotectedCsns(disk);
+    usedSuppliedRecords =
+        metrics.getCounter(
+            "commit_supplied_reads", "Reads of the store that a supplied record has saved");
+    auditedSuppliedRecords =
+        metrics.getCounter(
+            "commit_audited_records", "Supplied records that were compared with the store");
+    suppliedValues =
+        new SuppliedValues(settings.getSuppliedValueBytes(), settings.hintAuditInterval());
     store = openStore(disk, settings);
     writeLog = openWriteLog();
     cache = new RecordCache(settings.cacheBytes(), store.getPosition().getCsn());
@@ -168,6 +181,38 @@ public final class CommitState implements AutoCloseable {
     return marks;
   }
 
+  public SuppliedValues getSuppliedValues() {
+    return suppliedValues;
+  }
+
+  /**
+   * Returns the record that a member has supplied for {@code key}, as a deletion with version 0 if
+   * it is absent, or null. A sample is compared with the store, and a difference stops this member.
+   *
+   * @param missed the cache in which a lookup has just missed {@code key}
+   */
+  public @Nullable Effect takeSuppliedRecord(RecordKey key, RecordCache missed) {
+    long csn = applied.csn();
+    SuppliedValues.Value value = suppliedValues.takeValue(key, csn, missed);
+    if (value == null) {
+      return null;
+    }
+    usedSuppliedRecords.increment();
+    if (value.isAudited()) {
+      Effect stored = this.<@Nullable Effect>useStore(current -> current.get(key));
+      if (missed.findRecord(key) == null && missed.holdsAllChangesAfter(csn) && hasCache(missed)) {
+        auditedSuppliedRecords.increment();
+        value.checkRecord(stored);
+      }
+    }
+    return value.record();
+  }
+
+  /** Returns false once a checkpoint has replaced {@code earlier}, and with it the store. */
+  public boolean hasCache(RecordCache earlier) {
+    return cache.equals(earlier);
+  }
+
   public RecordCache getCache() {
     return cache;
   }
@@ -252,6 +297,7 @@ public final class CommitState implements AutoCloseable {
       applied = loadAppliedState(store, cache);
       catalogStart = new CatalogStart(applied.catalog(), applied.index());
       callChanges.recordStoreReplacement();
+      suppliedValues.clear();
     } finally {
       replacementLock.writeLock().unlock();
     }

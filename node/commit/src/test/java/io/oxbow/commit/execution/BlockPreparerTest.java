@@ -21,14 +21,32 @@ final class BlockPreparerTest {
   private final List<Hint> hints = new ArrayList<>();
   private final TestMember member =
       new TestMember(new SimulatedDisk(1), TestBlocks.CATALOG, Runnable::run, diskReads::add);
+  private final List<byte[]> suppliedPayloads = new ArrayList<>();
   private final BlockPreparer preparer =
       new BlockPreparer(
           simulation.addNode("hq-1", "hq").start(),
           PipelineSettings.DEFAULTS,
-          member.createProducer(hints::add));
+          member.createProducer(hints::add),
+          suppliedPayloads::add);
   private final UploadStream stream = preparer.openStream("a");
   private final List<Integer> releasedNumbers = new ArrayList<>();
   private int blockCount;
+
+  @Test
+  void aLargeLiveBlockGetsValuesInPlaceOfAHintWhileBacklogArrives() {
+    byte[] payload = createLargePayload();
+    UploadStream liveStream = preparer.openStream("b");
+    addBlock(stream, createLargePayload());
+    liveStream.addBlock(payload, /* isLive= */ true, () -> releasedNumbers.add(-1));
+    assertThat(releasedNumbers).containsExactly(-1);
+    assertThat(suppliedPayloads).containsExactly(payload);
+
+    simulation.runFor(1_000);
+    liveStream.addBlock(createLargePayload(), /* isLive= */ true, () -> releasedNumbers.add(-2));
+    simulation.runFor(100);
+    assertThat(releasedNumbers).containsExactly(-1, 0, -2);
+    assertThat(hints).hasSize(2);
+  }
 
   @Test
   void aSmallBlockWaitsOnlyForEarlierBlocksOfItsLink() {
@@ -79,7 +97,8 @@ final class BlockPreparerTest {
         new BlockPreparer(
                 simulation.addNode("hq-2", "hq").start(),
                 settings,
-                diskMember.createProducer(hints::add))
+                diskMember.createProducer(hints::add),
+                _ -> {})
             .openStream("a");
     TestBlocks blocks = new TestBlocks("a");
     range(0, MAX_LOOKAHEAD)
@@ -131,6 +150,6 @@ final class BlockPreparerTest {
 
   private void addBlock(UploadStream target, byte[] payload) {
     int number = blockCount++;
-    target.addBlock(payload, () -> releasedNumbers.add(number));
+    target.addBlock(payload, /* isLive= */ false, () -> releasedNumbers.add(number));
   }
 }

@@ -67,6 +67,10 @@ final class TestMember implements Metrics, AutoCloseable {
     return new HintProducer(state, fetcher, metrics, hint -> onHint.accept(hint.build()));
   }
 
+  ColdKeySearch createSearch() {
+    return new ColdKeySearch(state, fetcher, WriteExecutor.createForCommitGroup());
+  }
+
   /** The catalog is entry 1, so the first block has index 2. */
   void addEntry(long index, Command.Section block) {
     addEntry(index, new Command(0, 64 << 20, List.of(block)));

@@ -1,0 +1,119 @@
+package io.oxbow.commit.cache;
+
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.runtime.Invariants;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records of recent {@link ValueBatch}es that no command has used yet. It evicts the oldest.
+ * Thread-safe.
+ */
+public final class SuppliedValues {
+  /** An estimate of the heap that an entry takes besides its key and value. */
+  private static final int ENTRY_OVERHEAD_BYTES = 192;
+
+  /** A record, the interval of its {@link ValueBatch}, and the member that read it. */
+  public static final class Entry {
+    private final long fromCsn;
+    private final long toCsn;
+    private final String supplierName;
+    private final boolean isAudited;
+    private final long sizeBytes;
+
+    /** Null once it has been taken, so that the eviction queue does not keep it alive. */
+    private volatile @Nullable Effect record;
+
+    private Entry(ValueBatch batch, Effect record, String supplierName, boolean isAudited) {
+      fromCsn = batch.fromCsn();
+      toCsn = batch.toCsn();
+      this.supplierName = supplierName;
+      this.isAudited = isAudited;
+      this.record = record;
+      sizeBytes = ENTRY_OVERHEAD_BYTES + (long) record.getSizeBytes();
+    }
+  }
+
+  /** A record that is valid at the member that took it, and whether that member verifies it. */
+  public record Value(Effect record, String supplierName, boolean isAudited) {
+    /** A difference from {@code stored} means that one of the two members is faulty. */
+    public void checkRecord(@Nullable Effect stored) {
+      Invariants.check(
+          stored == null
+              ? record.isDeletion()
+              : stored.version() == record.version()
+                  && Arrays.equals(stored.value(), record.value()),
+          "the value that %s supplied for %s differs from this member's store",
+          supplierName,
+          record.key());
+    }
+  }
+
+  private final long maxBytes;
+  private final int auditInterval;
+  private final Map<RecordKey, Entry> entriesByKey = new ConcurrentHashMap<>();
+  private final Queue<Entry> evictionQueue = new ArrayDeque<>();
+  private long sizeBytes;
+  private long addedCount;
+
+  /** One in {@code auditInterval} records is marked for an audit. */
+  public SuppliedValues(long maxBytes, int auditInterval) {
+    this.maxBytes = maxBytes;
+    this.auditInterval = auditInterval;
+  }
+
+  public synchronized void addBatch(ValueBatch batch, String supplierName) {
+    for (Effect record : batch.records()) {
+      Entry entry = new Entry(batch, record, supplierName, ++addedCount % auditInterval == 0);
+      entriesByKey.put(record.key(), entry);
+      evictionQueue.add(entry);
+      sizeBytes += entry.sizeBytes;
+    }
+    for (Entry oldest; (oldest = evictionQueue.peek()) != null; evictionQueue.remove()) {
+      Effect record = oldest.record;
+      if (record != null) {
+        if (sizeBytes <= maxBytes) {
+          return;
+        }
+        entriesByKey.remove(record.key(), oldest);
+      }
+      sizeBytes -= oldest.sizeBytes;
+    }
+  }
+
+  /**
+   * Removes the record of {@code key}, and returns it if it is the state at {@code appliedCsn}. A
+   * member that lags may not have reached the batch's interval, and one that is ahead of it may
+   * have changed the record since.
+   *
+   * @param cache in which a lookup has just missed {@code key}
+   */
+  public @Nullable Value takeValue(RecordKey key, long appliedCsn, RecordCache cache) {
+    Entry entry = entriesByKey.remove(key);
+    Effect record = entry == null ? null : entry.record;
+    if (entry == null || record == null) {
+      return null;
+    }
+    entry.record = null;
+    long fromCsn = record.isDeletion() ? entry.fromCsn : Math.min(entry.fromCsn, record.version());
+    return fromCsn <= appliedCsn && cache.holdsAllChangesAfter(entry.toCsn)
+        ? new Value(record, entry.supplierName, entry.isAudited)
+        : null;
+  }
+
+  /** Drops all records, whose CSNs mean nothing in the history of a new state. */
+  public synchronized void clear() {
+    entriesByKey.clear();
+    evictionQueue.clear();
+    sizeBytes = 0;
+  }
+
+  public synchronized long getSizeBytes() {
+    return sizeBytes;
+  }
+}

@@ -1,0 +1,149 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.commit.cache.RecordCache;
+import io.oxbow.commit.cache.ValueBatch;
+import io.oxbow.commit.state.AppliedState;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteExecutor;
+import io.oxbow.replication.state.Effect;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs writes only to learn which of their keys miss the cache, and reads those from the store. A
+ * miss counts as absent until the round's batched read, after which the writes that missed a
+ * present record run again. Effects are dropped: a key that an earlier write changes will be in
+ * every member's cache. One thread at a time owns it.
+ */
+final class ColdKeySearch implements RecordReader {
+  /** A holding names its stock record, whose head names its body. */
+  private static final int MAX_ROUND_COUNT = 3;
+
+  private static final long MAX_RECORD_BYTES = 1 << 20;
+  private static final int MAX_KEY_COUNT = 8192;
+  private static final long MAX_COST_STEPS = 1_000_000;
+
+  /** A key that needs the store. {@code record} is null until it has been read. */
+  private static final class ColdKey {
+    private final RecordKey key;
+    private @Nullable Effect record;
+
+    private ColdKey(RecordKey key) {
+      this.key = key;
+    }
+  }
+
+  private record Miss(Write write, ColdKey key) {}
+
+  private final CommitState state;
+  private final StoreFetcher fetcher;
+  private final WriteExecutor executor;
+  private final AppliedState start;
+  private final RecordCache cache;
+  private final long endCostSteps;
+  private final Map<RecordKey, ColdKey> coldKeys = new HashMap<>();
+  private final List<ColdKey> requestedKeys = new ArrayList<>();
+  private final List<Effect> records = new ArrayList<>();
+  private final List<Miss> misses = new ArrayList<>();
+  private @Nullable Write runningWrite;
+  private long remainingBytes = MAX_RECORD_BYTES;
+  private int roundCount;
+
+  ColdKeySearch(CommitState state, StoreFetcher fetcher, WriteExecutor executor) {
+    this.state = state;
+    this.fetcher = fetcher;
+    this.executor = executor;
+    // A checkpoint replaces the cache before it publishes its CSN.
+    start = state.getApplied();
+    cache = state.getCache();
+    endCostSteps = executor.getTotalCostSteps() + MAX_COST_STEPS;
+  }
+
+  /** It blocks on the disk, and {@code onFound} may run on another thread. */
+  void findValues(List<Write> writes, Consumer<ValueBatch> onFound) {
+    for (Write write : writes) {
+      if (executor.getTotalCostSteps() < endCostSteps) {
+        runningWrite = write;
+        var _ = executor.execute(start.catalog(), write, this);
+      }
+    }
+    if (requestedKeys.isEmpty()) {
+      onFound.accept(createBatch());
+      return;
+    }
+    requestedKeys.sort((left, right) -> left.key.compareTo(right.key));
+    fetcher.fetchRecords(
+        requestedKeys.stream().map(cold -> cold.key).toList(),
+        remainingBytes,
+        (record, index) -> {
+          ColdKey cold = requestedKeys.get(index);
+          cold.record = record == null ? new Effect(cold.key, 0, null) : record;
+        },
+        () -> findValues(finishRound(), onFound));
+  }
+
+  @Override
+  public byte @Nullable [] read(RecordKey key) {
+    Effect cached = cache.findRecord(key);
+    if (cached != null) {
+      return cached.value();
+    }
+    ColdKey cold = coldKeys.get(key);
+    if (cold == null) {
+      // An internal record can be stored with an earlier version than the CSN that changed it.
+      if (key.isInternal() || coldKeys.size() >= MAX_KEY_COUNT) {
+        return null;
+      }
+      cold = new ColdKey(key);
+      coldKeys.put(key, cold);
+      requestedKeys.add(cold);
+    }
+    if (cold.record != null) {
+      return cold.record.value();
+    }
+    if (runningWrite != null) {
+      misses.add(new Miss(runningWrite, cold));
+    }
+    return null;
+  }
+
+  /** Returns the writes that the records of this round may lead to further keys. */
+  @SuppressWarnings("ReferenceEquality") // The misses of one write are adjacent.
+  private List<Write> finishRound() {
+    for (ColdKey cold : requestedKeys) {
+      if (cold.record != null) {
+        records.add(cold.record);
+        remainingBytes -= cold.record.getSizeBytes();
+      }
+    }
+    List<Write> writes = new ArrayList<>();
+    if (++roundCount < MAX_ROUND_COUNT && remainingBytes > 0) {
+      for (Miss miss : misses) {
+        Effect record = miss.key().record;
+        if (record != null
+            && !record.isDeletion()
+            && (writes.isEmpty() || writes.getLast() != miss.write())) {
+          writes.add(miss.write());
+        }
+      }
+    }
+    requestedKeys.clear();
+    misses.clear();
+    return writes;
+  }
+
+  /** A key that the cache lacks has not changed since the last version that the cache evicted. */
+  private ValueBatch createBatch() {
+    records.removeIf(record -> cache.findRecord(record.key()) != null);
+    long fromCsn = cache.getEvictedCsn();
+    boolean isValid = fromCsn <= start.csn() && state.hasCache(cache);
+    return new ValueBatch(fromCsn, start.csn(), isValid ? records : List.of());
+  }
+}

@@ -1,0 +1,206 @@
+package io.oxbow.commit.execution;
+
+import static java.util.stream.IntStream.range;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oxbow.commit.cache.SuppliedValues;
+import io.oxbow.commit.cache.ValueBatch;
+import io.oxbow.commit.log.Command;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.value.Values;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.testkit.SimulatedDisk;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A member that takes supplied values must end with the same bytes as one that never sees any. */
+final class SuppliedValuesTest {
+  private static final long HISTORY_ID = 7;
+
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final TestMember supplier = createMember();
+  private final TestMember receiver = createMember();
+  private final TestBlocks site = new TestBlocks("a");
+  private final TestBlocks otherSite = new TestBlocks("b");
+
+  /** The blocks that the supplier has applied. The first has the log index 2. */
+  private final List<Command.Section> log = new ArrayList<>();
+
+  @Test
+  void aReceiverReadsNoColdRecord() {
+    commitBlock(site.buildReceipts(range(0, 50)));
+    evictCaches();
+    catchUp();
+    receiver.takeCount("commit_store_reads");
+    Command.Section block = site.buildReceipts(range(0, 50));
+    deliverValues(findValues(block));
+    commitBlock(block);
+    catchUp();
+
+    // The origin's timestamp and the session's record.
+    assertThat(receiver.takeCount("commit_store_reads")).isEqualTo(2);
+  }
+
+  @Test
+  void aLaggingMemberUsesNoValueFromItsFuture() {
+    commitBlock(site.buildReceipts(range(0, 20)));
+    evictCaches();
+    catchUp();
+    commitBlock(site.buildReceipts(range(0, 20)));
+    commitBlock(site.buildReceiptsAndDeletions(range(5, 10)));
+    evictCaches();
+    ValueBatch batch = findValues(site.buildReceipts(range(0, 20)));
+    assertThat(batch.records()).anyMatch(record -> !record.isDeletion());
+    deliverValues(batch);
+
+    catchUp();
+  }
+
+  @Test
+  void aChangeThatHasLeftTheCacheOutdatesAValue() {
+    commitBlock(site.buildReceipts(range(0, 20)));
+    evictCaches();
+    Command.Section block = site.buildReceipts(range(0, 20));
+    ValueBatch batch = findValues(block);
+    commitBlock(otherSite.buildReceipts(IntStream.of(7)));
+    evictCaches();
+    catchUp();
+    assertThat(batch.records()).hasSizeGreaterThanOrEqualTo(20);
+    deliverValues(batch);
+    commitBlock(block);
+
+    catchUp();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void valuesOfAnyAgeChangeNoRecord(long seed) {
+    Random random = new Random(seed);
+    List<ValueBatch> batches = new ArrayList<>();
+    for (int count = 0; count < 150; count++) {
+      Command.Section block = site.buildRandomWrites(random, random.nextInt(1, 12));
+      batches.add(findValues(block));
+      commitBlock(block);
+      if (random.nextInt(4) == 0) {
+        evictCaches();
+      }
+      deliverValues(batches.get(Math.max(0, batches.size() - random.nextInt(1, 8))));
+      if (random.nextInt(5) == 0) {
+        catchUp();
+      }
+    }
+
+    catchUp();
+    assertThat(batches).anyMatch(batch -> batch.records().stream().anyMatch(Effect::isDeletion));
+  }
+
+  @Test
+  void anAuditFindsAWrongValue() {
+    commitBlock(site.buildReceipts(range(0, 1)));
+    evictCaches();
+    catchUp();
+    Command.Section block = site.buildReceipts(range(0, 1));
+    ValueBatch batch = findValues(block);
+    Effect stock = batch.records().stream().filter(each -> !each.isDeletion()).toList().getFirst();
+    batch.records().clear();
+    batch
+        .records()
+        .add(new Effect(stock.key(), stock.version(), Values.fromJava(Map.of("available", 9))));
+    range(0, TestMember.createSettings().hintAuditInterval()).forEach(_ -> deliverValues(batch));
+    commitBlock(block);
+
+    assertThatThrownBy(this::catchUp).hasMessageContaining("that hq-2 supplied");
+  }
+
+  @Test
+  void aDamagedMessageOrOneOfAnotherHistoryIsIgnored() {
+    byte[] message = createBatch(0).encode(HISTORY_ID);
+
+    assertThat(ValueBatch.decode(message, HISTORY_ID)).isEqualTo(createBatch(0));
+    assertThat(ValueBatch.decode(message, HISTORY_ID + 1)).isNull();
+    assertThat(ValueBatch.decode(new byte[3], HISTORY_ID)).isNull();
+    for (int index = 0; index < message.length; index++) {
+      byte[] damaged = message.clone();
+      damaged[index] ^= 4;
+      assertThat(ValueBatch.decode(damaged, HISTORY_ID)).isNull();
+    }
+  }
+
+  @Test
+  void unusedValuesAreEvictedOldestFirst() {
+    SuppliedValues values = new SuppliedValues(10_000, 1);
+    range(0, 1_000).forEach(number -> values.addBatch(createBatch(number), "hq-2"));
+
+    assertThat(values.getSizeBytes()).isBetween(9_000L, 10_000L);
+    assertThat(values.takeValue(createKey(0), 5, receiver.state.getCache())).isNull();
+    assertThat(values.takeValue(createKey(999), 5, receiver.state.getCache())).isNotNull();
+  }
+
+  private static ValueBatch createBatch(int number) {
+    return new ValueBatch(
+        3,
+        5,
+        List.of(
+            new Effect(createKey(number), 2, new byte[] {1}), new Effect(createKey(-1), 0, null)));
+  }
+
+  private static RecordKey createKey(int number) {
+    return RecordKey.of("global", "key/" + number);
+  }
+
+  private TestMember createMember() {
+    return new TestMember(new SimulatedDisk(1), TestBlocks.CATALOG, tasks::add, tasks::add);
+  }
+
+  private ValueBatch findValues(Command.Section block) {
+    List<ValueBatch> batches = new ArrayList<>();
+    supplier
+        .createSearch()
+        .findValues(ValueSupplier.decodeWrites(List.of(block.payload())), batches::add);
+    runTasks();
+    return batches.getFirst();
+  }
+
+  private void deliverValues(ValueBatch batch) {
+    ValueBatch received = ValueBatch.decode(batch.encode(HISTORY_ID), HISTORY_ID);
+    receiver.state.getSuppliedValues().addBatch(received, "hq-2");
+  }
+
+  private void commitBlock(Command.Section block) {
+    log.add(block);
+    supplier.addEntry(log.size() + 1, block);
+    runTasks();
+  }
+
+  /** Applies the log at the receiver, and compares the members. */
+  private void catchUp() {
+    for (long index = receiver.state.getApplied().index(); index <= log.size(); index++) {
+      receiver.addEntry(index + 1, log.get((int) index - 1));
+      runTasks();
+    }
+    assertThat(receiver.state.getApplied().index()).isEqualTo(log.size() + 1);
+    assertThat(receiver.listRecords()).isEqualTo(supplier.listRecords());
+  }
+
+  private void evictCaches() {
+    long csn = supplier.state.getApplied().csn();
+    commitBlock(otherSite.buildReceipts(range(1000, 1200)));
+    commitBlock(otherSite.buildReceipts(range(1000, 1200)));
+    assertThat(supplier.state.getCache().holdsAllChangesAfter(csn)).isFalse();
+  }
+
+  private void runTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+}

@@ -34,6 +34,12 @@ These tests were deleted with their mechanism:
 | `RestoreCheckTest`: `abandonedWriteNeedsNoVerdict`, `lateWritesOfOneReportKeepTheirOrder` | The checker has no abandoned writes, and no order within a late report |
 | `CsnEstimatesTest` | CSN estimates are gone |
 
+## Release 0.7.0: hints
+
+| Check | Change | Reason |
+| --- | --- | --- |
+| Four cases of `BlockPreparerTest` | They count prepared blocks, and compute digests, where they counted and read hints | Their blocks are malformed, and a member no longer decodes a hinted block, so a malformed one gets no hint |
+
 ## Release 0.7.0: other changes
 
 | Check | Change | Reason |

@@ -75,35 +75,35 @@ public final class VerdictDeltas {
 
   /** Adds the verdict of the list's write at {@code writeIndex}, which exceeds all earlier ones. */
   public void addVerdict(int writeIndex, Write write, Verdict verdict) {
-    encodeVerdict(
-        writeIndex,
-        verdict,
-        /* isExplicit= */ verdict.outcome() != write.getPredictedOutcome()
-            || !Arrays.equals(verdict.detail(), getPredictedDetail(write)));
-  }
-
-  /** Like {@link #addVerdict}, for a verdict that is known to equal its write's prediction. */
-  public void addPredictedVerdict(int writeIndex, Verdict verdict) {
-    encodeVerdict(writeIndex, verdict, /* isExplicit= */ false);
-  }
-
-  private void encodeVerdict(int writeIndex, Verdict verdict, boolean isExplicit) {
     byte[] detail = verdict.detail();
-    boolean startsRange = writeIndex != lastWriteIndex + 1 || verdict.csn() != lastCsn + 1;
-    int tag = partitionLists.findTag(verdict.partitions());
-    output.writeByte(
-        (tag << FLAG_BITS) | (startsRange ? STARTS_RANGE : 0) | (isExplicit ? EXPLICIT : 0));
-    if (startsRange) {
-      output.writeVarint(writeIndex - lastWriteIndex - 1);
-      output.writeVarint(verdict.csn() - lastCsn - 1);
-    }
-    partitionLists.writeList(output, tag, verdict.partitions());
+    boolean isExplicit =
+        verdict.outcome() != write.getPredictedOutcome()
+            || !Arrays.equals(detail, getPredictedDetail(write));
+    writeHeader(writeIndex, verdict.csn(), verdict.partitions(), isExplicit);
     if (isExplicit) {
       output.writeByte(verdict.outcome().getCode());
       output.writeBytes(detail == null ? new byte[0] : detail);
     }
+  }
+
+  /** Like {@link #addVerdict}, for a verdict that is known to equal its write's prediction. */
+  public void addPredictedVerdict(int writeIndex, long csn, @Nullable List<String> partitions) {
+    writeHeader(writeIndex, csn, partitions, /* isExplicit= */ false);
+  }
+
+  private void writeHeader(
+      int writeIndex, long csn, @Nullable List<String> partitions, boolean isExplicit) {
+    boolean startsRange = writeIndex != lastWriteIndex + 1 || csn != lastCsn + 1;
+    int tag = partitionLists.findTag(partitions);
+    output.writeByte(
+        (tag << FLAG_BITS) | (startsRange ? STARTS_RANGE : 0) | (isExplicit ? EXPLICIT : 0));
+    if (startsRange) {
+      output.writeVarint(writeIndex - lastWriteIndex - 1);
+      output.writeVarint(csn - lastCsn - 1);
+    }
+    partitionLists.writeList(output, tag, partitions);
     lastWriteIndex = writeIndex;
-    lastCsn = verdict.csn();
+    lastCsn = csn;
   }
 
   /** Returns the CSN of the last verdict, or {@code fromCsn} without one. */

@@ -73,6 +73,8 @@ public final class SimulationRun {
           "consensus_checkpoints_resumed",
           "commit_imported_generations",
           "commit_installed_writes",
+          "commit_hinted_executions",
+          "commit_decoded_blocks",
           "commit_confirmed_passes",
           "commit_rewritten_sessions",
           "commit_restarted_passes",

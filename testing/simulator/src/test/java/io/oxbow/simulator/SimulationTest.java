@@ -55,6 +55,8 @@ class SimulationTest {
         List.of(
             "verdicts",
             "commit_installed_writes",
+            "commit_hinted_executions",
+            "commit_decoded_blocks",
             "commit_confirmed_passes",
             "commit_rewritten_sessions",
             "commit_audited_hints",

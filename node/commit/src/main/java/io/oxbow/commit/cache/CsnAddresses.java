@@ -1,6 +1,6 @@
 package io.oxbow.commit.cache;
 
-/** The cache's end address after each of the latest commands. Owned by the executor loop. */
+/** The cache's end address after each of the latest commands. Thread-safe. */
 public final class CsnAddresses {
   /** A few seconds of commands, which is more than a hint's usual age. */
   private static final int CAPACITY = 1 << 12;
@@ -10,13 +10,13 @@ public final class CsnAddresses {
   private long count;
 
   /** Records that all changes through {@code csn} are below {@code endAddress}, and no others. */
-  public void addCommand(long csn, long endAddress) {
+  public synchronized void addCommand(long csn, long endAddress) {
     csns[getIndex(count)] = csn;
     endAddresses[getIndex(count++)] = endAddress;
   }
 
   /** Returns an address that no change after {@code csn} is below. */
-  public long findLowerBound(long csn) {
+  public synchronized long findLowerBound(long csn) {
     long address = 0;
     long low = Math.max(0, count - CAPACITY);
     for (long high = count; low < high; ) {

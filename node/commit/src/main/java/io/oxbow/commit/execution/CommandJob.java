@@ -9,7 +9,6 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteExecutor;
-import io.oxbow.replication.Entry;
 import io.oxbow.replication.state.Effect;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +27,7 @@ final class CommandJob {
   /** A key may depend on an earlier read, so each batch of reads can uncover another. */
   private static final int MAX_SPECULATIVE_PASSES = 4;
 
-  /** After this many final passes, a command is executed without its hints. */
+  /** After this many restarted passes, a command is executed without its hints. */
   private static final int MAX_HINTED_PASSES = 8;
 
   /** For sizing only. */
@@ -43,10 +42,15 @@ final class CommandJob {
   private final int formatVersion;
   private final WorkingSet records;
   private final CommandWriteRunner runner;
-  private final List<DecodedSection> sections = new ArrayList<>();
+  private final Command command;
+
+  /** By section index. A section with a hint is decoded only if that proves unusable. */
+  private final @Nullable DecodedSection[] decodedSections;
+
+  private final @Nullable HintedUpload[] hintedSections;
   private final List<PendingWrite> allWrites = new ArrayList<>();
   private final CommandSessions sessions;
-  private final List<HintedBlock> hintedBlocks = new ArrayList<>(0);
+  private final List<HintedUpload> hintedUploads = new ArrayList<>(0);
   private OptionalLong expectedStartCsn = OptionalLong.empty();
   private @Nullable ProvisionalPass provisional;
   private int speculativePassCount;
@@ -77,13 +81,24 @@ final class CommandJob {
     records = new WorkingSet(state, predecessors, budget, KEYS_PER_WRITE * expectedWrites);
     runner = new CommandWriteRunner(records, executor, expectedWrites, formatVersion);
     sessions = new CommandSessions(state, records, formatVersion);
-    for (Command.Section section : command.sections()) {
-      LoadedHint hint = hints.get(sections.size());
-      sections.add(
-          DecodedSection.decode(
-              section,
-              this::prepareWrite,
-              entries -> hint == null ? null : openHint(hint, entries)));
+    this.command = command;
+    decodedSections = new DecodedSection[command.sections().size()];
+    hintedSections = new HintedUpload[decodedSections.length];
+    for (int index = 0; index < decodedSections.length; index++) {
+      LoadedHint hint = hints.get(index);
+      if (hint == null) {
+        var _ = getDecodedSection(index);
+      } else {
+        hintedUploads.add(
+            new HintedUpload(
+                command.sections().get(index),
+                hint,
+                records,
+                runner,
+                sessions,
+                this::prepareWrite));
+        hintedSections[index] = hintedUploads.getLast();
+      }
     }
     sessions.loadCachedRecords();
   }
@@ -102,7 +117,7 @@ final class CommandJob {
 
   /** Makes the speculation a {@link ProvisionalPass} that follows {@code csn}. */
   void expectStartCsn(long csn) {
-    if (hintedBlocks.stream().allMatch(block -> block.audit == null)) {
+    if (findAudit().isEmpty()) {
       expectedStartCsn = OptionalLong.of(csn);
     }
   }
@@ -124,21 +139,43 @@ final class CommandJob {
   }
 
   private void runSpeculativePass() {
-    if (speculativePassCount > 0) {
-      clearVerdicts();
-    }
     AppliedState applied = state.getApplied();
     long startCsn = expectedStartCsn.orElse(applied.csn());
-    long remainingBytes = records.getBudget().getRemainingBytes();
-    hintedBlocks.forEach(block -> block.startPass(/* isFinal= */ false));
-    CommandPass pass =
-        createPass(/* hasVerdicts= */ expectedStartCsn.isPresent(), applied.catalog(), startCsn);
-    pass.run(sections);
+    CommandPass pass;
+    long remainingBytes;
+    do {
+      remainingBytes = records.getBudget().getRemainingBytes();
+      pass =
+          createPass(/* hasVerdicts= */ expectedStartCsn.isPresent(), applied.catalog(), startCsn);
+    } while (!tryRunPass(pass));
     long chargedBytes = remainingBytes - records.getBudget().getRemainingBytes();
     provisional =
         pass.getRecorder().hasVerdicts()
             ? new ProvisionalPass(pass, applied.catalog(), startCsn, chargedBytes)
             : null;
+  }
+
+  /** Returns false if {@code pass} relied on a part of a hint that proved wrong. */
+  private boolean tryRunPass(CommandPass pass) {
+    if (records.getPass() > 0) {
+      sessions.resetFinalPass();
+      allWrites.forEach(pending -> pending.verdict = null);
+    }
+    hintedUploads.forEach(HintedUpload::startPass);
+    List<DecodedSection> sections = new ArrayList<>(hintedSections.length);
+    for (HintedUpload hinted : hintedSections) {
+      sections.add(
+          hinted != null && hinted.isUsable() ? hinted : getDecodedSection(sections.size()));
+    }
+    try {
+      pass.run(sections);
+      return true;
+    } catch (PassRestart _) {
+      if (++restartCount >= MAX_HINTED_PASSES) {
+        hintedUploads.forEach(HintedUpload::disable);
+      }
+      return false;
+    }
   }
 
   private CommandPass createPass(boolean hasVerdicts, Catalog catalog, long startCsn) {
@@ -163,15 +200,13 @@ final class CommandJob {
     return runner;
   }
 
-  /** Returns the writes of a section in order, or none unless it is a well-formed block. */
-  List<PendingWrite> listWrites(int sectionIndex) {
-    List<PendingWrite> writes = new ArrayList<>();
-    if (sections.get(sectionIndex) instanceof DecodedSection.Upload upload) {
-      upload
-          .entries()
-          .forEach(entry -> entry.writes().forEach(write -> writes.add(write.toPending())));
+  DecodedSection getDecodedSection(int index) {
+    DecodedSection section = decodedSections[index];
+    if (section == null) {
+      section = DecodedSection.decode(command.sections().get(index), this::prepareWrite);
+      decodedSections[index] = section;
     }
-    return writes;
+    return section;
   }
 
   /** Runs the final pass after the applied state, and adds its changes to {@code generation}. */
@@ -189,29 +224,26 @@ final class CommandJob {
     }
     CommandPass pass;
     if (provisional != null
-        && provisional.confirm(state.getApplied(), records, runner, hintedBlocks)) {
+        && provisional.confirm(state.getApplied(), records, runner, hintedUploads)) {
       pass = provisional.pass();
       metrics.confirmedPasses().increment();
       metrics.rewrittenSessions().add(pass.getRecorder().getRewrittenSessionCount());
     } else {
-      hintedBlocks.forEach(HintedBlock::prefetchResults);
-      resetFinalPass();
+
       pass = runFinalPasses(maxCsn);
       metrics.finalPasses().increment();
     }
     metrics.installedWrites().add(countInstalledWrites());
-    Optional<HintAudit> audit =
-        hintedBlocks.stream().map(block -> block.audit).filter(Objects::nonNull).findFirst();
+    Optional<HintAudit> audit = findAudit();
     if (audit.isPresent()) {
       Map<RecordKey, Effect> hintedEffects = records.copyEffects();
-      hintedBlocks.forEach(HintedBlock::disable);
-      resetFinalPass();
+      hintedUploads.forEach(HintedUpload::disable);
       pass = runFinalPasses(maxCsn);
       audit.get().checkEffects(hintedEffects, records.copyEffects());
     }
     metrics.restartedPasses().add(restartCount);
     records.install(generation);
-    hintedBlocks.forEach(block -> metrics.hintedReads().add(block.getSavedReadCount()));
+    hintedUploads.forEach(upload -> upload.addToMetrics(metrics));
 
     metrics.executions().add(runner.getExecutionCount());
     metrics.serialExecutions().add(runner.getExecutionCount() - speculativeExecutionCount);
@@ -225,55 +257,30 @@ final class CommandJob {
   private CommandPass runFinalPasses(long maxCsn) {
     AppliedState applied = state.getApplied();
     while (true) {
+      records.getBudget().endSpeculation();
       CommandPass pass = createPass(/* hasVerdicts= */ true, applied.catalog(), applied.csn());
       pass.limitCsn(maxCsn);
-      hintedBlocks.forEach(block -> block.startPass(/* isFinal= */ true));
-      boolean isBudgetUncertain;
-      try {
-        pass.run(sections);
-        // Hints only bound their charges, and every member must stop at the same write.
-        isBudgetUncertain = records.getBudget().isExhausted() && countInstalledWrites() > 0;
-        if (!isBudgetUncertain) {
+      if (tryRunPass(pass)) {
+        if (!records.getBudget().isExhausted() || countInstalledWrites() == 0) {
           return pass;
         }
-      } catch (PassRestart _) {
-        isBudgetUncertain = false;
+        // Hints only bound their charges, and every member must stop at the same write.
+        restartCount++;
+        hintedUploads.forEach(HintedUpload::disable);
       }
-      if (++restartCount >= MAX_HINTED_PASSES || isBudgetUncertain) {
-        hintedBlocks.forEach(HintedBlock::disable);
-      }
-      resetFinalPass();
     }
-  }
-
-  private void resetFinalPass() {
-    records.getBudget().endSpeculation();
-    clearVerdicts();
-  }
-
-  private void clearVerdicts() {
-    sessions.resetFinalPass();
-    allWrites.forEach(pending -> pending.verdict = null);
-    hintedBlocks.forEach(block -> block.writes.forEach(HintedWrite::clearVerdicts));
   }
 
   private int countInstalledWrites() {
     int count = 0;
-    for (HintedBlock block : hintedBlocks) {
-      count += block.getInstalledWriteCount();
+    for (HintedUpload upload : hintedUploads) {
+      count += upload.getInstalledWriteCount();
     }
     return count;
   }
 
-  /** A hint counts only the well-formed writes, so it does not fit a block with others. */
-  private @Nullable HintDecoder openHint(LoadedHint hint, List<Entry> entries) {
-    if (entries.isEmpty()
-        || hint.input().readVarint() != entries.stream().mapToLong(Entry::writeCount).sum()) {
-      return null;
-    }
-    HintDecoder decoder = new HintDecoder(hint, entries.getFirst().buffer(), records, sessions);
-    hintedBlocks.add(decoder.getBlock());
-    return decoder;
+  private Optional<HintAudit> findAudit() {
+    return hintedUploads.stream().map(upload -> upload.audit).filter(Objects::nonNull).findFirst();
   }
 
   private PendingWrite prepareWrite(Write write) {

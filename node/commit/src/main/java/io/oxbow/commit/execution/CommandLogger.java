@@ -133,14 +133,14 @@ final class CommandLogger {
   }
 
   /** Returns the writes of {@code section} in order, without copying those of an entry. */
-  static List<List<? extends CommandWrite>> listWriteGroups(DecodedSection section) {
+  static List<List<PendingWrite>> listWriteGroups(DecodedSection section) {
     return switch (section) {
       case DecodedSection.Upload upload ->
-          upload.entries().stream()
-              .<List<? extends CommandWrite>>map(DecodedSection.StampedWrites::writes)
-              .toList();
+          upload.entries().stream().map(DecodedSection.StampedWrites::writes).toList();
       case DecodedSection.Direct direct -> List.of(direct.writes());
       case SequentialSection sequential -> List.of(sequential.listWrites());
+      case HintedUpload _ ->
+          throw new IllegalArgumentException("section is hinted, and has not parsed its writes");
       case DecodedSection.Expiry _,
           DecodedSection.Indexing _,
           DecodedSection.Start _,
@@ -153,57 +153,63 @@ final class CommandLogger {
   private static VerdictDeltas encodeVerdicts(
       BatchWriter writer, long fromCsn, DecodedSection section) {
     VerdictDeltas verdicts = new VerdictDeltas(fromCsn);
+    if (section instanceof HintedUpload hinted) {
+      encodeHintedVerdicts(writer, verdicts, hinted);
+      return verdicts;
+    }
     int writeIndex = 0;
-    for (List<? extends CommandWrite> writes : listWriteGroups(section)) {
-      for (CommandWrite element : writes) {
-        CommandWrite write =
-            element instanceof HintedWrite hinted ? hinted.getDecidedForm() : element;
-        Verdict verdict = write.verdict;
-        if (verdict != null) {
-          if (isPredictedSuccess(write, verdict)) {
-            verdicts.addPredictedVerdict(writeIndex, verdict);
-          } else {
-            verdicts.addVerdict(writeIndex, write.getWrite(), verdict);
-          }
-          indexChanges(writer, write, verdict);
-        }
-        writeIndex++;
+    for (List<PendingWrite> writes : listWriteGroups(section)) {
+      for (PendingWrite pending : writes) {
+        encodeVerdict(verdicts, writeIndex++, pending);
+        indexChanges(writer, pending);
       }
     }
     return verdicts;
   }
 
-  private static boolean isPredictedSuccess(CommandWrite write, Verdict verdict) {
-    return write instanceof HintedWrite hinted
-        ? hinted.shape.hasFlag(HintFormat.WRITE_IS_PREDICTED_SUCCESS)
-        : write.toPending().isPredictedSuccess(verdict.outcome(), verdict.detail());
+  private static void encodeHintedVerdicts(
+      BatchWriter writer, VerdictDeltas verdicts, HintedUpload upload) {
+    HintedWrites writes = upload.writes;
+    for (int index = 0; upload.isComplete() && index < writes.getCount(); index++) {
+      if (!upload.isInstalled(index)) {
+        encodeVerdict(verdicts, index, writes.getPending(index));
+        indexChanges(writer, writes.getPending(index));
+        continue;
+      }
+      HintedWrites.Shape shape = writes.getShape(index);
+      if (shape.hasFlag(HintFormat.WRITE_IS_PREDICTED_SUCCESS)) {
+        verdicts.addPredictedVerdict(index, upload.getCsn(index), shape.partitions());
+      } else {
+        encodeVerdict(verdicts, index, writes.getPending(index));
+      }
+      writes.indexChanges(index, writer, upload.getCsn(index));
+    }
+  }
+
+  private static void encodeVerdict(VerdictDeltas verdicts, int writeIndex, PendingWrite pending) {
+    Verdict verdict = pending.verdict;
+    if (verdict == null) {
+      return;
+    }
+    if (pending.isPredictedSuccess(verdict.outcome(), verdict.detail())) {
+      verdicts.addPredictedVerdict(writeIndex, verdict.csn(), verdict.partitions());
+    } else {
+      verdicts.addVerdict(writeIndex, pending.write, verdict);
+    }
   }
 
   /** A write that a dependency rejected may still hold the execution of a speculative pass. */
-  private static void indexChanges(BatchWriter writer, CommandWrite write, Verdict verdict) {
-    if (verdict.outcome() == Outcome.CONFLICT) {
+  private static void indexChanges(BatchWriter writer, PendingWrite pending) {
+    Verdict verdict = pending.verdict;
+    Execution execution = pending.execution;
+    if (verdict == null || verdict.outcome() == Outcome.CONFLICT || execution == null) {
       return;
     }
-    if (write instanceof HintedWrite hinted) {
-      for (int index = hinted.firstEffectIndex; index < hinted.endEffectIndex; index++) {
-        long hash = hinted.block.getEffectKeyHash(index);
-        if (hash != 0) {
-          writer.addChange(hash, verdict.csn());
-        } else {
-          indexChange(writer, hinted.block.getEffectKey(index), verdict.csn());
-        }
+    for (int index = 0; index < execution.getEffectCount(); index++) {
+      RecordKey key = execution.getEffectKey(index);
+      if (!key.isInternal()) {
+        writer.addChange(key.computeStableHash(), verdict.csn());
       }
-      return;
-    }
-    Execution execution = write.toPending().execution;
-    for (int index = 0; execution != null && index < execution.getEffectCount(); index++) {
-      indexChange(writer, execution.getEffectKey(index), verdict.csn());
-    }
-  }
-
-  private static void indexChange(BatchWriter writer, RecordKey key, long csn) {
-    if (!key.isInternal()) {
-      writer.addChange(key.computeStableHash(), csn);
     }
   }
 }

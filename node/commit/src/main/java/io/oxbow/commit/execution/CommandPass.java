@@ -48,9 +48,6 @@ final class CommandPass {
   private final List<DirectResult> directResults = new ArrayList<>();
   private List<DecodedSection> decodedSections = List.of();
 
-  /** The hint of the block that is running, if it has one. */
-  private @Nullable HintedBlock hint;
-
   private long csn;
   private long maxCsn = Long.MAX_VALUE;
   private int verdictCount;
@@ -97,6 +94,12 @@ final class CommandPass {
     return ++csn;
   }
 
+  /** Returns the next CSN, for a write that gets its verdict there. */
+  long takeVerdictCsn() {
+    verdictCount++;
+    return ++csn;
+  }
+
   void countDuplicate() {
     duplicateCount++;
   }
@@ -133,13 +136,17 @@ final class CommandPass {
     decodedSections = sections;
     records.startPass();
     for (DecodedSection section : sections) {
-      if (!(section instanceof DecodedSection.Upload || section instanceof DecodedSection.Direct)) {
+      if (!(section instanceof DecodedSection.Upload
+          || section instanceof HintedUpload
+          || section instanceof DecodedSection.Direct)) {
         recorder.requireFinalPass();
       }
       sectionResults.add(
           switch (section) {
             case DecodedSection.Upload upload ->
                 measureSection(upload.source(), () -> runUpload(upload));
+            case HintedUpload hinted ->
+                measureSection(hinted.source, () -> hinted.runSection(this));
             case DecodedSection.Direct direct ->
                 measureSection(direct.source(), () -> runDirect(direct));
             case SequentialSection sequential ->
@@ -192,9 +199,8 @@ final class CommandPass {
     return new SectionResult(status, steps.getExcessSteps(source.replicaSet()) - startSteps);
   }
 
-  private Status runUpload(DecodedSection.Upload upload) {
-    Source source = upload.source();
-    VersionVector base = upload.base();
+  /** Returns the status of a block that must not run after {@code base}, and otherwise null. */
+  @Nullable Status checkBase(Source source, VersionVector base) {
     for (int index = 0; index < base.size(); index++) {
       boolean lacksPredecessor =
           readTimestamp(source, base.getOriginIdAt(index)) < base.getTimestampAt(index);
@@ -212,11 +218,15 @@ final class CommandPass {
         return Status.INTERRUPTED;
       }
     }
-    hint = upload.hint();
-    if (hint != null) {
-      hint.startBlock();
+    return null;
+  }
+
+  private Status runUpload(DecodedSection.Upload upload) {
+    Source source = upload.source();
+    Status refusal = checkBase(source, upload.base());
+    if (refusal != null) {
+      return refusal;
     }
-    boolean hasCoveredEntry = false;
     Map<Long, Long> committed = new LinkedHashMap<>();
     long startCsn = csn;
     Status status = Status.COMPLETED;
@@ -224,11 +234,11 @@ final class CommandPass {
       long timestamp =
           committed.computeIfAbsent(entry.originId(), origin -> readTimestamp(source, origin));
       if (entry.timestamp() <= timestamp) {
-        hasCoveredEntry = true;
+
         recorder.requireFinalPass();
         continue;
       }
-      SiteRecord foreignSite = findForeignSite(source, entry);
+      SiteRecord foreignSite = entry.findForeignSite(source, recorder.getCatalog());
       if (foreignSite != null) {
         // A rejection would use up the ids of writes that their own replica set has yet to upload.
         status = Status.SKIPPED;
@@ -246,36 +256,11 @@ final class CommandPass {
       }
       committed.put(entry.originId(), entry.timestamp());
     }
-    if (hint != null) {
-      hint.finishBlock(/* isComplete= */ status == Status.COMPLETED && !hasCoveredEntry);
-      hint = null;
-    }
+
     if (csn > startCsn) {
       committed.forEach((originId, timestamp) -> writeTimestamp(source, originId, timestamp));
     }
     return status;
-  }
-
-  /** Returns the site that accepted {@code entry}, if it is in another replica set. */
-  private @Nullable SiteRecord findForeignSite(Source source, StampedWrites entry) {
-    // The commands of release 0.1.0, which had no revisions, must reject such writes again.
-    if (entry.writes().isEmpty() || recorder.getCatalog().getTopologyRevision() == 0) {
-      return null;
-    }
-    if (entry.writes().getFirst() instanceof HintedWrite hinted
-        && recorder.getCatalog().equals(hinted.block.catalog)) {
-      return null;
-    }
-    PendingWrite first = entry.writes().getFirst().toPending();
-    SiteRecord site =
-        recorder.getCatalog().equals(first.siteCatalog)
-            ? null
-            : recorder.getCatalog().getAcceptingSite(first.write);
-    if (site != null && !site.replicaSet().equals(source.replicaSet())) {
-      return site;
-    }
-    first.siteCatalog = recorder.getCatalog();
-    return null;
   }
 
   /** Returns false if a budget ended before the entry did. */
@@ -287,14 +272,12 @@ final class CommandPass {
       csn++;
     }
     long startCsn = csn;
-    for (CommandWrite write : entry.writes()) {
+    for (PendingWrite write : entry.writes()) {
       if (isBudgetExhausted(source.replicaSet())) {
         markFirstCopies(source, entry, startCsn);
         return false;
       }
-      if (!(write instanceof HintedWrite hinted && tryInstallWrite(source, hinted))) {
-        runStampedWrite(source, write.toPending());
-      }
+      runStampedWrite(source, write);
     }
     return true;
   }
@@ -310,38 +293,12 @@ final class CommandPass {
     VerdictWriter writer = records.isSpeculating() ? null : recorder.getVerdicts();
     for (int index = 0; writer != null && startCsn + index < csn; index++) {
       // A duplicate's mark names no verdict, and is never read.
-      writer.markFirstCopy(source, entry.writes().get(index).getWrite(), startCsn + index + 1);
+      writer.markFirstCopy(source, entry.writes().get(index).write, startCsn + index + 1);
     }
   }
 
-  /** Gives the write the next CSN and its hinted verdict, or returns false if it must run. */
-  private boolean tryInstallWrite(Source source, HintedWrite write) {
-    HintedBlock block = write.block;
-    if (!block.isInstallable(write)) {
-      return false;
-    }
-    if (!recorder.getCatalog().equals(block.catalog)) {
-      recorder.requireFinalPass();
-      block.discardAllComponents();
-      return false;
-    }
-    SessionRecord record = sessions.getRecord(write.session);
-    if (recorder.hasVerdicts()
-        && (write.sequence <= record.getHighWaterMark()
-            || sessions.checkOwnDependencies(write) != null)) {
-      if (block.tryDiscardComponent(write.component)) {
-        return false;
-      }
-      recorder.requireFinalPass();
-    }
-    verdictCount++;
-    block.recordInstallation(write, ++csn);
-    recorder.recordHintedWrite(source, write, record, csn);
-    recorder.noteDecision(source, write, csn, /* isExecuted= */ false);
-    return true;
-  }
-
-  private void runStampedWrite(Source source, PendingWrite pending) {
+  /** Gives a write of a block the next CSN. */
+  void runStampedWrite(Source source, PendingWrite pending) {
     SessionRecord record = sessions.getRecord(pending.session);
     if (!record.isDecided(pending.sequence)) {
       executeWrite(source, pending, record, null);
@@ -455,8 +412,7 @@ final class CommandPass {
 
   private @Nullable Verdict decideWrite(
       Source source, PendingWrite pending, SessionRecord record, @Nullable Execution rejection) {
-    csn++;
-    verdictCount++;
+    var _ = takeVerdictCsn();
     if (pending.formatVersion == 1 && !pending.isRecovered) {
       // The rule under which release 0.1.0 logged its commands.
       recorder.requireFinalPass();
@@ -465,9 +421,7 @@ final class CommandPass {
     Execution ruling = rejection != null ? rejection : sessions.checkDependencies(pending);
     if (ruling == null) {
       Execution execution = runner.run(pending, recorder.getCatalog(), source.replicaSet(), csn);
-      if (hint != null) {
-        runner.reportAccesses(pending, execution, hint);
-      }
+
       steps.chargeWrite(source.replicaSet(), pending.excessSteps);
       if (execution.getOutcome() == Outcome.DEFERRED || pending.hasRangeRead) {
         recorder.requireFinalPass();

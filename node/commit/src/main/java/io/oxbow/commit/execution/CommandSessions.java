@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,26 +105,17 @@ final class CommandSessions {
 
   /** Returns the write's rejection if a write that it requires is not known to have committed. */
   @Nullable Execution checkDependencies(PendingWrite pending) {
-    Execution ownRejection = checkOwnDependencies(pending);
-    if (ownRejection != null) {
-      return ownRejection;
+    for (long required : pending.requires) {
+      Execution rejection = checkDependency(pending, getRecord(pending.session), null, required);
+      if (rejection != null) {
+        return rejection;
+      }
     }
     for (int index = 0; index < pending.requiredIds.size(); index++) {
       WriteId id = pending.requiredIds.get(index);
       Execution rejection =
           checkDependency(
               pending, getRecord(getNamedSession(pending, id)), id.session(), id.sequence());
-      if (rejection != null) {
-        return rejection;
-      }
-    }
-    return null;
-  }
-
-  /** Like {@link #checkDependencies}, for the required writes of the same session. */
-  @Nullable Execution checkOwnDependencies(CommandWrite write) {
-    for (long required : write.requires) {
-      Execution rejection = checkDependency(write, getRecord(write.session), null, required);
       if (rejection != null) {
         return rejection;
       }
@@ -141,13 +131,22 @@ final class CommandSessions {
         session.lastCsn = csn;
       }
     }
-    recordOutcome(pending, execution.getOutcome(), csn);
+    recordOutcome(
+        pending.session,
+        pending.sequence,
+        pending.acknowledgedSequence,
+        execution.getOutcome(),
+        csn);
   }
 
-  void recordOutcome(CommandWrite write, Outcome outcome, long csn) {
-    getRecord(write.session)
-        .recordVerdict(write.sequence, write.acknowledgedSequence, outcome == Outcome.CONFLICT);
-    write.session.lastCsn = csn;
+  void recordOutcome(
+      SessionProgress session,
+      long sequence,
+      long acknowledgedSequence,
+      Outcome outcome,
+      long csn) {
+    getRecord(session).recordVerdict(sequence, acknowledgedSequence, outcome == Outcome.CONFLICT);
+    session.lastCsn = csn;
   }
 
   /**
@@ -156,28 +155,20 @@ final class CommandSessions {
    *
    * @param used the partitions that the write has used; null or empty if it has not run
    */
-  void markPartitions(CommandWrite write, @Nullable List<String> used, Catalog catalog) {
+  void markPartitions(PendingWrite write, @Nullable List<String> used, Catalog catalog) {
     if (CommandFeature.USED_PARTITION_MARKS.isEnabledIn(commandVersion)) {
-      List<String> partitions =
-          used == null || used.isEmpty() ? listPossiblePartitions(write.getWrite(), catalog) : used;
-      for (int index = 0; index < partitions.size(); index++) {
-        write.session.addPartitionToMark(partitions.get(index));
-      }
+      write.session.addPartitionsToMark(
+          used == null || used.isEmpty() ? listPossiblePartitions(write.write, catalog) : used);
     }
   }
 
   /** A command of version 2 marks only a changed partition that another replica set uses. */
   void markSharedPartitions(
-      SessionProgress session,
-      int startIndex,
-      int endIndex,
-      IntFunction<RecordKey> getEffectKey,
-      Catalog catalog,
-      String replicaSet) {
-    for (int index = startIndex; commandVersion == 2 && index < endIndex; index++) {
-      RecordKey key = getEffectKey.apply(index);
+      SessionProgress session, Execution execution, Catalog catalog, String replicaSet) {
+    for (int index = 0; commandVersion == 2 && index < execution.getEffectCount(); index++) {
+      RecordKey key = execution.getEffectKey(index);
       if (state.getSessionMarks(catalog).needsMark(key, replicaSet)) {
-        session.addPartitionToMark(key.getPartition());
+        session.addPartitionsToMark(List.of(key.getPartition()));
       }
     }
   }
@@ -260,10 +251,10 @@ final class CommandSessions {
   }
 
   private static @Nullable Execution checkDependency(
-      CommandWrite write, SessionRecord record, @Nullable String session, long sequence) {
+      PendingWrite write, SessionRecord record, @Nullable String session, long sequence) {
     if (!record.hasOutcome(sequence)) {
       // A late report finds its session far ahead. The write's former commit shows the outcome.
-      boolean hadCommitted = write instanceof PendingWrite pending && pending.rerun != null;
+      boolean hadCommitted = write.rerun != null;
       return hadCommitted && record.isDecided(sequence)
           ? null
           : Dependencies.createUnknown(session, sequence);

@@ -145,18 +145,6 @@ final class CommandWriteRunner implements RecordReader {
     return bytes;
   }
 
-  /** Tells {@code hint} of each key that an execution has read or written. */
-  void reportAccesses(PendingWrite pending, Execution execution, HintedBlock hint) {
-    if (pending.hasRangeRead) {
-      // Any installed write may have changed the range, and its effects are not written yet.
-      hint.discardAllComponents();
-    }
-    int endIndex = pending.accessIndex + pending.readCount + execution.getEffectCount();
-    for (int index = pending.accessIndex; index < endIndex; index++) {
-      hint.recordAccess(accessedSlots[index]);
-    }
-  }
-
   @Override
   public byte @Nullable [] read(RecordKey key) {
     Slot slot = records.getSlot(key);
@@ -195,14 +183,10 @@ final class CommandWriteRunner implements RecordReader {
 
   private Execution execute(PendingWrite pending, Catalog catalog, String replicaSet) {
     executionCount++;
-    hasRangeRead = false;
-    pending.accessIndex = accessCount;
+    startExecution(pending);
     long startSteps = executor.getTotalCostSteps();
     Execution execution = evaluateWrite(pending, catalog, replicaSet);
-    pending.hasRangeRead = hasRangeRead;
-    for (int index = 0; index < execution.getEffectCount(); index++) {
-      recordAccess(records.getSlot(execution.getEffectKey(index)), execution.getEffectValue(index));
-    }
+
     finishExecution(
         pending,
         catalog,
@@ -224,11 +208,21 @@ final class CommandWriteRunner implements RecordReader {
         : pending.rerun.execute(executor, catalog, this);
   }
 
-  /** Makes the recorded execution the latest one of {@code pending}. */
-  private void finishExecution(
+  /** Makes the accesses that are recorded next the reads of an execution of {@code pending}. */
+  void startExecution(PendingWrite pending) {
+    hasRangeRead = false;
+    pending.accessIndex = accessCount;
+  }
+
+  /** Makes {@code execution}, with the recorded reads, the latest one of {@code pending}. */
+  void finishExecution(
       PendingWrite pending, Catalog catalog, Execution execution, long excessSteps) {
     Write write = pending.write;
-    pending.readCount = accessCount - pending.accessIndex - execution.getEffectCount();
+    pending.hasRangeRead = hasRangeRead;
+    pending.readCount = accessCount - pending.accessIndex;
+    for (int index = 0; index < execution.getEffectCount(); index++) {
+      recordAccess(records.getSlot(execution.getEffectKey(index)), execution.getEffectValue(index));
+    }
     pending.execution = execution;
     pending.excessSteps = excessSteps;
     pending.catalog = catalog;
@@ -275,7 +269,7 @@ final class CommandWriteRunner implements RecordReader {
         : replicaSet.equals(Catalog.HEADQUARTERS) && write.getSite().equals(replicaSet);
   }
 
-  private void recordAccess(Slot slot, byte @Nullable [] value) {
+  void recordAccess(Slot slot, byte @Nullable [] value) {
     if (accessCount == accessedSlots.length) {
       accessedSlots = Arrays.copyOf(accessedSlots, 2 * accessCount);
       accessedValues = Arrays.copyOf(accessedValues, 2 * accessCount);

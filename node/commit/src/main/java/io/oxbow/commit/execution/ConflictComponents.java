@@ -14,15 +14,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Groups a speculated block's writes into the connected components of "access the same key", and
- * finds each key's net change. A component is left out of the hint unless its writes ran one after
- * another on consistent values, and need nothing but their effects and verdicts.
+ * finds each key's net change. A component is dissolved unless its writes ran one after another on
+ * consistent values, and need nothing but their effects and verdicts. Members then validate each of
+ * its writes by itself.
  */
 final class ConflictComponents {
   static final int NONE = -1;
 
   /**
    * Shared keys change until the block's turn, and one wrong component costs a member a final pass
-   * over the whole block. Executing their writes is cheaper while they are at most this rare.
+   * over the whole block. Validating each of their writes is cheaper while they are at most this
+   * rare.
    */
   private static final int MIN_WRITES_PER_EXCLUDED_SHARED_WRITE = 4;
 
@@ -73,7 +75,9 @@ final class ConflictComponents {
       PendingWrite pending = writes.get(index);
       Execution execution = runner.findCurrentExecution(pending);
       isExcluded[index] =
-          hasRangeRead || execution == null || !isSelfContained(pending, execution, catalog);
+          hasRangeRead
+              || !hasReusableExecution(runner, pending, catalog)
+              || !isSelfContained(pending);
       if (execution != null) {
         addAccesses(runner, pending, execution, index);
       }
@@ -91,15 +95,21 @@ final class ConflictComponents {
     return componentCount;
   }
 
-  /** Returns the component of a write, or {@link #NONE} if every member must execute it. */
+  /** Returns the component of a write, or {@link #NONE} if that was dissolved. */
   int getComponent(int writeIndex) {
     return components[writeIndex];
   }
 
   private void excludeRareSharedKeys(Predicate<RecordKey> isShared) {
     boolean[] hasSharedKey = new boolean[parents.length];
+    KeyHistory previous = null;
     for (KeyHistory key : keys) {
-      key.isShared = isShared.test(key.slot.key);
+      if (previous != null && key.slot.key.hasSamePartition(previous.slot.key)) {
+        key.isShared = previous.isShared;
+      } else {
+        key.isShared = isShared.test(key.slot.key);
+      }
+      previous = key;
       hasSharedKey[findRoot(key.firstWriteIndex)] |= key.isShared;
     }
     int sharedWriteCount = 0;
@@ -113,16 +123,26 @@ final class ConflictComponents {
     }
   }
 
-  private static boolean isSelfContained(
-      PendingWrite pending, Execution execution, Catalog catalog) {
-    return catalog.equals(pending.catalog)
-        && WriteFeature.OPEN_SEQUENCES.isEnabledIn(pending.formatVersion)
-        && (pending.link == null || pending.link.skipped().isEmpty())
-        && pending.requiredIds.isEmpty()
+  /** Returns whether the write's reads, effects and verdict describe its execution fully. */
+  static boolean hasReusableExecution(
+      CommandWriteRunner runner, PendingWrite pending, Catalog catalog) {
+    Execution execution = runner.findCurrentExecution(pending);
+    return execution != null
+        && catalog.equals(pending.catalog)
+        && !pending.hasRangeRead
         && pending.excessSteps == 0
         && execution.getOutcome() != Outcome.DEFERRED
         && execution.getCauses().isEmpty()
         && !pending.changesCatalog;
+  }
+
+  /** Returns whether the rules of the order need nothing of the write but its summary in a hint. */
+  private static boolean isSelfContained(PendingWrite pending) {
+    return WriteFeature.OPEN_SEQUENCES.isEnabledIn(pending.formatVersion)
+        && (pending.link == null || pending.link.skipped().isEmpty())
+        && pending.requiredIds.isEmpty()
+        && pending.partitions != null
+        && !pending.partitions.isEmpty();
   }
 
   private void addAccesses(

@@ -18,12 +18,16 @@ import org.jspecify.annotations.Nullable;
  * exceptions, the marks and the catalog. It has the owner of its pass.
  */
 final class DecisionRecorder {
+  /** What {@link #rewriteSession} repeats. */
+  sealed interface Decision permits DecidedWrite, HintedUpload.InstalledWrites {}
+
   /**
    * A write that a provisional pass gave a verdict.
    *
-   * @param isExecuted false if a hint or a rejected dependency decided it
+   * @param isExecuted false if a rejected dependency decided it
    */
-  record DecidedWrite(Source source, CommandWrite write, long csn, boolean isExecuted) {}
+  record DecidedWrite(Source source, PendingWrite write, long csn, boolean isExecuted)
+      implements Decision {}
 
   private static final ExceptionCause LATE_WRITE =
       ExceptionCause.create(
@@ -70,6 +74,10 @@ final class DecisionRecorder {
     return verdicts != null;
   }
 
+  boolean isProvisional() {
+    return verdicts != null && records.isSpeculating();
+  }
+
   /** Returns the writes that a provisional pass has run, in order. */
   List<DecidedWrite> getExecutedWrites() {
     return executedWrites;
@@ -83,30 +91,32 @@ final class DecisionRecorder {
     if (session.hasExternalDependency) {
       return false;
     }
-    List<DecidedWrite> writes = List.copyOf(session.decidedWrites);
+    List<Decision> decisions = List.copyOf(session.decisions);
     sessions.revertSession(session);
     rewrittenSessionCount++;
     SessionRecord record = sessions.getRecord(session);
-    for (DecidedWrite decided : writes) {
-      switch (decided.write()) {
-        case HintedWrite hinted -> {
-          if (sessions.checkOwnDependencies(hinted) != null) {
-            return false;
-          }
-          recordHintedWrite(decided.source(), hinted, record, decided.csn());
-        }
-        case PendingWrite pending -> {
-          Execution rejection = sessions.checkDependencies(pending);
-          if (decided.isExecuted() != (rejection == null)) {
-            return false;
-          }
-          var _ = recordWrite(decided.source(), pending, record, rejection, decided.csn());
-        }
+    for (Decision decision : decisions) {
+      boolean isRecorded =
+          switch (decision) {
+            case HintedUpload.InstalledWrites installed -> installed.recordVerdicts(this, record);
+            case DecidedWrite decided -> recordAgain(decided, record);
+          };
+      if (!isRecorded) {
+        return false;
       }
     }
     finishSessions();
     // A write may only now have reached its dependency on another session, whose record is ahead.
     return !records.getTable().hasRuleKeyInExecution() && !session.hasExternalDependency;
+  }
+
+  private boolean recordAgain(DecidedWrite decided, SessionRecord record) {
+    Execution rejection = sessions.checkDependencies(decided.write());
+    if (decided.isExecuted() != (rejection == null)) {
+      return false;
+    }
+    var _ = recordWrite(decided.source(), decided.write(), record, rejection, decided.csn());
+    return true;
   }
 
   void finishSessions() {
@@ -123,29 +133,36 @@ final class DecisionRecorder {
     }
   }
 
-  void recordHintedWrite(Source source, HintedWrite write, SessionRecord record, long csn) {
-    if (!record.isDecided(write.sequence)) {
-      sessions.recordOutcome(write, write.shape.outcome(), csn);
+  /** Records the verdict of a write that is installed. It has used the verdict's partitions. */
+  void recordHintedVerdict(
+      Source source, SessionProgress session, Verdict verdict, long acknowledgedSequence) {
+    SessionRecord record = sessions.getRecord(session);
+    if (!record.isDecided(verdict.sequence())) {
+      sessions.recordOutcome(
+          session, verdict.sequence(), acknowledgedSequence, verdict.outcome(), verdict.csn());
     }
     if (verdicts != null) {
-      HintedBlock block = write.block;
-      sessions.markPartitions(write, write.shape.partitions(), block.catalog);
-      sessions.markSharedPartitions(
-          write.session,
-          write.firstEffectIndex,
-          write.endEffectIndex,
-          block::getEffectKey,
-          block.catalog,
-          source.replicaSet());
-      verdicts.addHintedVerdict(source, write, record, csn);
+      session.addPartitionsToMark(Objects.requireNonNull(verdict.partitions()));
+      var _ = verdicts.appendVerdict(source, session, record, verdict);
+    }
+  }
+
+  /**
+   * Follows {@link #recordHintedVerdict} for a verdict that is not its write's predicted success.
+   */
+  void recordUnpredictedVerdict(
+      Source source, PendingWrite pending, Verdict verdict, boolean isMispredicted) {
+    if (verdicts != null) {
+      pending.verdict = verdict;
+      verdicts.addExceptions(source, pending, verdict, isMispredicted, List.of());
     }
   }
 
   /** Keeps what {@link #rewriteSession} needs, if the pass is provisional. */
-  void noteDecision(Source source, CommandWrite write, long csn, boolean isExecuted) {
-    if (verdicts != null && records.isSpeculating()) {
+  void noteDecision(Source source, PendingWrite write, long csn, boolean isExecuted) {
+    if (isProvisional()) {
       DecidedWrite decided = new DecidedWrite(source, write, csn, isExecuted);
-      write.session.decidedWrites.add(decided);
+      write.session.decisions.add(decided);
       if (isExecuted) {
         executedWrites.add(decided);
       }
@@ -166,13 +183,7 @@ final class DecisionRecorder {
                 : record.getHighWaterMark());
     Execution execution = rejection != null ? rejection : Objects.requireNonNull(pending.execution);
     sessions.markPartitions(pending, rejection == null ? pending.partitions : null, catalog);
-    sessions.markSharedPartitions(
-        pending.session,
-        0,
-        execution.getEffectCount(),
-        execution::getEffectKey,
-        catalog,
-        source.replicaSet());
+    sessions.markSharedPartitions(pending.session, execution, catalog, source.replicaSet());
     if (rejection == null) {
       updateCatalog(pending, execution, csn);
     }

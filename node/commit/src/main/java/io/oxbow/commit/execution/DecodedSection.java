@@ -2,8 +2,10 @@ package io.oxbow.commit.execution;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.oxbow.commit.log.Command;
+import io.oxbow.engine.Catalog;
 import io.oxbow.engine.IndexStep;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.StartRecord;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
@@ -31,15 +33,31 @@ sealed interface DecodedSection
         DecodedSection.Start,
         DecodedSection.Inert,
         DecodedSection.Malformed,
+        HintedUpload,
         SequentialSection {
 
   /** A block whose entries build on {@code base}. */
-  record Upload(
-      Source source, VersionVector base, List<StampedWrites> entries, @Nullable HintedBlock hint)
+  record Upload(Source source, VersionVector base, List<StampedWrites> entries)
       implements DecodedSection {}
 
   /** The well-formed writes of an entry. */
-  record StampedWrites(long originId, long timestamp, List<? extends CommandWrite> writes) {}
+  record StampedWrites(long originId, long timestamp, List<PendingWrite> writes) {
+    /** Returns the site that accepted the entry, if it is not in the set of {@code source}. */
+    @Nullable SiteRecord findForeignSite(Source source, Catalog catalog) {
+      // The commands of release 0.1.0, which had no revisions, must reject such writes again.
+      if (writes.isEmpty() || catalog.getTopologyRevision() == 0) {
+        return null;
+      }
+      PendingWrite first = writes.getFirst();
+      SiteRecord site =
+          catalog.equals(first.siteCatalog) ? null : catalog.getAcceptingSite(first.write);
+      if (site != null && !site.replicaSet().equals(source.replicaSet())) {
+        return site;
+      }
+      first.siteCatalog = catalog;
+      return null;
+    }
+  }
 
   record Direct(Source source, List<PendingWrite> writes) implements DecodedSection {}
 
@@ -56,20 +74,19 @@ sealed interface DecodedSection
   record Malformed(Source source, String problem) implements DecodedSection {}
 
   /** Who submitted a section. */
-  record Source(String replicaSet, SetRecords setRecords, long submitterId) {}
+  record Source(String replicaSet, SetRecords setRecords, long submitterId) {
+    static Source fromSection(Command.Section section) {
+      return new Source(
+          section.replicaSet(), new SetRecords(section.replicaSet()), section.submitterId());
+    }
+  }
 
-  /** {@code openHint} returns the decoder of a block's hint, or null if the block has none. */
-  static DecodedSection decode(
-      Command.Section section,
-      Function<Write, PendingWrite> prepare,
-      Function<List<Entry>, @Nullable HintDecoder> openHint) {
-    Source source =
-        new Source(
-            section.replicaSet(), new SetRecords(section.replicaSet()), section.submitterId());
+  static DecodedSection decode(Command.Section section, Function<Write, PendingWrite> prepare) {
+    Source source = Source.fromSection(section);
     try {
       ByteReader input = new ByteReader(section.payload());
       return switch (section.kind()) {
-        case UPLOAD -> decodeUpload(source, Block.parseFrom(section.payload()), prepare, openHint);
+        case UPLOAD -> decodeUpload(source, Block.parseFrom(section.payload()), prepare);
         case DIRECT -> new Direct(source, prepareWrites(section.decodeWrites(), prepare));
         case EXPIRY -> decodeExpiry(input);
         case INDEX -> new Indexing(IndexStep.decode(input));
@@ -86,24 +103,18 @@ sealed interface DecodedSection
   }
 
   private static Upload decodeUpload(
-      Source source,
-      Block block,
-      Function<Write, PendingWrite> prepare,
-      Function<List<Entry>, @Nullable HintDecoder> openHint) {
+      Source source, Block block, Function<Write, PendingWrite> prepare) {
     VersionVector base = Vectors.fromWire(block.getBase());
     List<Entry> encodedEntries = Blocks.decodeEntries(block);
-    HintDecoder hint = openHint.apply(encodedEntries);
     List<StampedWrites> entries = new ArrayList<>(encodedEntries.size());
     for (Entry entry : encodedEntries) {
       entries.add(
-          hint != null
-              ? hint.readEntry(entry, prepare)
-              : new StampedWrites(
-                  entry.originId(),
-                  entry.timestamp(),
-                  prepareWrites(entry.decodeWellFormedWrites(), prepare)));
+          new StampedWrites(
+              entry.originId(),
+              entry.timestamp(),
+              prepareWrites(entry.decodeWellFormedWrites(), prepare)));
     }
-    return new Upload(source, base, entries, hint == null ? null : hint.getBlock());
+    return new Upload(source, base, entries);
   }
 
   private static List<PendingWrite> prepareWrites(

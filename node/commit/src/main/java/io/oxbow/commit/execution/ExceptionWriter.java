@@ -53,7 +53,7 @@ final class ExceptionWriter {
    */
   void addExceptions(
       Source source,
-      CommandWrite write,
+      PendingWrite pending,
       Verdict verdict,
       boolean isMispredicted,
       List<ExceptionCause> causes) {
@@ -70,17 +70,16 @@ final class ExceptionWriter {
     }
     reasonsBySet.forEach(
         (replicaSet, reasons) ->
-            write.session.derivedSlots.add(
+            pending.session.derivedSlots.add(
                 writeEntry(
                     new ExceptionLocation(replicaSet, verdict.csn()),
                     verdict.csn(),
-                    new ExceptionRecord(write.getWrite(), verdict, reasons))));
+                    new ExceptionRecord(pending.write, verdict, reasons))));
     if (isMispredicted && verdict.outcome() == Outcome.CONFLICT) {
-      resolveIfRedundant(source, write, verdict);
+      resolveIfRedundant(source, pending, verdict);
     }
     // What a supervisor did about one verdict does not apply to another.
     if (CommandFeature.EXCEPTION_INDEX.isEnabledIn(commandVersion)
-        && write instanceof PendingWrite pending
         && pending.isRecovered
         && (pending.previousVerdict == null
             || !VerdictChanges.isChanged(pending.previousVerdict, verdict))) {
@@ -91,8 +90,8 @@ final class ExceptionWriter {
   }
 
   /** Two supervisors retried one exception at once, and what both were told has happened. */
-  private void resolveIfRedundant(Source source, CommandWrite retry, Verdict rejection) {
-    Write write = retry.getWrite();
+  private void resolveIfRedundant(Source source, PendingWrite retry, Verdict rejection) {
+    Write write = retry.write;
     if (ExceptionRetry.isRedundant(write, Objects.requireNonNull(rejection.detail()))) {
       ExceptionResolution resolution =
           ExceptionResolution.create(write, "Another retry had already done this.", null);

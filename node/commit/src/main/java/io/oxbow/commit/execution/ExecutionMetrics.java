@@ -12,6 +12,8 @@ record ExecutionMetrics(
     Counter storeReads,
     Counter hintedReads,
     Counter installedWrites,
+    Counter hintedExecutions,
+    Counter decodedBlocks,
     Counter confirmedPasses,
     Counter rewrittenSessions,
     Counter finalPasses,
@@ -29,10 +31,13 @@ record ExecutionMetrics(
         metrics.getCounter("commit_store_reads", "Records that were read from the store"),
         metrics.getCounter("commit_hinted_reads", "Reads of a record that a hint has saved"),
         metrics.getCounter("commit_installed_writes", "Writes whose results came from a hint"),
+        metrics.getCounter(
+            "commit_hinted_executions", "Executions taken from a hint, to be validated"),
+        metrics.getCounter("commit_decoded_blocks", "Blocks decompressed in spite of a hint"),
         metrics.getCounter("commit_confirmed_passes", "Commands whose worker wrote the verdicts"),
         metrics.getCounter("commit_rewritten_sessions", "Sessions whose verdicts then changed"),
         metrics.getCounter("commit_final_passes", "Commands that the executor loop ran in full"),
-        metrics.getCounter("commit_restarted_passes", "Final passes that had trusted a wrong hint"),
+        metrics.getCounter("commit_restarted_passes", "Passes that had trusted a wrong hint"),
         metrics.getCounter("commit_skipped_blocks", "Blocks that were out of order or malformed"),
         metrics.getCounter(
             "commit_interrupted_sections", "Blocks and batches that a budget interrupted"),

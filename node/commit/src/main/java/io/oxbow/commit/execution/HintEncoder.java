@@ -1,10 +1,19 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.ConflictComponents.KeyHistory;
+import io.oxbow.commit.execution.DecodedSection.StampedWrites;
+import io.oxbow.commit.execution.HintedUpload.OriginRange;
+import io.oxbow.commit.execution.HintedWrites.Shape;
+import io.oxbow.commit.log.Command;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteFeature;
+import io.oxbow.replication.Blocks;
+import io.oxbow.replication.Vectors;
 import io.oxbow.runtime.ByteWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,9 +25,13 @@ import org.jspecify.annotations.Nullable;
 /** Serializes one block's speculation in the {@link HintFormat}, on the thread that owns it. */
 final class HintEncoder {
   /** For sizing only. */
-  private static final int KEY_BYTES_PER_WRITE = 160;
+  private static final int KEY_BYTES_PER_WRITE = 128;
 
-  private static final int RESULT_BYTES_PER_WRITE = 64;
+  private static final int FREE_KEY_BYTES_PER_WRITE = 16;
+  private static final int RESULT_BYTES_PER_WRITE = 96;
+
+  /** The hint carries the writes that members parse if they are at most this rare. */
+  private static final int MIN_WRITES_PER_CARRIED_WRITE = 4;
 
   private static final class SessionEntry {
     final int index;
@@ -30,51 +43,80 @@ final class HintEncoder {
   }
 
   private final CommandWriteRunner runner;
-  private final int writeCount;
+  private final DecodedSection.Upload upload;
+  private final List<PendingWrite> writes = new ArrayList<>();
   private final ConflictComponents components;
   private final ByteWriter keys;
+  private final ByteWriter freeKeys;
   private final ByteWriter results;
   private final Map<SessionProgress, SessionEntry> sessions = new LinkedHashMap<>();
-  private final Map<HintedWrite.Shape, Integer> shapeIndexes = new LinkedHashMap<>();
+  private final Map<Shape, Integer> shapeIndexes = new LinkedHashMap<>();
+  private final boolean carriesWrites;
 
-  /** For each write and key of the block, its index among those that the hint includes. */
-  private final int[] hintedWriteIndexes;
+  /** For each key of the block, its index among the components' keys or among the free ones. */
+  private final int[] encodedKeyIndexes;
 
-  private final int[] hintedKeyIndexes;
+  /** For each free key, the value that a decoder has at this point. */
+  private final List<byte @Nullable []> freeValues = new ArrayList<>();
+
   private int keyCount;
   private int effectCount;
   private long maxChargeBytes;
   private long maxCommittedVersion;
 
-  /** Encodes those executions of {@code writes} that ran with {@code catalog}. */
+  /** Encodes those executions of {@code upload} that ran with {@code catalog}. */
   HintEncoder(
       CommandWriteRunner runner,
-      List<PendingWrite> writes,
+      DecodedSection.Upload upload,
       Catalog catalog,
       Predicate<RecordKey> isShared) {
     this.runner = runner;
-    writeCount = writes.size();
+    this.upload = upload;
+    upload.entries().forEach(entry -> writes.addAll(entry.writes()));
     components = new ConflictComponents(runner, writes, catalog, isShared);
-    keys = new ByteWriter(KEY_BYTES_PER_WRITE * writeCount);
-    results = new ByteWriter(RESULT_BYTES_PER_WRITE * writeCount);
-    hintedWriteIndexes = new int[writeCount];
-    for (int index = 0, count = 0; index < writeCount; index++) {
-      hintedWriteIndexes[index] = count;
-      count += components.getComponent(index) == ConflictComponents.NONE ? 0 : 1;
-    }
-    hintedKeyIndexes = new int[components.keys.size()];
+    keys = new ByteWriter(KEY_BYTES_PER_WRITE * writes.size());
+    freeKeys = new ByteWriter(FREE_KEY_BYTES_PER_WRITE * writes.size());
+    results = new ByteWriter(RESULT_BYTES_PER_WRITE * writes.size());
+    carriesWrites = countParsedWrites() * MIN_WRITES_PER_CARRIED_WRITE <= writes.size();
+    encodedKeyIndexes = new int[components.keys.size()];
     for (KeyHistory key : components.keys) {
-      if (components.getComponent(key.firstWriteIndex) != ConflictComponents.NONE) {
-        hintedKeyIndexes[key.slot.hintIndex] = keyCount++;
+      if (components.getComponent(key.firstWriteIndex) == ConflictComponents.NONE) {
+        encodedKeyIndexes[key.slot.hintIndex] = freeValues.size();
+        writeFreeKey(key.slot);
+      } else {
+        encodedKeyIndexes[key.slot.hintIndex] = keyCount++;
         writeKey(key);
       }
     }
-    for (int index = 0; index < writeCount; index++) {
-      results.writeVarint(components.getComponent(index) + 1L);
+    for (int index = 0; index < writes.size(); index++) {
+      PendingWrite pending = writes.get(index);
       if (components.getComponent(index) != ConflictComponents.NONE) {
-        writeResult(writes.get(index));
+        results.writeVarint(HintFormat.WRITE_IN_COMPONENT + (long) components.getComponent(index));
+        writeResult(pending);
+      } else if (ConflictComponents.hasReusableExecution(runner, pending, catalog)) {
+        results.writeVarint(HintFormat.WRITE_WITH_EXECUTION);
+        writeCarriedWrite(pending.write);
+        writeExecution(pending);
+      } else {
+        results.writeVarint(HintFormat.WRITE_WITHOUT_EXECUTION);
+        writeCarriedWrite(pending.write);
       }
     }
+  }
+
+  /**
+   * Returns whether each write that {@code section} declares takes one CSN under {@code catalog},
+   * unless its entry has run before.
+   */
+  static boolean canEncode(Command.Section section, DecodedSection.Upload upload, Catalog catalog) {
+    long writeCount = 0;
+    for (StampedWrites entry : upload.entries()) {
+      if (entry.findForeignSite(upload.source(), catalog) != null) {
+        return false;
+      }
+      writeCount += entry.writes().size();
+    }
+    return writeCount > 0 && writeCount == Blocks.peekWriteCount(section.payload());
   }
 
   /** Returns the highest version of a value that the hint calls committed. */
@@ -83,31 +125,61 @@ final class HintEncoder {
   }
 
   ByteWriter buildBody(HintAssumptions assumptions) {
-    ByteWriter body = new ByteWriter(4096 + keys.getLength() + results.getLength());
+    ByteWriter body =
+        new ByteWriter(4096 + keys.getLength() + freeKeys.getLength() + results.getLength());
     body.writeByte(HintFormat.VERSION);
     assumptions.writeTo(body);
-    body.writeVarint(writeCount);
+    Vectors.writeVector(body, upload.base());
+    writeOrigins(body);
     body.writeVarint(maxChargeBytes);
     body.writeVarint(components.getComponentCount());
-    body.writeVarint(effectCount);
+    body.writeVarint(keyCount);
+    body.writeRaw(keys.getBuffer(), 0, keys.getLength());
+    body.writeVarint(freeValues.size());
+    body.writeRaw(freeKeys.getBuffer(), 0, freeKeys.getLength());
     body.writeVarint(sessions.size());
     sessions.keySet().forEach(session -> body.writeBytes(session.key.getEncoded()));
     body.writeVarint(shapeIndexes.size());
-    shapeIndexes.keySet().forEach(shape -> writeShape(body, shape));
-    body.writeVarint(keyCount);
-    body.writeRaw(keys.getBuffer(), 0, keys.getLength());
+    shapeIndexes.keySet().forEach(shape -> shape.writeTo(body));
+    body.writeVarint(effectCount);
+    body.writeVarint(writes.size());
     body.writeRaw(results.getBuffer(), 0, results.getLength());
     return body;
+  }
+
+  private int countParsedWrites() {
+    int count = 0;
+    for (int index = 0; index < writes.size(); index++) {
+      if (components.getComponent(index) == ConflictComponents.NONE
+          || !isPredictedSuccess(writes.get(index))) {
+        count++;
+      }
+    }
+    return count;
+  }
+
+  private void writeOrigins(ByteWriter body) {
+    Map<Long, OriginRange> origins = new LinkedHashMap<>();
+    for (StampedWrites entry : upload.entries()) {
+      origins.merge(
+          entry.originId(),
+          new OriginRange(entry.originId(), entry.timestamp(), entry.timestamp()),
+          (earlier, later) ->
+              new OriginRange(later.originId(), earlier.firstTimestamp(), later.lastTimestamp()));
+    }
+    body.writeVarint(origins.size());
+    for (OriginRange origin : origins.values()) {
+      body.writeLong(origin.originId());
+      body.writeVarint(origin.firstTimestamp());
+      body.writeVarint(origin.lastTimestamp());
+    }
   }
 
   private void writeKey(KeyHistory key) {
     Slot slot = key.slot;
     // The base may have been loaded only after the pass assumed its absence.
     boolean isCommitted =
-        key.isRead
-            && slot.hasLocalBase()
-            && Arrays.equals(key.firstValue, slot.baseValue)
-            && (slot.baseValue == null || slot.baseVersion != 0);
+        key.isRead && hasCommittedBase(slot) && Arrays.equals(key.firstValue, slot.baseValue);
     boolean isSpeculated = key.isRead && !isCommitted;
     keys.writeBytes(slot.key.getEncoded());
     keys.writeVarint(components.getComponent(key.firstWriteIndex));
@@ -116,19 +188,35 @@ final class HintEncoder {
             | (isSpeculated ? HintFormat.KEY_IS_SPECULATED : 0)
             | (key.isShared ? HintFormat.KEY_IS_SHARED : 0));
     if (isSpeculated) {
-      writeValue(keys, key.firstValue);
+      HintFormat.writeValue(keys, key.firstValue);
     } else {
-      keys.writeVarint(isCommitted && slot.baseValue != null ? slot.baseVersion : 0);
+      keys.writeVarint(isCommitted ? takeBaseVersion(slot) : 0);
     }
-    if (isCommitted) {
-      maxCommittedVersion = Math.max(maxCommittedVersion, slot.baseVersion);
+    keys.writeVarint(key.lastWriterIndex + 1L);
+    if (key.lastWriterIndex != ConflictComponents.NONE) {
+      HintFormat.writeValue(keys, key.lastValue);
     }
-    if (key.lastWriterIndex == ConflictComponents.NONE) {
-      keys.writeVarint(0);
-    } else {
-      keys.writeVarint(hintedWriteIndexes[key.lastWriterIndex] + 1L);
-      writeValue(keys, key.lastValue);
+  }
+
+  private void writeFreeKey(Slot slot) {
+    boolean isCommitted = hasCommittedBase(slot);
+    byte[] value = isCommitted ? slot.baseValue : null;
+    freeKeys.writeBytes(slot.key.getEncoded());
+    freeKeys.writeVarint(isCommitted ? takeBaseVersion(slot) + 1 : 0);
+    if (value != null) {
+      freeKeys.writeBytes(value);
     }
+    freeValues.add(value);
+  }
+
+  private static boolean hasCommittedBase(Slot slot) {
+    return slot.hasLocalBase() && (slot.baseValue == null || slot.baseVersion != 0);
+  }
+
+  /** Returns the version of a committed base, or 0 for no value, and counts it as relied on. */
+  private long takeBaseVersion(Slot slot) {
+    maxCommittedVersion = Math.max(maxCommittedVersion, slot.baseVersion);
+    return slot.baseValue == null ? 0 : slot.baseVersion;
   }
 
   private void writeResult(PendingWrite pending) {
@@ -138,46 +226,83 @@ final class HintEncoder {
     results.writeVarint(session.index);
     results.writeSignedVarint(pending.sequence - session.lastSequence);
     session.lastSequence = pending.sequence;
-    results.writeVarint(pending.acknowledgedSequence);
-    results.writeLong(pending.contentHash);
-    results.writeVarint(pending.requires.length);
+    Shape shape = createShape(pending, execution);
+    results.writeVarint(shapeIndexes.computeIfAbsent(shape, _ -> shapeIndexes.size()));
     for (long required : pending.requires) {
       results.writeSignedVarint(pending.sequence - required);
     }
-    results.writeVarint(
-        shapeIndexes.computeIfAbsent(createShape(pending, execution), _ -> shapeIndexes.size()));
-    writeValue(results, execution.getDetail());
-    results.writeVarint(execution.getEffectCount());
-    effectCount += execution.getEffectCount();
-    int effectIndex = pending.accessIndex + pending.readCount;
-    for (int index = effectIndex; index < effectIndex + execution.getEffectCount(); index++) {
-      results.writeVarint(hintedKeyIndexes[runner.getAccessedSlot(index).hintIndex]);
+    results.writeSignedVarint(0);
+    results.writeVarint(pending.acknowledgedSequence);
+    results.writeLong(pending.contentHash);
+    HintFormat.writeValue(results, execution.getDetail());
+    writeIndexedEffects(pending, execution);
+    if (!shape.hasFlag(HintFormat.WRITE_IS_PREDICTED_SUCCESS)) {
+      writeCarriedWrite(pending.write);
     }
     maxChargeBytes += runner.getMaxChargeBytes(pending, execution);
   }
 
-  private static HintedWrite.Shape createShape(PendingWrite pending, Execution execution) {
-    boolean isPredicted = pending.isPredictedSuccess(execution.getOutcome(), execution.getDetail());
+  /** Writes the keys that the history index lists for the write. */
+  private void writeIndexedEffects(PendingWrite pending, Execution execution) {
+    int count = 0;
+    for (int index = 0; index < execution.getEffectCount(); index++) {
+      count += execution.getEffectKey(index).isInternal() ? 0 : 1;
+    }
+    results.writeVarint(count);
+    effectCount += count;
+    int effectIndex = pending.accessIndex + pending.readCount;
+    for (int index = effectIndex; index < effectIndex + execution.getEffectCount(); index++) {
+      if (!runner.getAccessedSlot(index).key.isInternal()) {
+        results.writeVarint(getEncodedKeyIndex(index));
+      }
+    }
+  }
+
+  private void writeExecution(PendingWrite pending) {
+    Execution execution = Objects.requireNonNull(pending.execution);
+    results.writeByte(execution.getOutcome().getCode());
+    HintFormat.writeValue(results, execution.getDetail());
+    int effectIndex = pending.accessIndex + pending.readCount;
+    results.writeVarint(pending.readCount);
+    for (int index = pending.accessIndex; index < effectIndex; index++) {
+      int keyIndex = getEncodedKeyIndex(index);
+      byte[] value = runner.getAccessedValue(index);
+      boolean isNew = !Arrays.equals(value, freeValues.set(keyIndex, value));
+      results.writeVarint(2L * keyIndex + (isNew ? 1 : 0));
+      if (isNew) {
+        HintFormat.writeValue(results, value);
+      }
+    }
+    results.writeVarint(execution.getEffectCount());
+    for (int index = effectIndex; index < effectIndex + execution.getEffectCount(); index++) {
+      freeValues.set(getEncodedKeyIndex(index), runner.getAccessedValue(index));
+      results.writeVarint(getEncodedKeyIndex(index));
+      HintFormat.writeValue(results, runner.getAccessedValue(index));
+    }
+  }
+
+  private void writeCarriedWrite(Write write) {
+    int length = carriesWrites ? write.getLength() : 0;
+    results.writeVarint(length);
+    results.writeRaw(write.getBuffer(), write.getOffset(), length);
+  }
+
+  private int getEncodedKeyIndex(int accessIndex) {
+    return encodedKeyIndexes[runner.getAccessedSlot(accessIndex).hintIndex];
+  }
+
+  private static boolean isPredictedSuccess(PendingWrite pending) {
+    Execution execution = Objects.requireNonNull(pending.execution);
+    return pending.isPredictedSuccess(execution.getOutcome(), execution.getDetail());
+  }
+
+  private static Shape createShape(PendingWrite pending, Execution execution) {
     int flags =
-        (isPredicted ? HintFormat.WRITE_IS_PREDICTED_SUCCESS : 0)
-            | (pending.mispredicted ? HintFormat.WRITE_IS_MISPREDICTED : 0);
-    return new HintedWrite.Shape(execution.getOutcome(), flags, pending.partitions);
-  }
-
-  private static void writeShape(ByteWriter output, HintedWrite.Shape shape) {
-    output.writeByte(shape.outcome().getCode());
-    output.writeByte(shape.flags());
-    List<String> partitions = shape.partitions();
-    output.writeVarint(partitions == null ? 0 : partitions.size() + 1L);
-    if (partitions != null) {
-      partitions.forEach(output::writeString);
-    }
-  }
-
-  private static void writeValue(ByteWriter output, byte @Nullable [] value) {
-    output.writeVarint(value == null ? 0 : value.length + 1L);
-    if (value != null) {
-      output.writeRaw(value);
-    }
+        (isPredictedSuccess(pending) ? HintFormat.WRITE_IS_PREDICTED_SUCCESS : 0)
+            | (pending.mispredicted ? HintFormat.WRITE_IS_MISPREDICTED : 0)
+            | (WriteFeature.RESULT_CHANGES.isEnabledIn(pending.formatVersion)
+                ? HintFormat.WRITE_HAS_RESULT_CHANGE
+                : 0);
+    return new Shape(execution.getOutcome(), flags, Objects.requireNonNull(pending.partitions));
   }
 }

@@ -7,28 +7,43 @@ import io.oxbow.commit.log.Command;
 import io.oxbow.replication.Sha256;
 import io.oxbow.replication.compression.ZstdCodec;
 import io.oxbow.replication.wire.Hint;
+import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.security.MessageDigest;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What {@link HintEncoder} and {@link HintDecoder} share. A hint's body is:
+ * What {@link HintEncoder} and {@link HintedUpload} share. A hint's body is:
  *
  * <pre>
- * body    = version assumptions writeCount maxCharge componentCount effectCount
- *           sessionCount session* shapeCount shape* keyCount key* write*
- * shape   = outcome flags partitions
- * key     = bytes component flags (baseVersion | baseValue) (0 | lastWriter+1 value)
- * write   = 0 | component+1 session sequence acknowledged contentHash requires shape detail
- *           effectCount keyIndex*
- * value   = 0 if absent, otherwise its length + 1 and its bytes
+ * body      = version assumptions baseVector originCount origin* maxCharge
+ *             componentCount keyCount key* freeKeyCount freeKey*
+ *             sessionCount session* shapeCount shape* effectCount writeCount write*
+ * origin    = originId firstTimestamp lastTimestamp
+ * key       = bytes component flags (baseVersion | baseValue) (0 | lastWriter+1 value)
+ * freeKey   = bytes (0 if unknown | 1 if absent | baseVersion+1 bytes)
+ * shape     = outcome flags partitions
+ * write     = 0 carried | 1 carried execution | component+2 summary
+ * summary   = session sequence shape requires result effectCount keyIndex*
+ *             (carried, unless it is a predicted success)
+ * requires  = distance* 0
+ * result    = acknowledged contentHash detail
+ * execution = outcome detail readCount (2*freeKeyIndex | 2*freeKeyIndex+1 value)*
+ *             effectCount (freeKeyIndex value)*
+ * carried   = the write's length and bytes, or 0 if they must be taken from the block
+ * value     = 0 if absent, otherwise its length + 1 and its bytes
  * </pre>
  *
- * A write of 0 is left to each member. {@link HintedBlock} explains the components.
+ * A free key is in no component. A read without a value got the one that its key last had in the
+ * hint.
  */
 final class HintFormat {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
+
+  static final int WRITE_WITHOUT_EXECUTION = 0;
+  static final int WRITE_WITH_EXECUTION = 1;
+  static final int WRITE_IN_COMPONENT = 2;
 
   /** The key's first access is a read. Its base version is 0 if it had no value. */
   static final int KEY_IS_READ = 1;
@@ -45,6 +60,9 @@ final class HintFormat {
   /** The write is an exception for its supervisor. */
   static final int WRITE_IS_MISPREDICTED = 2;
 
+  /** The write's version makes its verdict say whether it differs from the prediction. */
+  static final int WRITE_HAS_RESULT_CHANGE = 4;
+
   /** Bounds a message. A block with a larger hint is left to each member. */
   static final int MAX_BODY_BYTES = 8 << 20;
 
@@ -59,6 +77,18 @@ final class HintFormat {
     MessageDigest digest = Sha256.createDigest();
     digest.update(prefix.getBuffer(), 0, prefix.getLength());
     return ByteString.copyFrom(digest.digest(section.payload()));
+  }
+
+  static void writeValue(ByteWriter output, byte @Nullable [] value) {
+    output.writeVarint(value == null ? 0 : value.length + 1L);
+    if (value != null) {
+      output.writeRaw(value);
+    }
+  }
+
+  static byte @Nullable [] readValue(ByteReader input) {
+    int length = (int) input.readVarint() - 1;
+    return length < 0 ? null : input.readRaw(length);
   }
 
   static Hint.Builder compressBody(ByteString blockDigest, ByteWriter body) {

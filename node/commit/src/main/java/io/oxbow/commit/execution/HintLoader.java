@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.oxbow.commit.hints.HintStore;
 import io.oxbow.commit.hints.HintStore.HeldHint;
 import io.oxbow.commit.log.Command;
+import io.oxbow.commit.log.CommandFeature;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.runtime.ByteReader;
@@ -50,7 +51,9 @@ final class HintLoader {
     CommandHints hints = new CommandHints(new ArrayList<>(0), new HashMap<>());
     for (int sectionIndex = 0; sectionIndex < command.sections().size(); sectionIndex++) {
       Command.Section section = command.sections().get(sectionIndex);
-      if (section.kind() != Command.Kind.UPLOAD || section.payload().length < minBlockBytes) {
+      if (section.kind() != Command.Kind.UPLOAD
+          || !CommandFeature.USED_PARTITION_MARKS.isEnabledIn(command.formatVersion())
+          || section.payload().length < minBlockBytes) {
         continue;
       }
       hints.blockDigests().add(HintFormat.computeDigest(section));

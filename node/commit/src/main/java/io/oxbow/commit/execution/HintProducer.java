@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Speculates a block that is not in the log yet, and publishes its hint. Thread-safe. */
 final class HintProducer {
@@ -57,8 +58,8 @@ final class HintProducer {
         () -> {
           idleExecutors.push(executor);
           ByteString digest = HintFormat.computeDigest(block);
-          ByteWriter body = encodeHint(job, baseCsn, block.replicaSet());
-          if (body.getLength() <= HintFormat.MAX_BODY_BYTES) {
+          ByteWriter body = encodeHint(job, baseCsn, block);
+          if (body != null && body.getLength() <= HintFormat.MAX_BODY_BYTES) {
             publishHint.accept(HintFormat.compressBody(digest, body));
           }
           metrics.executions().add(job.getRunner().getExecutionCount());
@@ -68,15 +69,20 @@ final class HintProducer {
         });
   }
 
-  private ByteWriter encodeHint(CommandJob job, long baseCsn, String replicaSet) {
+  /** Returns null for a block that only the ordinary path can run. */
+  private @Nullable ByteWriter encodeHint(CommandJob job, long baseCsn, Command.Section block) {
     AppliedState applied = state.getApplied();
+    if (!(job.getDecodedSection(0) instanceof DecodedSection.Upload upload
+        && HintEncoder.canEncode(block, upload, applied.catalog()))) {
+      return null;
+    }
     SessionMarks marks = state.getSessionMarks(applied.catalog());
     HintEncoder encoder =
         new HintEncoder(
             job.getRunner(),
-            job.listWrites(0),
+            upload,
             applied.catalog(),
-            key -> marks.needsMark(key, replicaSet));
+            key -> marks.needsMark(key, block.replicaSet()));
     // The cache shows a command's changes before its state is published.
     long lastReadIndex =
         applied.index() + (encoder.getMaxCommittedVersion() > applied.csn() ? 1 : 0);

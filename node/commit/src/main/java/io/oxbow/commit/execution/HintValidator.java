@@ -2,65 +2,107 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.RecordCache;
-import io.oxbow.commit.execution.Slot.Source;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Compares the bases that a hint expects with a command's. It has the owner of that command. */
+/**
+ * Compares the bases that a hint's components expect with a command's. It has the owner of that
+ * command.
+ */
 final class HintValidator {
   private final WorkingSet records;
   private final RecordCache cache;
+  private final HintedKeys keys;
 
   /** Each committed value in the hint was current at this CSN or a later one. */
   private final long baseCsn;
 
   private final @Nullable HintAudit audit;
 
+  /**
+   * By key, whether the cache has shown the expected base since the command began. A later check
+   * then needs only the key's hash bucket, which the key's put loads anyway.
+   */
+  private final boolean[] wasBaseCached;
+
   /** No change after {@code baseCsn} is below this cache address. */
   private long changeAddress;
 
   private int savedReadCount;
 
-  HintValidator(WorkingSet records, long baseCsn, @Nullable HintAudit audit) {
+  HintValidator(WorkingSet records, HintedKeys keys, long baseCsn, @Nullable HintAudit audit) {
     this.records = records;
     this.cache = records.getCache();
+    this.keys = keys;
     this.baseCsn = baseCsn;
     this.audit = audit;
+    wasBaseCached = new boolean[keys.getCount()];
   }
 
-  /** Returns how many reads of a record the executor loop was spared. */
+  /** Returns how many reads of a record the hint has saved. */
   int getSavedReadCount() {
     return savedReadCount;
   }
 
-  /** Call it before checking the keys of a pass. */
-  void startChecks(HintedKeys keys) {
-    if (!records.isSpeculating()) {
-      changeAddress = cache.getCsnAddresses().findLowerBound(baseCsn);
-    } else if (!records.hasPredecessors()) {
-      keys.prefetchChains(cache);
+  /**
+   * Discards the components whose keys have changed. Speculation does so too, so that workers
+   * execute most of what the hint cannot supply.
+   */
+  void discardChangedComponents() {
+    boolean isSpeculating = records.isSpeculating();
+    changeAddress = cache.getCsnAddresses().findLowerBound(baseCsn);
+    // While the link's earlier blocks are unapplied, nearly all of their values are yet to come.
+    boolean checksAllKeys = !isSpeculating || !records.hasPredecessors();
+    if (isSpeculating && checksAllKeys) {
+      cache.prefetchChains(keys.getLocalityHashes(), changeAddress);
     }
+    boolean needsStore = isSpeculating && !isCacheComplete();
+    for (int index = 0; index < keys.getCount(); index++) {
+      if (keys.isDiscarded(keys.getComponent(index))
+          || !keys.hasFlag(index, HintFormat.KEY_IS_READ)) {
+        continue;
+      }
+      if (needsStore) {
+        // Only the store can tell, and the executor loop must not wait for it.
+        var _ = records.read(records.getTable().getSlot(keys, index));
+      } else if ((checksAllKeys || keys.hasFlag(index, HintFormat.KEY_IS_SHARED))
+          && !hasExpectedBase(index)) {
+        keys.discardComponent(keys.getComponent(index));
+      }
+    }
+  }
+
+  /**
+   * Returns whether the keys of the remaining components have their expected bases, and nothing
+   * else in the command has accessed them.
+   */
+  boolean confirmComponents() {
+    changeAddress = cache.getCsnAddresses().findLowerBound(baseCsn);
+    for (int index = 0; index < keys.getCount(); index++) {
+      Slot slot = keys.findSlot(index);
+      if (!keys.isDiscarded(keys.getComponent(index))
+          && ((slot != null && (slot.isExecutionKey || slot.isRuleKey))
+              || (keys.hasFlag(index, HintFormat.KEY_IS_READ) && !isBaseCached(index)))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns whether every key that has changed since the hint was made is in the cache. */
-  boolean isCacheComplete() {
+  private boolean isCacheComplete() {
     return cache.holdsAllChangesAfter(baseCsn);
   }
 
-  /** While the link's earlier blocks are unapplied, nearly all of their values are yet to come. */
-  boolean isCheckedInSpeculation(HintedKey key) {
-    return key.hasFlag(HintFormat.KEY_IS_SHARED) || !records.hasPredecessors();
-  }
-
-  boolean hasExpectedBase(HintedKey key) {
-    if (key.slot == null && isBaseCached(key)) {
+  private boolean hasExpectedBase(int index) {
+    if (keys.findSlot(index) == null && isBaseCached(index)) {
       return true;
     }
-    Slot slot = records.getTable().getSlot(key);
-    if (key.hasFlag(HintFormat.KEY_IS_SPECULATED)) {
-      return Arrays.equals(records.read(slot), key.copyValue(key.baseValue));
+    Slot slot = records.getTable().getSlot(keys, index);
+    if (keys.hasFlag(index, HintFormat.KEY_IS_SPECULATED)) {
+      return Arrays.equals(records.read(slot), keys.copyBaseValue(index));
     }
-    boolean isExpected = hasVersion(slot, key.baseVersion);
+    boolean isExpected = hasVersion(slot, keys.getBaseVersion(index));
     if (!isExpected && audit != null) {
       audit.checkChangedKey(records, slot, baseCsn);
     }
@@ -68,28 +110,35 @@ final class HintValidator {
   }
 
   /**
-   * Returns true if the cache alone shows that {@code key} had the base that its hint expects
-   * before this command. See {@link #hasVersion}.
+   * Returns true if the cache alone shows that a key had the base that its hint expects before this
+   * command. See {@link #hasVersion}.
    */
-  boolean isBaseCached(HintedKey key) {
-    boolean isSpeculated = key.hasFlag(HintFormat.KEY_IS_SPECULATED);
+  private boolean isBaseCached(int index) {
+    if (!wasBaseCached[index]
+        || (!records.isSpeculating() && records.mayHaveChanged(keys.getLocalityHashes()[index]))) {
+      wasBaseCached[index] = findExpectedBase(index);
+    }
+    return wasBaseCached[index];
+  }
+
+  private boolean findExpectedBase(int index) {
+    boolean isSpeculated = keys.hasFlag(index, HintFormat.KEY_IS_SPECULATED);
     CacheWindow window = cache.getWindow();
-    long address = cache.find(window, key.slice, isSpeculated ? 0 : changeAddress);
+    long address = cache.find(window, keys.getSlice(index), isSpeculated ? 0 : changeAddress);
     if (address == RecordCache.STALE_WINDOW) {
       return false;
     }
     if (isSpeculated) {
-      return address != RecordCache.NOT_FOUND
-          && window.hasValue(
-              address, key.slice.buffer(), key.baseValue.offset(), key.baseValue.length());
+      return address != RecordCache.NOT_FOUND && keys.hasBaseValue(index, window, address);
     }
+    long version = keys.getBaseVersion(index);
     if (address != RecordCache.NOT_FOUND) {
       return window.isDeletion(address)
-          ? key.baseVersion == 0
-          : key.baseVersion != 0 && key.baseVersion == window.getVersion(address);
+          ? version == 0
+          : version != 0 && version == window.getVersion(address);
     }
     boolean isUnchanged = isCacheComplete();
-    savedReadCount += isUnchanged && !records.isSpeculating() && key.baseVersion != 0 ? 1 : 0;
+    savedReadCount += isUnchanged && !wasBaseCached[index] && version != 0 ? 1 : 0;
     return isUnchanged;
   }
 
@@ -103,7 +152,7 @@ final class HintValidator {
     if (slot.writtenPass == records.getPass()) {
       return version == 0 && slot.writtenValue == null;
     }
-    if (slot.source == Source.UNREAD) {
+    if (slot.source == Slot.Source.UNREAD) {
       boolean isUnchanged =
           speculating
               ? !records.loadCachedBase(slot)

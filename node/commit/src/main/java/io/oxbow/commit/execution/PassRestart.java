@@ -1,6 +1,6 @@
 package io.oxbow.commit.execution;
 
-/** Ends a final pass that has installed writes from a hint which then proved wrong for them. */
+/** Ends a pass that has relied on a part of a hint which then proved wrong. */
 final class PassRestart extends RuntimeException {
   private static final long serialVersionUID = 1;
 

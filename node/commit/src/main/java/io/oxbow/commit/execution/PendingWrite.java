@@ -18,13 +18,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A write of a command, with its latest execution, which {@link CommandWriteRunner} may reuse. */
-final class PendingWrite extends CommandWrite {
+final class PendingWrite {
   /** Runs a write in place of {@link WriteExecutor#execute}. */
   interface Rerun {
     Execution execute(WriteExecutor executor, Catalog catalog, RecordReader reader);
   }
 
   final Write write;
+  final SessionProgress session;
+  final long sequence;
+  final long acknowledgedSequence;
+  final long contentHash;
+  final long[] requires;
   final int formatVersion;
   final List<WriteId> requiredIds;
   final @Nullable WriteLink link;
@@ -35,6 +40,9 @@ final class PendingWrite extends CommandWrite {
   private final @Nullable Outcome predictedOutcome;
 
   @Nullable Execution execution;
+
+  /** Set if the latest pass gave the write a verdict. */
+  @Nullable Verdict verdict;
 
   /** The partitions that the detail of {@code execution} may show; null if unknown. */
   @Nullable List<String> partitions;
@@ -85,29 +93,18 @@ final class PendingWrite extends CommandWrite {
   boolean changesCatalog;
 
   PendingWrite(Write write, SessionProgress session) {
-    super(
-        session,
-        write.getSequence(),
-        write.getAcknowledgedSequence(),
-        write.getContentHash(),
-        write.getRequires());
     this.write = write;
+    this.session = session;
+    this.sequence = write.getSequence();
+    this.acknowledgedSequence = write.getAcknowledgedSequence();
+    this.contentHash = write.getContentHash();
+    this.requires = write.getRequires();
     this.formatVersion = write.getFormatVersion();
     this.requiredIds = write.getRequiredIds();
     this.link = write.getLink();
     this.predictedResult = write.getPredictedResult();
     this.predictedOutcome = write.getPredictedOutcome();
     session.expectedVerdictBytes += Verdict.estimateBytes(predictedResult);
-  }
-
-  @Override
-  Write getWrite() {
-    return write;
-  }
-
-  @Override
-  PendingWrite toPending() {
-    return this;
   }
 
   /** Like {@link ResultChange#compare}, but it reads the write's bytes only if it may have to. */

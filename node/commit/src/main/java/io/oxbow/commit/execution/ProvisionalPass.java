@@ -32,7 +32,7 @@ record ProvisionalPass(CommandPass pass, Catalog catalog, long startCsn, long ch
       AppliedState applied,
       WorkingSet records,
       CommandWriteRunner runner,
-      List<HintedBlock> hintedBlocks) {
+      List<HintedUpload> hintedUploads) {
     if (applied.csn() != startCsn
         || !applied.catalog().equals(catalog)
         || records.hasChangedRuleBase()) {
@@ -41,16 +41,16 @@ record ProvisionalPass(CommandPass pass, Catalog catalog, long startCsn, long ch
     // Writes that run again are charged twice, so the total is at least that of a final pass.
     records.getBudget().chargeBytes(chargedBytes);
     return (!records.hasChangedBase() || repeatWrites(records, runner))
-        && hintedBlocks.stream().allMatch(HintedBlock::confirmInstallation)
+        && hintedUploads.stream().allMatch(HintedUpload::confirmInstallation)
         && !records.getBudget().isExhausted();
   }
 
   private boolean repeatWrites(WorkingSet records, CommandWriteRunner runner) {
     List<DecidedWrite> writes = pass.getRecorder().getExecutedWrites();
-    writes.forEach(decided -> runner.revertWrite(decided.write().toPending()));
+    writes.forEach(decided -> runner.revertWrite(decided.write()));
     Set<SessionProgress> changedSessions = new LinkedHashSet<>();
     for (DecidedWrite decided : writes) {
-      PendingWrite pending = decided.write().toPending();
+      PendingWrite pending = decided.write();
       Execution previous = Objects.requireNonNull(pending.execution);
       List<String> partitions = pending.partitions;
       long excessSteps = pending.excessSteps;

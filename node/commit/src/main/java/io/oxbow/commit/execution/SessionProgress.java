@@ -25,7 +25,7 @@ final class SessionProgress {
   long expectedVerdictBytes;
 
   /** The writes that a provisional pass has decided, in order. */
-  final List<DecisionRecorder.DecidedWrite> decidedWrites = new ArrayList<>();
+  final List<DecisionRecorder.Decision> decisions = new ArrayList<>();
 
   /** The marks and exceptions that the current pass has written for the session's writes. */
   final List<Slot> derivedSlots = new ArrayList<>();
@@ -48,14 +48,16 @@ final class SessionProgress {
 
   void clearVerdicts() {
     runs.clear();
-    decidedWrites.clear();
+    decisions.clear();
     derivedSlots.clear();
     storedRun = null;
   }
 
-  void addPartitionToMark(String partition) {
-    if (!partitionsToMark.contains(partition)) {
-      partitionsToMark.add(partition);
+  void addPartitionsToMark(List<String> partitions) {
+    for (int index = 0; index < partitions.size(); index++) {
+      if (!partitionsToMark.contains(partitions.get(index))) {
+        partitionsToMark.add(partitions.get(index));
+      }
     }
   }
 }

@@ -2,7 +2,6 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.engine.RecordKey;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,13 +55,14 @@ final class SlotTable {
       growTable();
     }
     for (int setIndex = 0; setIndex < hintedKeySets.size(); setIndex++) {
-      linkHintedKey(hintedKeySets.get(setIndex), added);
+      hintedKeySets.get(setIndex).linkSlot(added, pass);
     }
     return added;
   }
 
-  Slot getSlot(HintedKey key) {
-    return key.slot != null ? key.slot : getSlot(key.slice.copyKey());
+  Slot getSlot(HintedKeys keys, int index) {
+    Slot slot = keys.findSlot(index);
+    return slot != null ? slot : getSlot(keys.getSlice(index).copyKey());
   }
 
   /** Returns whether an execution has accessed a key of {@link #getRuleSlot}. */
@@ -86,27 +86,26 @@ final class SlotTable {
   void addHintedKeys(HintedKeys added) {
     List<HintedKeys> earlierSets = List.copyOf(hintedKeySets);
     hintedKeySets.add(added);
-    slots.forEach(slot -> linkHintedKey(added, slot));
-    for (HintedKeys earlier : earlierSets) {
-      for (HintedKey key : added.keys) {
-        if (earlier.findKey(key.slice) != null) {
-          markExecutionKey(getSlot(key));
-        }
+    slots.forEach(slot -> added.linkSlot(slot, pass));
+    for (int index = 0; !earlierSets.isEmpty() && index < added.getCount(); index++) {
+      RecordKey key = added.getSlice(index).copyKey();
+      if (earlierSets.stream().anyMatch(earlier -> earlier.findKey(key) != HintedKeys.NOT_FOUND)) {
+        markExecutionKey(getSlot(key));
       }
     }
   }
 
   void createHintedSlots() {
-    hintedKeySets.forEach(keys -> Arrays.stream(keys.keys).forEach(this::getSlot));
+    for (HintedKeys keys : hintedKeySets) {
+      for (int index = 0; index < keys.getCount(); index++) {
+        var _ = getSlot(keys, index);
+      }
+    }
   }
 
   /** Fixes what {@link #supplySpeculatedValue} sees. */
   void endSpeculation() {
-    for (HintedKeys keys : hintedKeySets) {
-      for (HintedKey key : keys.keys) {
-        key.isSpeculativelyWritten = key.writtenPass == pass;
-      }
-    }
+    hintedKeySets.forEach(keys -> keys.endSpeculation(pass));
     speculatedTable = table.clone();
   }
 
@@ -120,25 +119,11 @@ final class SlotTable {
       return own.speculativelyWritten;
     }
     for (int index = 0; index < hintedKeySets.size(); index++) {
-      HintedKey key = hintedKeySets.get(index).findKey(slot.key.toSlice());
-      if (key != null && key.isSpeculativelyWritten) {
-        slot.baseValue = key.copyValue(key.lastValue);
+      if (hintedKeySets.get(index).supplySpeculatedValue(slot)) {
         return true;
       }
     }
     return false;
-  }
-
-  private void linkHintedKey(HintedKeys keys, Slot slot) {
-    HintedKey key = keys.findKey(slot.key.toSlice());
-    if (key != null) {
-      key.slot = slot;
-      if (key.writtenPass == pass) {
-        slot.writtenPass = pass;
-        slot.writtenValue = key.copyValue(key.lastValue);
-        slot.writtenVersion = key.writtenVersion;
-      }
-    }
   }
 
   private void growTable() {

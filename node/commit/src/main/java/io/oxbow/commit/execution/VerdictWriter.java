@@ -101,7 +101,8 @@ final class VerdictWriter {
   Verdict addVerdict(
       Source source, PendingWrite pending, SessionRecord record, Execution execution, long csn) {
     Verdict verdict = createVerdict(pending, execution, csn);
-    appendVerdict(source, pending, record, verdict).isExplicit |= pending.isRecovered;
+    appendVerdict(source, pending.session, record, verdict).isExplicit |= pending.isRecovered;
+    pending.verdict = verdict;
     return verdict;
   }
 
@@ -126,41 +127,22 @@ final class VerdictWriter {
     writeRecord(key, csn, LaterCopies.encodeFirstCopy(timeMillis));
   }
 
-  /** Records the verdict that a hint names. */
-  void addHintedVerdict(Source source, HintedWrite write, SessionRecord record, long csn) {
-    HintedWrite.Shape shape = write.shape;
-    Verdict verdict =
-        new Verdict(
-            write.sequence,
-            csn,
-            shape.outcome(),
-            write.detail,
-            write.contentHash,
-            CommandFeature.VERDICT_PARTITIONS.isEnabledIn(commandVersion)
-                ? shape.partitions()
-                : null,
-            write.findChange());
-    var _ = appendVerdict(source, write, record, verdict);
-    addExceptions(
-        source, write, verdict, shape.hasFlag(HintFormat.WRITE_IS_MISPREDICTED), List.of());
-  }
-
-  private OpenRun appendVerdict(
-      Source source, CommandWrite write, SessionRecord record, Verdict verdict) {
-    OpenRun run = extendRun(source, write, verdict, verdict.csn());
+  /** Adds the first verdict of a write to the runs of its session. */
+  OpenRun appendVerdict(
+      Source source, SessionProgress session, SessionRecord record, Verdict verdict) {
+    OpenRun run = extendRun(source, session, verdict.sequence(), verdict, verdict.csn());
     run.builder.addVerdict(verdict);
     if (!run.hasFirstVerdict) {
       run.hasFirstVerdict = true;
       record.addReplicaSet(source.replicaSet());
     }
-    write.verdict = verdict;
     return run;
   }
 
   /** See {@link ExceptionWriter#addExceptions}. */
   void addExceptions(
       Source source,
-      CommandWrite pending,
+      PendingWrite pending,
       Verdict verdict,
       boolean isMispredicted,
       List<ExceptionCause> causes) {
@@ -242,7 +224,7 @@ final class VerdictWriter {
       }
     }
     if (ownRun == null) {
-      OpenRun run = extendRun(source, pending, verdict, csn);
+      OpenRun run = extendRun(source, pending.session, pending.sequence, verdict, csn);
       run.isExplicit = true;
       if (verdict != null) {
         run.builder.addVerdict(verdict);
@@ -260,7 +242,7 @@ final class VerdictWriter {
       return false;
     }
     Source source = new Source(replicaSet, new SetRecords(replicaSet), 0);
-    OpenRun run = extendRun(source, pending, complete, csn);
+    OpenRun run = extendRun(source, pending.session, pending.sequence, complete, csn);
     run.isExplicit = true;
     run.builder.addVerdict(complete);
     record.addReplicaSet(replicaSet);
@@ -374,22 +356,22 @@ final class VerdictWriter {
 
   /** Returns the run for {@code verdict}, which is null if it has expired. */
   private OpenRun extendRun(
-      Source source, CommandWrite pending, @Nullable Verdict verdict, long csn) {
+      Source source, SessionProgress session, long sequence, @Nullable Verdict verdict, long csn) {
     boolean expired = verdict == null;
-    List<OpenRun> sessionRuns = pending.session.runs;
+    List<OpenRun> sessionRuns = session.runs;
     OpenRun run = sessionRuns.isEmpty() ? null : sessionRuns.getLast();
     if (run == null
-        || run.lastSequence + 1 != pending.sequence
+        || run.lastSequence + 1 != sequence
         || run.expired != expired
         || (verdict != null && !run.builder.canAddVerdict(verdict))
-        || pending.sequence - run.firstSequence >= MAX_RUN_VERDICTS
+        || sequence - run.firstSequence >= MAX_RUN_VERDICTS
         || !run.source.replicaSet().equals(source.replicaSet())) {
-      run = new OpenRun(source, pending.session, pending.sequence, expired, timeMillis);
+      run = new OpenRun(source, session, sequence, expired, timeMillis);
       run.firstCsn = csn;
       sessionRuns.add(run);
       runs.add(run);
     }
-    run.lastSequence = pending.sequence;
+    run.lastSequence = sequence;
     run.version = csn;
     return run;
   }

@@ -169,14 +169,12 @@ final class WorkingSet implements Predecessor {
     return !predecessors.isEmpty();
   }
 
-  /** Gives {@code key} the last value that its hint has for it. */
-  void writeHintedValue(HintedKey key, long version) {
-    if (key.slot != null) {
-      write(key.slot, version, key.copyValue(key.lastValue));
-    } else {
-      key.writtenPass = getPass();
-      key.writtenVersion = version;
-    }
+  /**
+   * Returns false if no key of this {@link RecordKey#getLocalityHash} has changed since the command
+   * began. Executor loop only.
+   */
+  boolean mayHaveChanged(int localityHash) {
+    return cache.mayHaveChanged(localityHash, startAddress);
   }
 
   List<Slot> listSpeculatedSlots() {
@@ -220,6 +218,17 @@ final class WorkingSet implements Predecessor {
       if (slot.source == Source.UNREAD) {
         var _ = loadCachedBase(slot);
       }
+    }
+  }
+
+  /**
+   * Follows {@link #loadCachedBases}, and replaces a read of the store. Another member found {@code
+   * value} committed at {@code currentCsn} or later, but before this command. If this member has
+   * not reached that state yet, {@link #endSpeculation} finds the change.
+   */
+  void supplyUncachedBase(Slot slot, long version, byte @Nullable [] value, long currentCsn) {
+    if (slot.source == Source.UNREAD && cache.holdsAllChangesAfter(currentCsn)) {
+      setStoredBase(slot, value == null ? null : new Effect(slot.key, version, value));
     }
   }
 
@@ -343,8 +352,7 @@ final class WorkingSet implements Predecessor {
     }
     cache.prefetchPuts(localityHashes);
     for (int index = 0; index < localityHashes.length; index++) {
-      if (cache.mayHaveChanged(localityHashes[index], startAddress)
-          && slots.get(index).source != Source.UNREAD) {
+      if (mayHaveChanged(localityHashes[index]) && slots.get(index).source != Source.UNREAD) {
         Slot slot = slots.get(index);
         long address = cache.find(window, slot.key, startAddress);
         if (address != RecordCache.NOT_FOUND) {

@@ -29,14 +29,13 @@ public record WriteImages(Write write, Verdict verdict, List<RecordChange> chang
     RecordReader rows =
         key -> changedRows.containsKey(key) ? changedRows.get(key) : beforeCommand.readValue(key);
     for (DecodedSection section : outcome.decodedSections()) {
-      for (List<? extends CommandWrite> writes : CommandLogger.listWriteGroups(section)) {
-        for (CommandWrite write : writes) {
+      for (List<PendingWrite> writes : CommandLogger.listWriteGroups(section)) {
+        for (PendingWrite write : writes) {
           Verdict verdict = write.verdict;
           if (verdict == null) {
             continue;
           }
-          Execution execution =
-              verdict.outcome() == Outcome.CONFLICT ? null : write.toPending().execution;
+          Execution execution = verdict.outcome() == Outcome.CONFLICT ? null : write.execution;
           boolean isSelected = selected.test(verdict.csn());
           List<RecordChange> changes = new ArrayList<>();
           for (int index = 0; execution != null && index < execution.getEffectCount(); index++) {
@@ -53,7 +52,7 @@ public record WriteImages(Write write, Verdict verdict, List<RecordChange> chang
                   new RecordChange(
                       change.key(), change.before(), SplitRecords.readRecord(rows, change.key())));
           if (isSelected) {
-            consumer.accept(new WriteImages(write.getWrite(), verdict, changes));
+            consumer.accept(new WriteImages(write.write, verdict, changes));
           }
         }
       }

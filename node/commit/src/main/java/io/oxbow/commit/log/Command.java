@@ -5,6 +5,7 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.StartRecord;
 import io.oxbow.engine.Write;
 import io.oxbow.replication.Blocks;
+import io.oxbow.replication.Entry;
 import io.oxbow.replication.ResubmissionCodec;
 import io.oxbow.replication.wire.Block;
 import io.oxbow.replication.wire.RecoveryStep;
@@ -75,7 +76,7 @@ public record Command(
       try {
         return switch (kind) {
           case UPLOAD ->
-              Blocks.decodeEntries(Block.parseFrom(payload)).stream()
+              decodeEntries().stream()
                   .<Write>mapMulti((entry, sink) -> entry.decodeWellFormedWrites().forEach(sink))
                   .toList();
           case DIRECT -> decodeDirectWrites(new ByteReader(payload));
@@ -91,6 +92,15 @@ public record Command(
         };
       } catch (InvalidProtocolBufferException e) {
         throw new MalformedDataException("a section of kind " + kind + " holds no message", e);
+      }
+    }
+
+    /** Returns the entries of an upload, whose writes are not examined. */
+    public List<Entry> decodeEntries() {
+      try {
+        return Blocks.decodeEntries(Block.parseFrom(payload));
+      } catch (InvalidProtocolBufferException e) {
+        throw new MalformedDataException("a section of kind " + kind + " holds no block", e);
       }
     }
 

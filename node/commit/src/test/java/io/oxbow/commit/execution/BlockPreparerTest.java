@@ -3,7 +3,9 @@ package io.oxbow.commit.execution;
 import static java.util.stream.IntStream.range;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.oxbow.commit.execution.BlockPreparer.UploadStream;
+import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.replication.wire.Hint;
 import io.oxbow.testkit.SimulatedDisk;
@@ -30,6 +32,7 @@ final class BlockPreparerTest {
           suppliedPayloads::add);
   private final UploadStream stream = preparer.openStream("a");
   private final List<Integer> releasedNumbers = new ArrayList<>();
+  private final List<ByteString> digests = new ArrayList<>();
   private int blockCount;
 
   @Test
@@ -45,7 +48,7 @@ final class BlockPreparerTest {
     liveStream.addBlock(createLargePayload(), /* isLive= */ true, () -> releasedNumbers.add(-2));
     simulation.runFor(100);
     assertThat(releasedNumbers).containsExactly(-1, 0, -2);
-    assertThat(hints).hasSize(2);
+    assertThat(countPreparedBlocks()).isEqualTo(2);
   }
 
   @Test
@@ -57,7 +60,7 @@ final class BlockPreparerTest {
 
     simulation.runFor(100);
     assertThat(releasedNumbers).containsExactly(2, 0, 1);
-    assertThat(hints).hasSize(1);
+    assertThat(countPreparedBlocks()).isEqualTo(1);
   }
 
   @Test
@@ -66,7 +69,7 @@ final class BlockPreparerTest {
     simulation.runFor(1_000);
     assertThat(releasedNumbers).hasSize(MAX_LOOKAHEAD);
 
-    preparer.reportApplied(List.of(hints.get(1).getBlockDigest()));
+    preparer.reportApplied(List.of(digests.get(1)));
     simulation.runFor(1_000);
     assertThat(releasedNumbers).hasSize(MAX_LOOKAHEAD + 2);
 
@@ -138,18 +141,25 @@ final class BlockPreparerTest {
     addBlock(stream, createLargePayload());
     simulation.runFor(100);
     assertThat(releasedNumbers).containsExactly(0, 1, 2);
-    assertThat(hints).hasSize(2);
+    assertThat(countPreparedBlocks()).isEqualTo(2);
+    assertThat(hints).hasSize(1);
   }
 
-  /** The block is malformed, which must not keep it from its turn. */
+  /** The block is malformed, and so gets no hint, which must not keep it from its turn. */
   private byte[] createLargePayload() {
     byte[] payload = new byte[PipelineSettings.DEFAULTS.preparedBlockBytes()];
     new Random(blockCount).nextBytes(payload);
     return payload;
   }
 
+  private long countPreparedBlocks() {
+    return simulation.getNode("hq-1").getMetrics().getCount("commit_prepared_blocks");
+  }
+
   private void addBlock(UploadStream target, byte[] payload) {
     int number = blockCount++;
+    digests.add(
+        HintFormat.computeDigest(new Command.Section(Command.Kind.UPLOAD, "a", 0, payload)));
     target.addBlock(payload, /* isLive= */ false, () -> releasedNumbers.add(number));
   }
 }

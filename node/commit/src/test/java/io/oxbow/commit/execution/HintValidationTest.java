@@ -4,6 +4,7 @@ import static java.util.stream.IntStream.range;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oxbow.commit.execution.TestBlocks.Call;
 import io.oxbow.commit.hints.HintStore.HeldHint;
 import io.oxbow.commit.log.Command;
 import io.oxbow.engine.Catalog;
@@ -18,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +33,7 @@ final class HintValidationTest {
   private final TestMember receiver = createMember();
   private final TestBlocks site = new TestBlocks("a");
   private final TestBlocks otherSite = new TestBlocks("b");
+  private final TestBlocks headquarters = new TestBlocks(Catalog.HEADQUARTERS);
   private final List<Predecessor> preparedChanges = new ArrayList<>();
   private long lastIndex = 1;
 
@@ -256,6 +260,159 @@ final class HintValidationTest {
     assertThat(receiver.takeCount("commit_installed_writes")).isEqualTo(20);
   }
 
+  @Test
+  void aSharedWriteRunsAgainOnlyIfItsReadChanged() {
+    applyBlock(otherSite.buildReceipts(range(0, 5)));
+    evictCaches();
+    List<Call> calls = createOwnReceipts(60);
+    range(0, 5).forEach(number -> calls.add(Call.createTransfer("a", "global", number)));
+    range(0, 5).forEach(number -> calls.add(Call.createReceipt("a", number)));
+    Command.Section block = site.buildPredictedCalls(calls);
+    deliverHint(prepareBlock(block), false);
+    applyBlock(otherSite.buildReceipts(IntStream.of(3)));
+
+    assertThat(applyBlock(block)).isEqualTo(1);
+    assertThat(receiver.takeCount("commit_hinted_executions")).isEqualTo(15);
+    assertThat(receiver.takeCount("commit_decoded_blocks")).isZero();
+    assertThat(receiver.takeCount("commit_store_reads")).isZero();
+  }
+
+  @Test
+  void aSharedValueIsNotTakenOnceALaterChangeHasLeftTheCache() {
+    List<Call> calls = createOwnReceipts(20);
+    calls.add(Call.createReceipt("global", 7));
+    Command.Section block = site.buildPredictedCalls(calls);
+    deliverHint(prepareBlock(block), false);
+    applyBlock(otherSite.buildReceipts(IntStream.of(7)));
+    evictCaches();
+
+    assertThat(applyBlock(block)).isEqualTo(1);
+  }
+
+  @Test
+  void aSharedValueFromAnEntryThatIsStillQueuedIsValidatedInItsTurn() {
+    List<Call> calls = createOwnReceipts(20);
+    calls.add(Call.createReceipt("global", 7));
+    Command.Section block = site.buildPredictedCalls(calls);
+    List<Command.Section> earlierBlocks =
+        List.of(otherSite.buildReceipts(IntStream.of(7)), otherSite.buildReceipts(IntStream.of(7)));
+    preparer.addEntry(2, earlierBlocks.getFirst());
+    runTasks();
+    deliverHint(prepareBlock(block), false);
+    preparer.addEntry(3, earlierBlocks.getLast());
+    receiver.addEntry(2, earlierBlocks.getFirst());
+    receiver.addEntry(3, earlierBlocks.getLast());
+    lastIndex = 3;
+    applyBlock(block);
+
+    assertThat(receiver.takeCount("commit_hinted_executions")).isEqualTo(1);
+  }
+
+  @Test
+  void aChangeToAnInstalledKeyDecodesTheBlock() {
+    Command.Section block = site.buildPredictedCalls(createOwnReceipts(20));
+    deliverHint(prepareBlock(block), false);
+    applyBlock(headquarters.buildPredictedCalls(List.of(Call.createReceipt("a", 3))));
+
+    assertThat(applyBlock(block)).isEqualTo(1);
+    assertThat(receiver.takeCount("commit_decoded_blocks")).isEqualTo(1);
+  }
+
+  @Test
+  void anAuditStopsOnAWrongSharedValue() {
+    applyBlock(otherSite.buildReceipts(IntStream.of(7)));
+    evictCaches();
+    CommittedStore store = preparer.state.getStore();
+    store.apply(
+        List.of(new Effect(RecordKey.of("global", "stock/7-sku"), 1, null)), store.getPosition());
+    List<Call> calls = createOwnReceipts(20);
+    calls.add(Call.createReceipt("global", 7));
+    Command.Section block = site.buildPredictedCalls(calls);
+    deliverHint(prepareBlock(block), true);
+
+    assertThatThrownBy(() -> applyBlock(block))
+        .hasMessageContaining(
+            "the hint of hq-1 differs from this member's value of global/stock/7-sku");
+  }
+
+  @Test
+  void randomBlocksWithRareSharedWritesGiveTheSerialResult() {
+    Random random = new Random(2);
+    for (int round = 0; round < 200; round++) {
+      preparedChanges.clear();
+      List<Command.Section> sections = new ArrayList<>();
+      for (int count = random.nextInt(1, 4); count > 0; count--) {
+        sections.add(site.buildPredictedCalls(createRandomCalls(random, "a", 40)));
+        deliverHint(prepareBlock(sections.getLast()), random.nextInt(8) == 0);
+      }
+      sections.add(
+          random.nextInt(sections.size() + 1),
+          otherSite.buildPredictedCalls(createRandomCalls(random, "global", 6)));
+      sections.add(
+          random.nextInt(sections.size() + 1),
+          headquarters.buildPredictedCalls(createRandomCalls(random, "a", 2)));
+      // Commands that are queued together are speculated before their predecessors are applied.
+      while (sections.size() > 1 && random.nextInt(3) > 0) {
+        Command.Section first = sections.removeFirst();
+        preparer.addEntry(++lastIndex, first);
+        receiver.addEntry(lastIndex, first);
+      }
+      applyCommand(new Command(0, 64 << 20, sections));
+    }
+
+    for (String name :
+        List.of(
+            "commit_hinted_executions",
+            "commit_decoded_blocks",
+            "commit_restarted_passes",
+            "commit_rewritten_sessions",
+            "commit_final_passes")) {
+      assertThat(receiver.takeCount(name)).as(name).isPositive();
+    }
+    assertThat(receiver.takeCount("commit_installed_writes")).isGreaterThan(5_000);
+  }
+
+  private static List<Call> createOwnReceipts(int count) {
+    return range(0, count)
+        .mapToObj(number -> Call.createReceipt("a", number))
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  private static List<Call> createRandomCalls(Random random, String partition, int count) {
+    return Stream.generate(() -> createRandomCall(random, partition)).limit(count).toList();
+  }
+
+  private static Call createRandomCall(Random random, String partition) {
+    int skuNumber = random.nextInt(1 + random.nextInt(60));
+    String id = "r-" + random.nextInt(40);
+    Call call =
+        switch (random.nextInt(20)) {
+          case 0 ->
+              partition.equals("global")
+                  ? Call.createTransfer("global", "b", skuNumber)
+                  : Call.createTransfer("global", partition, skuNumber);
+          case 1 -> Call.createReceipt("global", skuNumber);
+          case 2, 3, 4, 5, 6 ->
+              new Call("release_stock", Map.of("partition", partition, "reservation_id", id), 0);
+          case 7, 8, 9, 10, 11, 12, 13, 14, 15 ->
+              new Call(
+                  "reserve_stock",
+                  Map.of(
+                      "partition",
+                      partition,
+                      "sku",
+                      skuNumber + "-sku",
+                      "reservation_id",
+                      id,
+                      "quantity",
+                      1L),
+                  0);
+          default -> Call.createReceipt(partition, skuNumber);
+        };
+    return new Call(
+        call.procedure(), call.args(), random.nextInt(6) == 0 ? random.nextInt(1, 4) : 0);
+  }
+
   private TestMember createMember() {
     return new TestMember(new SimulatedDisk(1), TestBlocks.CATALOG, tasks::add, tasks::add);
   }
@@ -288,6 +445,11 @@ final class HintValidationTest {
     runTasks();
     assertThat(receiver.state.getApplied().index()).isEqualTo(lastIndex);
     assertThat(receiver.listRecords()).isEqualTo(preparer.listRecords());
+    assertThat(receiver.loggedSections)
+        .usingElementComparator((left, right) -> left.hasSameVerdicts(right) ? 0 : 1)
+        .isEqualTo(preparer.loggedSections);
+    receiver.loggedSections.clear();
+    preparer.loggedSections.clear();
     return receiver.takeCount("commit_executions");
   }
 

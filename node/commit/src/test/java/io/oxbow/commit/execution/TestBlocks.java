@@ -4,10 +4,12 @@ import io.oxbow.commit.log.Command;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
+import io.oxbow.engine.WriteExecutor;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.WriteRequest;
@@ -25,8 +27,36 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Builds one site's consecutive blocks, which change stock in a partition that all sites share. */
+/**
+ * Builds one site's consecutive blocks, which change stock in its own partition or in one that all
+ * sites share.
+ */
 final class TestBlocks {
+  /** A call that requires the write at {@code requiredDistance} before it, unless that is 0. */
+  record Call(String procedure, Map<String, ?> args, int requiredDistance) {
+    static Call createReceipt(String partition, int skuNumber) {
+      return new Call(
+          "receive_stock",
+          Map.of("partition", partition, "sku", skuNumber + "-sku", "quantity", 1L),
+          0);
+    }
+
+    static Call createTransfer(String partition, String toPartition, int skuNumber) {
+      return new Call(
+          "transfer_stock",
+          Map.of(
+              "partition",
+              partition,
+              "to_partition",
+              toPartition,
+              "sku",
+              skuNumber + "-sku",
+              "quantity",
+              1L),
+          0);
+    }
+  }
+
   static final List<String> SITES = List.of("a", "b");
 
   /** Deletes the first stock record, but reads no range unless the SKU 7 exists. */
@@ -42,6 +72,7 @@ final class TestBlocks {
   private static final Caller SCANNER = new Caller("ana", "key", Role.SCANNER, Caller.ANY_SITE);
 
   private final String site;
+  private final Map<RecordKey, byte[]> predictedRecords = new HashMap<>();
   private long sequence;
   private long timestamp;
 
@@ -66,9 +97,9 @@ final class TestBlocks {
               "site",
               site,
               "subscriptions",
-              List.of("global"),
+              List.of("global", site),
               "writable_partitions",
-              writablePartitions);
+              Stream.concat(writablePartitions.stream(), Stream.of(site)).toList());
       catalog =
           FreightPack.applyRequest(
               catalog, WriteRequest.createCall("setup", 1, "put_site", args), 0);
@@ -111,6 +142,28 @@ final class TestBlocks {
         request = request.withRequires(List.of(sequence - random.nextInt(1, 4)));
       }
       writes.add(Write.create(request.withVersion(1), SCANNER, site, 0));
+    }
+    return buildBlock(writes);
+  }
+
+  /**
+   * Returns a block of {@code calls}, each with the outcome that this site's earlier ones predict.
+   */
+  Command.Section buildPredictedCalls(List<Call> calls) {
+    WriteExecutor executor = WriteExecutor.createForSite();
+    List<Write> writes = new ArrayList<>();
+    for (Call call : calls) {
+      WriteRequest request =
+          WriteRequest.createCall(site, ++sequence, call.procedure(), call.args());
+      if (call.requiredDistance() > 0 && call.requiredDistance() < sequence) {
+        request = request.withRequires(List.of(sequence - call.requiredDistance()));
+      }
+      Write write = Write.create(request.withVersion(1), SCANNER, site, 0);
+      Execution execution = executor.execute(CATALOG, write, predictedRecords::get);
+      for (int index = 0; index < execution.getEffectCount(); index++) {
+        predictedRecords.put(execution.getEffectKey(index), execution.getEffectValue(index));
+      }
+      writes.add(write.withPrediction(execution));
     }
     return buildBlock(writes);
   }

@@ -5,7 +5,9 @@ import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.execution.SpeculationQueue.QueuedCommand;
 import io.oxbow.commit.hints.HintStore;
+import io.oxbow.commit.log.BatchWriter;
 import io.oxbow.commit.log.Command;
+import io.oxbow.commit.log.LoggedSection;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.commit.state.AppliedState;
@@ -43,6 +45,10 @@ final class TestMember implements Metrics, AutoCloseable {
   final HintStore hints = new HintStore(1 << 20);
   private final Map<String, Long> counts = new ConcurrentHashMap<>();
   private final ExecutionMetrics metrics = new ExecutionMetrics(this);
+
+  /** The sections of each applied command, as the write log would hold them. */
+  final List<LoggedSection> loggedSections = new ArrayList<>();
+
   private final Executor loop;
   private final StoreFetcher fetcher;
   private final SpeculationQueue queue;
@@ -134,22 +140,27 @@ final class TestMember implements Metrics, AutoCloseable {
     MemoryBudget budget = new MemoryBudget(command.memoryBytes(), 0);
     applyJob(
         index,
+        command,
         new CommandJob(state, command, List.of(), budget, WriteExecutor.createForCommitGroup()),
         maxCsn);
   }
 
   private void applyCommands() {
     for (QueuedCommand next; (next = queue.peek()) != null && next.job != null; ) {
-      applyJob(next.index, next.job, Long.MAX_VALUE);
+      applyJob(next.index, next.command, next.job, Long.MAX_VALUE);
       queue.removeApplied();
     }
   }
 
   /** Flushes after the command. */
-  private void applyJob(long index, CommandJob job, long maxCsn) {
+  private void applyJob(long index, Command command, CommandJob job, long maxCsn) {
     Generation generation = new Generation(SessionRecord.PARTITION);
     CommandOutcome outcome = job.commitThrough(maxCsn, generation, metrics);
     metrics.storeReads().add(outcome.storeReadCount());
+    long fromCsn = state.getApplied().csn();
+    loggedSections.addAll(
+        CommandLogger.appendCommand(
+            new BatchWriter(state.getWriteLog(), fromCsn), fromCsn, command, outcome));
     publishState(index, outcome.csn(), outcome.catalog());
     AppliedState applied = state.getApplied();
     List<Effect> effects = new ArrayList<>();

@@ -1,0 +1,261 @@
+package io.oxbow.commit.execution;
+
+import io.oxbow.commit.execution.DecodedSection.Source;
+import io.oxbow.commit.log.BatchWriter;
+import io.oxbow.commit.log.Command;
+import io.oxbow.commit.state.SessionRecord;
+import io.oxbow.engine.Outcome;
+import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.Write;
+import io.oxbow.replication.Entry;
+import io.oxbow.replication.ResultChange;
+import io.oxbow.replication.Verdict;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writes of a hinted block, by their index in it. A write of a component is an element of some
+ * arrays, and is parsed only if it must run or its verdict is not the predicted success. It has the
+ * owner of its command.
+ */
+final class HintedWrites {
+  /** What is common to many verdicts of a block. {@code flags} are those of {@link HintFormat}. */
+  record Shape(Outcome outcome, int flags, List<String> partitions) {
+    boolean hasFlag(int flag) {
+      return (flags & flag) != 0;
+    }
+
+    static Shape readFrom(ByteReader input) {
+      Outcome outcome = Outcome.fromCode(input.readByte());
+      int flags = input.readByte();
+      String[] partitions = new String[input.readLength()];
+      Arrays.setAll(partitions, _ -> input.readString());
+      return new Shape(outcome, flags, List.of(partitions));
+    }
+
+    void writeTo(ByteWriter output) {
+      output.writeByte(outcome.getCode());
+      output.writeByte(flags);
+      output.writeVarint(partitions.size());
+      partitions.forEach(output::writeString);
+    }
+  }
+
+  private final Command.Section section;
+  private final Function<Write, PendingWrite> prepare;
+  private final byte[] buffer;
+  private final SessionProgress[] sessions;
+  private final Shape[] shapes;
+  private final @Nullable PendingWrite[] pendingWrites;
+
+  /** {@link ConflictComponents#NONE} for a write that has no element in the following arrays. */
+  private final int[] components;
+
+  private final int[] sessionIndexes;
+  private final int[] shapeIndexes;
+  private final long[] sequences;
+
+  /** Of each write's {@code requires} and {@code result} in {@link #buffer}; 0 without any. */
+  private final int[] requiresOffsets;
+
+  private final int[] resultOffsets;
+
+  /** The stable hashes of the keys that each write changes, and where each write's hashes start. */
+  private final long[] effectHashes;
+
+  private final int[] effectStartIndexes;
+
+  /** The block's own entries, once a write that the hint does not carry has been needed. */
+  private @Nullable EncodedWrites blockWrites;
+
+  /** Reads the rest of a hint, from {@code sessionCount} on. */
+  HintedWrites(
+      ByteReader input,
+      Command.Section section,
+      HintedKeys keys,
+      PreparedExecutions executions,
+      CommandSessions allSessions,
+      Function<Write, PendingWrite> prepare) {
+    this.section = section;
+    this.prepare = prepare;
+    buffer = input.getBuffer();
+    sessions = new SessionProgress[input.readLength()];
+    Arrays.setAll(sessions, _ -> allSessions.getSession(SessionKey.wrap(input.readBytes())));
+    shapes = new Shape[input.readLength()];
+    Arrays.setAll(shapes, _ -> Shape.readFrom(input));
+    effectHashes = new long[input.readLength()];
+    int count = input.readLength();
+    pendingWrites = new PendingWrite[count];
+    components = new int[count];
+    sessionIndexes = new int[count];
+    shapeIndexes = new int[count];
+    sequences = new long[count];
+    requiresOffsets = new int[count];
+    resultOffsets = new int[count];
+    effectStartIndexes = new int[count + 1];
+    long[] lastSequences = new long[sessions.length];
+    for (int index = 0; index < count; index++) {
+      int kind = (int) input.readVarint();
+      effectStartIndexes[index + 1] = effectStartIndexes[index];
+      if (kind >= HintFormat.WRITE_IN_COMPONENT) {
+        components[index] = kind - HintFormat.WRITE_IN_COMPONENT;
+        readComponentWrite(input, index, keys, lastSequences);
+      } else {
+        components[index] = ConflictComponents.NONE;
+        readCarriedWrite(input, index);
+        if (kind == HintFormat.WRITE_WITH_EXECUTION) {
+          executions.adoptExecution(input, getPending(index));
+        }
+      }
+    }
+  }
+
+  int getCount() {
+    return components.length;
+  }
+
+  /** Returns {@link ConflictComponents#NONE} for a write that takes the ordinary path. */
+  int getComponent(int index) {
+    return components[index];
+  }
+
+  SessionProgress getSession(int index) {
+    return sessions[sessionIndexes[index]];
+  }
+
+  Shape getShape(int index) {
+    return shapes[shapeIndexes[index]];
+  }
+
+  /** Returns the write in the form that can be executed. */
+  PendingWrite getPending(int index) {
+    PendingWrite pending = pendingWrites[index];
+    if (pending == null) {
+      blockWrites = blockWrites == null ? new EncodedWrites(section, getCount()) : blockWrites;
+      pending = prepare.apply(blockWrites.parseWrite(index));
+      pendingWrites[index] = pending;
+    }
+    return pending;
+  }
+
+  boolean hasDecodedBlock() {
+    return blockWrites != null;
+  }
+
+  /** Returns whether the write is new to {@code record}, and all that it requires has committed. */
+  boolean followsSession(int index, SessionRecord record) {
+    long sequence = sequences[index];
+    if (requiresOffsets[index] != 0) {
+      ByteReader input = openReader(requiresOffsets[index]);
+      for (long distance; (distance = input.readSignedVarint()) != 0; ) {
+        if (!record.isCommitted(sequence - distance)) {
+          return false;
+        }
+      }
+    }
+    return sequence > record.getHighWaterMark();
+  }
+
+  /** Passes the hinted verdict of a component's write, at {@code csn}, to {@code recorder}. */
+  void recordVerdict(int index, Source source, DecisionRecorder recorder, long csn) {
+    ByteReader input = openReader(resultOffsets[index]);
+    long acknowledgedSequence = input.readVarint();
+    long contentHash = input.readLong();
+    byte[] detail = HintFormat.readValue(input);
+    Shape shape = getShape(index);
+    PendingWrite pending =
+        shape.hasFlag(HintFormat.WRITE_IS_PREDICTED_SUCCESS) ? null : getPending(index);
+    ResultChange change =
+        pending != null
+            ? ResultChange.compare(pending.write, shape.outcome(), detail)
+            : shape.hasFlag(HintFormat.WRITE_HAS_RESULT_CHANGE) ? ResultChange.NONE : null;
+    Verdict verdict =
+        new Verdict(
+            sequences[index],
+            csn,
+            shape.outcome(),
+            detail,
+            contentHash,
+            shape.partitions(),
+            change);
+    recorder.recordHintedVerdict(source, getSession(index), verdict, acknowledgedSequence);
+    if (pending != null) {
+      recorder.recordUnpredictedVerdict(
+          source, pending, verdict, shape.hasFlag(HintFormat.WRITE_IS_MISPREDICTED));
+    }
+  }
+
+  /** Adds the keys that a component's write changes at {@code csn} to the history index. */
+  void indexChanges(int index, BatchWriter writer, long csn) {
+    for (int effect = effectStartIndexes[index]; effect < effectStartIndexes[index + 1]; effect++) {
+      writer.addChange(effectHashes[effect], csn);
+    }
+  }
+
+  private ByteReader openReader(int offset) {
+    return new ByteReader(buffer, offset, buffer.length - offset);
+  }
+
+  private void readComponentWrite(
+      ByteReader input, int index, HintedKeys keys, long[] lastSequences) {
+    int sessionIndex = (int) input.readVarint();
+    sessionIndexes[index] = sessionIndex;
+    lastSequences[sessionIndex] += input.readSignedVarint();
+    sequences[index] = lastSequences[sessionIndex];
+    shapeIndexes[index] = (int) input.readVarint();
+    int requiresOffset = input.getPosition();
+    while (input.readSignedVarint() != 0) {
+      requiresOffsets[index] = requiresOffset;
+    }
+    resultOffsets[index] = input.getPosition();
+    var _ = input.readVarint();
+    input.skip(Long.BYTES);
+    input.skip(Math.max(0, (int) input.readVarint() - 1));
+    sessions[sessionIndex].expectedVerdictBytes += input.getPosition() - requiresOffset + 2;
+    for (int count = input.readLength(); count > 0; count--) {
+      effectHashes[effectStartIndexes[index + 1]++] =
+          keys.getSlice((int) input.readVarint()).computeStableHash();
+    }
+    if (!getShape(index).hasFlag(HintFormat.WRITE_IS_PREDICTED_SUCCESS)) {
+      readCarriedWrite(input, index);
+    }
+  }
+
+  private void readCarriedWrite(ByteReader input, int index) {
+    int length = input.readLength();
+    if (length > 0) {
+      pendingWrites[index] = prepare.apply(Write.wrap(buffer, input.skip(length), length));
+    }
+  }
+
+  /** The decompressed writes of a block that has a hint, and therefore no malformed write. */
+  private static final class EncodedWrites {
+    private final byte[] payload;
+    private final int[] offsets;
+    private final int[] lengths;
+
+    EncodedWrites(Command.Section section, int writeCount) {
+      List<Entry> entries = section.decodeEntries();
+      payload = entries.getFirst().buffer();
+      offsets = new int[writeCount];
+      lengths = new int[writeCount];
+      int index = 0;
+      for (Entry entry : entries) {
+        ByteReader input = new ByteReader(payload, entry.offset(), entry.length());
+        for (int count = entry.writeCount(); count > 0; count--) {
+          lengths[index] = input.readLength();
+          offsets[index] = input.skip(lengths[index]);
+          index++;
+        }
+      }
+    }
+
+    Write parseWrite(int index) {
+      return Write.wrap(payload, offsets[index], lengths[index]);
+    }
+  }
+}

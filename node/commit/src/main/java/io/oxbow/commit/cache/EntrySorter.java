@@ -1,60 +1,83 @@
 package io.oxbow.commit.cache;
 
+import io.oxbow.runtime.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * Sorts cache entries by key and keeps the newest of each key. It is a most-significant-digit sort
- * over several key bytes at a time: each pass packs a digit and an index into one long, so the
- * comparisons touch one dense array instead of the scattered keys.
+ * Sorts cache entries by key and keeps the newest of each key. It copies the keys into one array,
+ * which fits the processor's cache where the scattered entries do not. It is a
+ * most-significant-digit sort over several key bytes at a time: each pass packs a digit and an
+ * index into one long.
  */
 public final class EntrySorter {
   private static final int DIGIT_LENGTH_BITS = 3;
   private static final int MAX_DIGIT_BYTES = 7;
+
+  /** For sizing only. */
+  private static final int BYTES_PER_KEY = 48;
+
   private static final VarHandle BIG_ENDIAN_LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  private final CacheWindow window;
-  private final long[] addresses;
+  private final byte[] keys;
+
+  /** Where each entry's key starts in {@link #keys}, and where the last one ends. */
+  private final int[] keyOffsets;
+
+  /** The entries' indexes in their current order. The output overwrites the finished ones. */
+  private final int[] order;
+
   private final long[] packed;
-  private final long[] scratch;
   private int outputCount;
 
   private EntrySorter(CacheWindow window, long[] addresses) {
-    this.window = window;
-    this.addresses = addresses;
-    this.packed = new long[addresses.length];
-    this.scratch = new long[addresses.length];
+    ByteWriter output = new ByteWriter(BYTES_PER_KEY * addresses.length);
+    // The word that ends with a digit must be in the array.
+    output.writeLong(0);
+    keyOffsets = new int[addresses.length + 1];
+    order = new int[addresses.length];
+    packed = new long[addresses.length];
+    for (int index = 0; index < addresses.length; index++) {
+      Prefetching.loadEntryBatch(window, addresses, index);
+      long address = addresses[index];
+      byte[] segment = window.getSegment(address);
+      order[index] = index;
+      keyOffsets[index] = output.getLength();
+      output.writeRaw(
+          segment, CacheWindow.getKeyOffset(address), CacheWindow.getKeyLength(segment, address));
+    }
+    keyOffsets[addresses.length] = output.getLength();
+    keys = output.getBuffer();
   }
 
-  /** Returns the newest entry of each key in key order. It overwrites the ascending input. */
+  /** Returns the newest entry of each key in key order. {@code addresses} must ascend. */
   public static long[] sortLatest(CacheWindow window, long[] addresses) {
     if (addresses.length < 2) {
       return addresses;
     }
-    Prefetching.loadKeys(window, addresses);
     EntrySorter sorter = new EntrySorter(window, addresses);
     sorter.sortRange(0, addresses.length, 0);
-    return Arrays.copyOf(addresses, sorter.outputCount);
+    long[] sorted = new long[sorter.outputCount];
+    Arrays.setAll(sorted, index -> addresses[sorter.order[index]]);
+    return sorted;
   }
 
   /** Sorts two or more entries whose keys agree on {@code depth} bytes, and emits them. */
   private void sortRange(int from, int to, int depth) {
     int digitDepth = findCommonPrefixLength(from, to, depth);
-    int indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(to - from - 1);
+    int indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(order.length - 1);
     int digitBytes =
         Math.min(MAX_DIGIT_BYTES, (Long.SIZE - 1 - DIGIT_LENGTH_BITS - indexBits) / Byte.SIZE);
     for (int index = from; index < to; index++) {
-      scratch[index] = addresses[index];
-      packed[index] =
-          readDigit(addresses[index], digitDepth, digitBytes) << indexBits | (index - from);
+      packed[index] = readDigit(order[index], digitDepth, digitBytes) << indexBits | order[index];
     }
     Arrays.sort(packed, from, to);
     long indexMask = (1L << indexBits) - 1;
     for (int index = from; index < to; index++) {
-      addresses[index] = scratch[from + (int) (packed[index] & indexMask)];
+      order[index] = (int) (packed[index] & indexMask);
     }
     for (int start = from, end; start < to; start = end) {
       long digit = packed[start] >>> indexBits;
@@ -64,7 +87,7 @@ public final class EntrySorter {
       }
       boolean keyEnded = (digit & ((1 << DIGIT_LENGTH_BITS) - 1)) < digitBytes;
       if (end - start == 1 || keyEnded) {
-        addresses[outputCount++] = addresses[end - 1];
+        order[outputCount++] = order[end - 1];
       } else {
         sortRange(start, end, digitDepth + digitBytes);
       }
@@ -72,35 +95,29 @@ public final class EntrySorter {
   }
 
   /** Returns the key's bytes from {@code depth}, padded with zeros, and then how many it has. */
-  private long readDigit(long address, int depth, int digitBytes) {
-    byte[] segment = window.getSegment(address);
-    int offset = CacheWindow.getKeyOffset(address) + depth;
-    int length = Math.min(digitBytes, CacheWindow.getKeyLength(segment, address) - depth);
+  private long readDigit(int entryIndex, int depth, int digitBytes) {
+    int offset = keyOffsets[entryIndex] + depth;
+    int length = Math.min(digitBytes, keyOffsets[entryIndex + 1] - offset);
     if (length == 0) {
       return 0;
     }
-    // The entry's header precedes the key, so the word that ends with the digit is in the segment.
-    long word = (long) BIG_ENDIAN_LONG.get(segment, offset + length - Long.BYTES);
+    long word = (long) BIG_ENDIAN_LONG.get(keys, offset + length - Long.BYTES);
     long digit = word & (-1L >>> (Long.SIZE - Byte.SIZE * length));
     return digit << (Byte.SIZE * (digitBytes - length) + DIGIT_LENGTH_BITS) | length;
   }
 
   private int findCommonPrefixLength(int from, int to, int depth) {
-    byte[] first = window.getSegment(addresses[from]);
-    int firstOffset = CacheWindow.getKeyOffset(addresses[from]);
-    int length = CacheWindow.getKeyLength(first, addresses[from]);
+    int firstOffset = keyOffsets[order[from]];
+    int length = keyOffsets[order[from] + 1] - firstOffset;
     for (int index = to - 1; index > from && length > depth; index--) {
-      long address = addresses[index];
-      byte[] segment = window.getSegment(address);
-      int offset = CacheWindow.getKeyOffset(address);
       int mismatch =
           Arrays.mismatch(
-              first,
+              keys,
               firstOffset + depth,
               firstOffset + length,
-              segment,
-              offset + depth,
-              offset + CacheWindow.getKeyLength(segment, address));
+              keys,
+              keyOffsets[order[index]] + depth,
+              keyOffsets[order[index] + 1]);
       if (mismatch >= 0) {
         length = depth + mismatch;
       }

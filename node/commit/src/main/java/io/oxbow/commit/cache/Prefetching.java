@@ -4,7 +4,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Java has no prefetch instruction, but a loop of independent loads overlaps their misses. */
 public final class Prefetching {
-  private static final int KEY_BYTES = 32;
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** More loads than a processor keeps in flight, and few enough for its first-level cache. */
+  private static final int ENTRY_BATCH_COUNT = 64;
 
   /** Never read. The compiler removes a load whose value is not used. */
   static long sink;
@@ -23,13 +26,19 @@ public final class Prefetching {
     sink = sum;
   }
 
-  /** Loads the header and the start of the key of each entry. */
-  static void loadKeys(CacheWindow window, long[] addresses) {
+  /**
+   * Call it for each {@code index} of a loop over {@code addresses}. At the start of each batch, it
+   * loads the first cache lines of the batch's entries.
+   */
+  public static void loadEntryBatch(CacheWindow window, long[] addresses, int index) {
+    if (index % ENTRY_BATCH_COUNT != 0) {
+      return;
+    }
     long sum = 0;
-    for (long address : addresses) {
-      byte[] segment = window.getSegment(address);
-      int keyOffset = CacheWindow.getKeyOffset(address);
-      sum += segment[keyOffset - 1] + segment[Math.min(keyOffset + KEY_BYTES, segment.length - 1)];
+    for (int next = index; next < Math.min(addresses.length, index + ENTRY_BATCH_COUNT); next++) {
+      byte[] segment = window.getSegment(addresses[next]);
+      int offset = CacheWindow.getKeyOffset(addresses[next]) - Long.BYTES;
+      sum += segment[offset] + segment[Math.min(offset + CACHE_LINE_BYTES, segment.length - 1)];
     }
     sink = sum;
   }

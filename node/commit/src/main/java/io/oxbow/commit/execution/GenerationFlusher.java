@@ -4,6 +4,7 @@ import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.EntrySorter;
 import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.cache.PartitionChanges;
+import io.oxbow.commit.cache.Prefetching;
 import io.oxbow.commit.feed.ChunkEncoder;
 import io.oxbow.commit.feed.FeedLog;
 import io.oxbow.commit.log.BatchWriter;
@@ -263,7 +264,11 @@ final class GenerationFlusher {
     for (PartitionChanges changes : part.partitions) {
       long[] sorted = EntrySorter.sortLatest(window, changes.copyAddresses(0, end.endAddress()));
       boolean hasVerdicts = changes.getPartition().startsWith(Catalog.getSetPartition(""));
-      for (long address : sorted) {
+      ChunkEncoder chunks = new ChunkEncoder(changes.getPartition());
+      for (int index = 0; index < sorted.length; index++) {
+        Prefetching.loadEntryBatch(window, sorted, index);
+        long address = sorted[index];
+        chunks.addEntry(window, address);
         Effect reference = hasVerdicts ? referencesByVersion.get(window.getVersion(address)) : null;
         if (reference != null && window.hasKey(address, reference.key().getEncoded())) {
           batch.add(reference);
@@ -275,8 +280,7 @@ final class GenerationFlusher {
           batch.clear();
         }
       }
-      String partition = changes.getPartition();
-      part.chunks.put(partition, ChunkEncoder.encodeChunks(partition, window, sorted));
+      part.chunks.put(changes.getPartition(), chunks.finishChunks());
     }
     if (run != null) {
       run.addBatch(batch);

@@ -2,7 +2,6 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.Generation;
-
 import io.oxbow.commit.cache.Prefetching;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.engine.KeySlice;
@@ -188,8 +187,6 @@ final class HintedKeys {
     slot.baseValue = copyValue(index, LAST_VALUE);
     return true;
   }
-
-
 
   /** Loads the keys, and their chains in {@code cache}, into this processor's cache. */
   void prefetchPuts(RecordCache cache) {

@@ -8,32 +8,39 @@ import io.oxbow.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Turns cache entries into the chunks of frames. Any thread may use it. */
+/** Turns one partition's cache entries into the chunks of frames. A thread uses one at a time. */
 public final class ChunkEncoder {
   /** Growing a new buffer for each chunk would be a quarter of a leader's allocation. */
   private static final ThreadLocal<ByteWriter> BODY =
       ThreadLocal.withInitial(() -> new ByteWriter(256));
 
-  private ChunkEncoder() {}
+  private final EffectChunks.Builder builder;
+  private final List<byte[]> chunks = new ArrayList<>(1);
+
+  public ChunkEncoder(String partition) {
+    builder = new EffectChunks.Builder(partition, BODY.get());
+  }
 
   /** Returns the chunks of the changes between two command boundaries. */
   public static List<byte[]> encodeChanges(
       PartitionChanges changes, CacheWindow window, long fromAddress, long toAddress) {
     long[] addresses = changes.copyAddresses(fromAddress, toAddress);
-    return addresses.length == 0
-        ? List.of()
-        : encodeChunks(changes.getPartition(), window, EntrySorter.sortLatest(window, addresses));
+    ChunkEncoder encoder = new ChunkEncoder(changes.getPartition());
+    for (long address : EntrySorter.sortLatest(window, addresses)) {
+      encoder.addEntry(window, address);
+    }
+    return encoder.finishChunks();
   }
 
-  public static List<byte[]> encodeChunks(String partition, CacheWindow window, long[] addresses) {
-    List<byte[]> chunks = new ArrayList<>(1);
-    EffectChunks.Builder builder = new EffectChunks.Builder(partition, BODY.get());
-    for (long address : addresses) {
-      window.copyTo(address, builder);
-      if (builder.getRawBytes() >= EffectChunks.FULL_RAW_BYTES) {
-        chunks.add(builder.build());
-      }
+  /** Adds the entry at {@code address}, whose key follows those of the earlier ones. */
+  public void addEntry(CacheWindow window, long address) {
+    window.copyTo(address, builder);
+    if (builder.getRawBytes() >= EffectChunks.FULL_RAW_BYTES) {
+      chunks.add(builder.build());
     }
+  }
+
+  public List<byte[]> finishChunks() {
     if (!builder.isEmpty()) {
       chunks.add(builder.build());
     }

@@ -19,7 +19,7 @@ public final class LostCatalogChanges {
     MISSING,
     /** A procedure version has the lost one's number, but another definition. */
     DIFFERENT,
-    /** The change would exclude a site or a node that may have writes to resubmit. */
+    /** The change would exclude a node that may have writes to resubmit, or needs every node. */
     REPEAT_AFTERWARDS;
 
     public boolean blocksResubmission() {
@@ -46,14 +46,13 @@ public final class LostCatalogChanges {
           ? OptionalLong.empty()
           : computeHash(Values.fromJava(List.of(index.prefix(), index.fields())));
     }
-    if (name.startsWith(Catalog.VERSION_STATE_PREFIX)) {
+    if (name.startsWith(Catalog.VERSION_STATE_PREFIX) || name.equals(FeatureVersion.KEY)) {
       return computeHash(value);
     }
-    boolean isMarker =
-        name.startsWith(Catalog.RETIRED_SITE_PREFIX)
-            || name.startsWith(Catalog.REVOKED_CREDENTIAL_PREFIX)
-            || name.startsWith(Catalog.REVOKED_PRINCIPAL_PREFIX);
-    return isMarker ? OptionalLong.of(0) : OptionalLong.empty();
+    if (isRevocation(name)) {
+      return OptionalLong.of(getFirstRejectedMillis(value));
+    }
+    return name.startsWith(Catalog.RETIRED_SITE_PREFIX) ? OptionalLong.of(0) : OptionalLong.empty();
   }
 
   /**
@@ -67,6 +66,11 @@ public final class LostCatalogChanges {
     if (value != null && computeDigest(name, value).equals(OptionalLong.of(digest))) {
       return Status.REPEATED;
     }
+    if (value != null && isRevocation(name)) {
+      return getFirstRejectedMillis(value) < digest
+          ? Status.REPEATED
+          : getOpenStatus(catalog, name);
+    }
     if (value != null && name.startsWith(Catalog.PROCEDURE_PREFIX)) {
       return Status.DIFFERENT;
     }
@@ -76,7 +80,13 @@ public final class LostCatalogChanges {
         || (name.startsWith(Catalog.SITE_PREFIX) && catalog.getRetiredSite(site) != null)) {
       return Status.REPEATED;
     }
+    return getOpenStatus(catalog, name);
+  }
+
+  private static Status getOpenStatus(Catalog catalog, String name) {
+    String site = name.substring(name.indexOf('/') + 1);
     return name.startsWith(REVOKED_NODE_PREFIX)
+            || name.equals(FeatureVersion.KEY)
             || (name.startsWith(Catalog.RETIRED_SITE_PREFIX) && catalog.getSite(site) != null)
         ? Status.REPEAT_AFTERWARDS
         : Status.MISSING;
@@ -88,6 +98,17 @@ public final class LostCatalogChanges {
     return name.startsWith(Catalog.SITE_PREFIX) && catalog.getSite(site) != null
         ? Catalog.RETIRED_SITE_PREFIX + site
         : null;
+  }
+
+  private static boolean isRevocation(String name) {
+    return name.startsWith(Catalog.REVOKED_CREDENTIAL_PREFIX)
+        || name.startsWith(Catalog.REVOKED_PRINCIPAL_PREFIX);
+  }
+
+  /** Returns the accept time from which a revocation rejects pending writes. */
+  private static long getFirstRejectedMillis(byte[] value) {
+    Revocation revocation = Revocation.decode(value, /* version= */ 1);
+    return revocation.cutoffCsn() == 0 ? 0 : revocation.sinceMillis();
   }
 
   private static OptionalLong computeHash(byte[] bytes) {

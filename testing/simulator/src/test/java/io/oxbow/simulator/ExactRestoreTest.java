@@ -292,6 +292,26 @@ final class ExactRestoreTest {
   }
 
   @Test
+  void acceptedGapDoesNotOverwriteWitnessesThatWereOnlyDown() {
+    startFleet(Map.of());
+    Path backup = steps.takeBackup();
+    steps.addStock("hq-2", 1);
+    steps.destroyGroup();
+    fleet.killNodes(WITNESSES);
+    assertThat(steps.runRestore(backup, null, /* acceptsGap= */ true).hasGap()).isTrue();
+    WITNESSES.forEach(fleet.cluster::startNode);
+    CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    fleet.simulation.getNode("hq-1").setFailureHandler(failure::complete);
+
+    fleet.cluster.startNode("hq-1");
+    fleet.waitUntil(failure::isDone);
+
+    assertThat(failure.join()).hasMessageContaining("restore again while that witness runs");
+    assertThat(steps.destroyAndRestoreGroup(backup).isExact()).isTrue();
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(101);
+  }
+
+  @Test
   void acceptedGapReusesNoGenerationThatOnlyTheSitesRemember() {
     startFleet(Map.of());
     Path backup = steps.takeBackup();

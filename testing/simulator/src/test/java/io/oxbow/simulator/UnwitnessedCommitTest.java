@@ -60,6 +60,13 @@ final class UnwitnessedCommitTest {
     assertThat(readGapStatus().get("catalog_changes").toString()).contains("ana");
     assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(100);
 
+    fleet.commitWrite(
+        "hq-1",
+        WriteRequest.createCall(
+            "weaker", 1, "revoke", Map.of("principal", "ana", "all_pending_writes", false)));
+    fleet.simulation.runFor(20_000);
+    assertThat(readGapStatus()).containsEntry("serves_sites", false);
+
     revokeAna("after-restore");
 
     assertThat(steps.waitForCommonStock()).isEqualTo(150);

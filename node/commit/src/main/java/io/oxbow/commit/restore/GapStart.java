@@ -6,6 +6,7 @@ import io.oxbow.commit.state.StoredPosition;
 import io.oxbow.consensus.RaftGroup;
 import io.oxbow.runtime.Environment;
 import io.oxbow.storage.Disk;
+import io.oxbow.storage.UnusableDirectoryException;
 import io.oxbow.witness.Branch;
 import io.oxbow.witness.Lineage;
 import io.oxbow.witness.WitnessClient;
@@ -47,14 +48,16 @@ public final class GapStart {
     return start
         .waitForWitnesses()
         .thenCompose(
-            survey ->
-                GenerationClaimant.chooseGeneration(
-                        environment,
-                        disk,
-                        restore,
-                        survey.getPromisedGeneration(),
-                        fleet.replicaSetsBySite())
-                    .thenCompose(chosen -> start.startGeneration(survey, chosen)))
+            survey -> {
+              start.checkNoEntryIsDiscarded(survey, restore);
+              return GenerationClaimant.chooseGeneration(
+                      environment,
+                      disk,
+                      restore,
+                      survey.getPromisedGeneration(),
+                      fleet.replicaSetsBySite())
+                  .thenCompose(chosen -> start.startGeneration(survey, chosen));
+            })
         .whenComplete((_, _) -> start.client.close());
   }
 
@@ -69,6 +72,20 @@ public final class GapStart {
               LOG.info("the restore waits for two witnesses: {}", survey.describe());
               return waitForWitnesses();
             });
+  }
+
+  /** A witness that was only down during the restore may have the commits of the gap. */
+  private void checkNoEntryIsDiscarded(WitnessSurvey survey, PendingRestore restore) {
+    Lineage known = survey.getLineage();
+    if (known != null
+        && known.getLast().historyId() != restore.historyId()
+        && survey.getLastIndex() > end.index()
+        && LogReplay.findObstacle(survey, end) == null) {
+      throw new UnusableDirectoryException(
+          ("the restore ends at entry %d, but a witness that it could not reach has entries up to"
+                  + " %d; move this data directory away, and restore again while that witness runs")
+              .formatted(end.index(), survey.getLastIndex()));
+    }
   }
 
   private CompletableFuture<Void> startGeneration(WitnessSurvey survey, PendingRestore restore) {

@@ -223,7 +223,7 @@ final class Components implements AutoCloseable {
     details.compute("not_ready_reason", (_, _) -> readiness.findNotReadyReason());
     uplink.describe(details);
     details.put("alone", durability.isAlone());
-
+    details.put("retired", membership.isRetired());
     details.put("has_open_stamps", storage.hasUnsubmittedOpenStamps(replica.getPrefix()));
     details.put("received_csn", replica.getCommitLog().getCsn());
     details.put("commit_group_csn", Math.max(replica.getCsn(), uplink.getCommitGroupCsn()));

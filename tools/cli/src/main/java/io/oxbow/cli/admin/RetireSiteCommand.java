@@ -19,6 +19,7 @@ import io.oxbow.fleet.Polling;
 import io.oxbow.server.config.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,6 +46,8 @@ final class RetireSiteCommand implements Runnable {
   @Mixin private Connection connection;
   @Mixin private Output output;
 
+  private final Map<String, OxbowClient> nodeClients = new HashMap<>();
+
   @Override
   public void run() {
     OxbowClient client = connection.createClient();
@@ -54,7 +57,7 @@ final class RetireSiteCommand implements Runnable {
     if (site == null) {
       throw new CommandException("site " + siteName + " is not registered");
     }
-    if (!discardTentativeWrites) {
+    if (!discardTentativeWrites && !repeatsLostRetirement(client, catalog, site)) {
       Topology topology = connection.getTopology();
       List<String> nodeNames =
           site.nodes().isEmpty() ? topology.listNodeNames(siteName) : site.nodes();
@@ -84,6 +87,34 @@ final class RetireSiteCommand implements Runnable {
     }
     admin.commitCall("remove_site", Map.of("site", siteName));
     printResult(client);
+  }
+
+  /**
+   * Returns whether a gap has lost the site's retirement, and all of its nodes have resubmitted.
+   * They still count as retired, so they acknowledge no write, and never become ready or seal.
+   */
+  private boolean repeatsLostRetirement(OxbowClient client, Catalog catalog, SiteRecord site) {
+    RestoreRecord restore = catalog.getRestores().findLatest();
+    return restore != null
+        && restore.authorized()
+        && !site.nodes().isEmpty()
+        && site.nodes().stream()
+            .allMatch(node -> readStatus(node).details().path("retired").asBoolean())
+        && client
+            .runAdminCommand("gap-status", Map.of())
+            .path("missing_nodes")
+            .valueStream()
+            .noneMatch(node -> site.nodes().contains(node.asText()));
+  }
+
+  private StatusReply readStatus(String nodeName) {
+    try {
+      return nodeClients
+          .computeIfAbsent(nodeName, name -> new OxbowClient(connection.createOptions(name)))
+          .getStatus();
+    } catch (OxbowException e) {
+      throw new CommandException(nodeName + " may hold tentative writes: " + e.getMessage(), e);
+    }
   }
 
   /** Returns the CSN of the change. */
@@ -125,18 +156,13 @@ final class RetireSiteCommand implements Runnable {
 
   private void checkDrained(String nodeName) {
     List<StatusReply> statuses = new ArrayList<>();
-    try {
-      OxbowClient node = new OxbowClient(connection.createOptions(nodeName));
-      // The markers of a seal that a revocation has just requested are tentative writes too.
-      Polling.waitUntil(
-          SEAL_TIMEOUT,
-          () -> {
-            statuses.add(node.getStatus());
-            return countSiteWrites(statuses.getLast()) == 0;
-          });
-    } catch (OxbowException e) {
-      throw new CommandException(nodeName + " may hold tentative writes: " + e.getMessage(), e);
-    }
+    // The markers of a seal that a revocation has just requested are tentative writes too.
+    Polling.waitUntil(
+        SEAL_TIMEOUT,
+        () -> {
+          statuses.add(readStatus(nodeName));
+          return countSiteWrites(statuses.getLast()) == 0;
+        });
     // A further request could count a marker that was logged after the wait had ended.
     StatusReply status = statuses.getLast();
     if (!status.ready()) {

@@ -44,6 +44,7 @@ These tests were deleted with their mechanism:
 
 | Check | Change | Reason |
 | --- | --- | --- |
+| `RestoreLedger` | A site that holds a later generation also holds the verdicts up to its fork, so the history gets those too | After an exact restore and then a gap, a site resubmitted an expired rejection that the history lacked (restore seed 53) |
 | Tests that revoke a client, and the simulator's `PermissionChanges` | They name the former default | `revoke` has no default for pending writes |
 | `ExceptionApiTest`, `CommandLineTest`, `InterfaceFidelityTest` | They pass a digest with a filter, and check the refusal without one | A filter needs a digest |
 | `CommandLineTest`'s rerun and `BookingImportTest`'s resumed move | The obstacle appears between the import's check and its first write, through `InterceptingProxy`. The move's error names the day that exists, not its booking | The check now refuses such a file before it sends anything |

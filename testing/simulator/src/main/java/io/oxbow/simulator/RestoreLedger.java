@@ -53,6 +53,9 @@ final class RestoreLedger {
   /** For each replica set and generation, the highest CSN that a node's disk is known to hold. */
   private final Map<SetGeneration, Long> heldCsns = new HashMap<>();
 
+  /** The CSN at which each generation, of any history, left the previous one. */
+  private final Map<Integer, Long> forkCsns = new HashMap<>();
+
   /** {@code version} is that of the verdict's run, from which a node holds it. */
   private record StoredVerdict(String replicaSet, long version, WriteStatus status) {
     @Override
@@ -129,6 +132,11 @@ final class RestoreLedger {
     heldCsns.merge(new SetGeneration(replicaSet, Histories.getGeneration(csn)), csn, Math::max);
   }
 
+  /** Records that a state of each generation of {@code restores} contains the one at its fork. */
+  void recordForks(Restores restores) {
+    restores.listRecords().forEach(each -> forkCsns.put(each.generation(), each.forkCsn()));
+  }
+
   /** A lost verdict that reached no site cannot be compared by anyone, so it is left out. */
   void finishHistory(Restores restores) {
     for (StoredVerdict stored : storedVerdicts) {
@@ -147,9 +155,16 @@ final class RestoreLedger {
   }
 
   private boolean isHeld(StoredVerdict stored) {
-    SetGeneration holder =
-        new SetGeneration(stored.replicaSet(), Histories.getGeneration(stored.version()));
-    return stored.version() <= heldCsns.getOrDefault(holder, 0L);
+    return heldCsns.entrySet().stream()
+        .filter(held -> held.getKey().replicaSet().equals(stored.replicaSet()))
+        .anyMatch(held -> containsVersion(held.getValue(), stored.version()));
+  }
+
+  private boolean containsVersion(long stateCsn, long version) {
+    int generation = Histories.getGeneration(stateCsn);
+    return generation == Histories.getGeneration(version)
+        ? version <= stateCsn
+        : forkCsns.containsKey(generation) && containsVersion(forkCsns.get(generation), version);
   }
 
   private void recordVerdict(StateView view, WriteId id) {

@@ -189,6 +189,7 @@ final class RestoreScenario implements Participant {
   }
 
   private void recordVerdicts(CommitNode member) {
+    ledger.recordForks(member.getCatalog().getRestores());
     member.readState(
         view -> {
           ledger.recordVerdicts(view);

@@ -4,7 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 
 /** XXH3, whose output is the same in every process and release. */
-final class ByteHashing {
+public final class ByteHashing {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
   private ByteHashing() {}
@@ -13,7 +13,7 @@ final class ByteHashing {
     return HASHER.hashLongLongToLong(first, second);
   }
 
-  static long computeHash(byte[] buffer, int start, int end) {
+  public static long computeHash(byte[] buffer, int start, int end) {
     return HASHER.hashBytesToLong(buffer, start, end - start);
   }
 }

@@ -3,8 +3,10 @@ package io.oxbow.replication;
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.oxbow.engine.Catalog;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.wire.Block;
+import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.List;
 
@@ -15,6 +17,9 @@ import java.util.List;
 public final class BlockBuilder {
   /** Below this size compression gains less than it costs. */
   private static final int MIN_COMPRESSED_BYTES = 256;
+
+  /** Fewer writes do not pay for the definitions of their shapes. */
+  private static final int MIN_COLUMN_WRITE_COUNT = 48;
 
   private static final int SMALL_BLOCK_BYTES = 512;
 
@@ -76,14 +81,40 @@ public final class BlockBuilder {
         compressed
             ? compressPayload()
             : UnsafeByteOperations.unsafeWrap(payload.getBuffer(), 0, payload.getLength());
+    return createBlock(bytes).setCompressed(compressed).build();
+  }
+
+  /** Finishes the block in the smallest format that every node with {@code catalog} can read. */
+  public Block buildCompressed(Catalog catalog) {
+    return catalog.isUpgradeFinalized() ? buildColumns() : build(/* allowCompression= */ true);
+  }
+
+  /**
+   * Finishes the block in the smallest format, which the previous release cannot read. Its writes
+   * must be well-formed.
+   */
+  public Block buildColumns() {
+    int rawBytes = payload.getLength();
+    byte[] columns =
+        writeCount < MIN_COLUMN_WRITE_COUNT
+            ? null
+            : BlockColumns.encodePayload(
+                Blocks.decodePayload(new ByteReader(payload.getBuffer(), 0, rawBytes)), rawBytes);
+    return columns == null
+        ? build(/* allowCompression= */ true)
+        : createBlock(UnsafeByteOperations.unsafeWrap(columns))
+            .setCompressed(true)
+            .setHasColumns(true)
+            .build();
+  }
+
+  private Block.Builder createBlock(ByteString bytes) {
     return Block.newBuilder()
         .setBase(Vectors.toWire(base))
         .setEnd(Vectors.toWire(end))
         .setWriteCount(writeCount)
         .setRawBytes(payload.getLength())
-        .setCompressed(compressed)
-        .setPayload(bytes)
-        .build();
+        .setPayload(bytes);
   }
 
   private ByteString compressPayload() {

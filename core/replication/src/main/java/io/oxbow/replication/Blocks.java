@@ -1,6 +1,5 @@
 package io.oxbow.replication;
 
-import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.oxbow.replication.compression.ZstdCodec;
@@ -27,12 +26,20 @@ public final class Blocks {
    * writes inside them are not examined.
    */
   public static List<Entry> decodeEntries(Block block) {
-    ByteReader input = new ByteReader(decompressPayload(block));
+    List<Entry> entries = decodePayload(new ByteReader(decompressPayload(block)));
+    long writeCount = entries.stream().mapToLong(Entry::writeCount).sum();
+    if (writeCount != block.getWriteCount()) {
+      throw new MalformedDataException(
+          "block holds " + writeCount + " writes but declares " + block.getWriteCount());
+    }
+    return entries;
+  }
+
+  static List<Entry> decodePayload(ByteReader input) {
     input.expectVersion(FORMAT_VERSION, "block");
     List<Entry> entries = new ArrayList<>();
     long timestamp = 0;
     long previousOriginId = Long.MAX_VALUE;
-    long writeCount = 0;
     while (input.hasRemaining()) {
       long originId = input.readLong();
       long distance = input.readVarint();
@@ -40,14 +47,8 @@ public final class Blocks {
       if (distance < 0 || timestamp < 0 || (distance == 0 && originId <= previousOriginId)) {
         throw new MalformedDataException("block entry " + entries.size() + " is out of order");
       }
-      Entry entry = Entry.readBody(originId, timestamp, input);
-      entries.add(entry);
-      writeCount += entry.writeCount();
+      entries.add(Entry.readBody(originId, timestamp, input));
       previousOriginId = originId;
-    }
-    if (writeCount != block.getWriteCount()) {
-      throw new MalformedDataException(
-          "block holds " + writeCount + " writes but declares " + block.getWriteCount());
     }
     return entries;
   }
@@ -74,19 +75,16 @@ public final class Blocks {
       throw new MalformedDataException("block declares raw_bytes " + rawBytes);
     }
     byte[] payload = block.getPayload().toByteArray();
-    try {
-      byte[] raw = block.getCompressed() ? new byte[rawBytes] : payload;
-      int actualBytes =
-          block.getCompressed()
-              ? CODEC.decompressBytes(payload, 0, payload.length, raw)
-              : payload.length;
-      if (actualBytes != rawBytes) {
-        throw new MalformedDataException(
-            "block holds " + actualBytes + " bytes but declares " + rawBytes);
-      }
-      return raw;
-    } catch (ZstdException e) {
-      throw new MalformedDataException("block payload does not decompress", e);
+    if (block.getHasColumns()) {
+      return BlockColumns.decodePayload(payload, rawBytes);
     }
+    if (block.getCompressed()) {
+      return CODEC.decompressExactly(payload, 0, payload.length, rawBytes);
+    }
+    if (payload.length != rawBytes) {
+      throw new MalformedDataException(
+          "block holds " + payload.length + " bytes but declares " + rawBytes);
+    }
+    return payload;
   }
 }

@@ -35,18 +35,11 @@ public record VerdictRun(
 
   public static VerdictRun decode(long lastSequence, byte[] value) {
     ByteReader input = new ByteReader(value);
-    boolean hasKnownChanges = input.readVersion(FORMAT_VERSION, "verdict run") == FORMAT_VERSION;
-    PartitionLists partitionLists = new PartitionLists();
-    long firstSequence = input.readVarint();
-    long commitTimeMillis = input.readVarint();
+    Reader reader = new Reader(input);
+    long firstSequence = reader.nextSequence;
     List<Verdict> verdicts = new ArrayList<>();
-    long csn = 0;
     while (input.hasRemaining()) {
-      Verdict verdict =
-          Verdict.readFrom(
-              input, firstSequence + verdicts.size(), csn, partitionLists, hasKnownChanges);
-      verdicts.add(verdict);
-      csn = verdict.csn();
+      verdicts.add(reader.readVerdict());
     }
     if (firstSequence < 1
         || firstSequence > lastSequence
@@ -55,7 +48,31 @@ public record VerdictRun(
           "verdict run of sequences %d to %d holds %d verdicts"
               .formatted(firstSequence, lastSequence, verdicts.size()));
     }
-    return new VerdictRun(firstSequence, lastSequence, commitTimeMillis, verdicts);
+    return new VerdictRun(firstSequence, lastSequence, reader.commitTimeMillis, verdicts);
+  }
+
+  /** Reads a run's header, and then one verdict at a time. */
+  static final class Reader {
+    private final ByteReader input;
+    private final PartitionLists partitionLists = new PartitionLists();
+    private final boolean hasKnownChanges;
+    private final long commitTimeMillis;
+    private long nextSequence;
+    private long lastCsn;
+
+    Reader(ByteReader input) {
+      this.input = input;
+      hasKnownChanges = input.readVersion(FORMAT_VERSION, "verdict run") == FORMAT_VERSION;
+      nextSequence = input.readVarint();
+      commitTimeMillis = input.readVarint();
+    }
+
+    Verdict readVerdict() {
+      Verdict verdict =
+          Verdict.readFrom(input, nextSequence++, lastCsn, partitionLists, hasKnownChanges);
+      lastCsn = verdict.csn();
+      return verdict;
+    }
   }
 
   /** Encodes a run. Without any verdict added, it encodes an expired one. */

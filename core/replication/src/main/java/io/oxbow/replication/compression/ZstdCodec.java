@@ -2,7 +2,9 @@ package io.oxbow.replication.compression;
 
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
+import io.oxbow.runtime.MalformedDataException;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
@@ -43,6 +45,26 @@ public final class ZstdCodec {
         ZstdDecompressCtx::new,
         context ->
             context.decompressByteArray(output, 0, output.length, input, inputOffset, inputBytes));
+  }
+
+  /**
+   * Decompresses a range of {@code input}.
+   *
+   * @throws MalformedDataException unless it gives {@code expectedBytes}
+   */
+  public byte[] decompressExactly(byte[] input, int start, int end, int expectedBytes) {
+    byte[] output = new byte[expectedBytes];
+    int actualBytes;
+    try {
+      actualBytes = decompressBytes(input, start, end - start, output);
+    } catch (ZstdException e) {
+      throw new MalformedDataException("payload does not decompress: " + e.getMessage(), e);
+    }
+    if (actualBytes != expectedBytes) {
+      throw new MalformedDataException(
+          "payload decompresses to " + actualBytes + " bytes, expected " + expectedBytes);
+    }
+    return output;
   }
 
   int countIdleContexts() {

@@ -1,9 +1,10 @@
 package io.oxbow.replication.state;
 
 import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.compression.ColumnReader;
+import io.oxbow.replication.compression.ColumnWriter;
 import io.oxbow.replication.compression.ZstdCodec;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
@@ -13,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.zip.CRC32C;
 
 /**
@@ -32,6 +34,9 @@ public final class EffectChunks {
 
   /** Version 1 has the same layout, but no heads or bodies. */
   private static final int FORMAT_VERSION = 2;
+
+  /** Has the same effects, compressed by a {@link ColumnWriter}. Release 0.6.0 cannot read it. */
+  private static final int COLUMNS_VERSION = 3;
 
   private static final int UNCOMPRESSED = 0;
   private static final int MIN_COMPRESSIBLE_BYTES = 256;
@@ -58,7 +63,7 @@ public final class EffectChunks {
   public static String readPartition(ByteString chunk) {
     int headerBytes = Math.min(chunk.size(), MAX_PARTITION_BYTES + Integer.BYTES);
     ByteReader input = new ByteReader(chunk.substring(0, headerBytes).toByteArray());
-    var _ = input.readVersion(FORMAT_VERSION, "effect chunk");
+    var _ = input.readVersion(COLUMNS_VERSION, "effect chunk");
     return input.readString();
   }
 
@@ -72,6 +77,30 @@ public final class EffectChunks {
    * @throws MalformedDataException if it does not follow the format
    */
   public static List<Effect> decode(byte[] chunk) {
+    return readChunk(chunk, (partition, body) -> decodeBody(partition, new ByteReader(body)));
+  }
+
+  /**
+   * Returns {@code chunk} with the columns that {@code createColumns} makes of its partition and
+   * its uncompressed effects, or unchanged if that is no smaller.
+   */
+  public static byte[] convertToColumns(
+      byte[] chunk, BiFunction<byte[], byte[], ColumnWriter> createColumns) {
+    return readChunk(
+        chunk,
+        (partition, body) -> {
+          byte[] payload = createColumns.apply(partition, body).compressColumns(body.length);
+          if (payload == null || body.length > (long) payload.length * MAX_COMPRESSION_RATIO) {
+            return chunk;
+          }
+          byte[] converted =
+              createChunk(COLUMNS_VERSION, partition, body.length, payload, 0, payload.length);
+          return converted.length < chunk.length ? converted : chunk;
+        });
+  }
+
+  /** Verifies {@code chunk}, and passes its partition and its uncompressed effects on. */
+  private static <T> T readChunk(byte[] chunk, BiFunction<byte[], byte[], T> readBody) {
     int checksumOffset = chunk.length - Integer.BYTES;
     if (checksumOffset < 0
         || ByteBuffer.wrap(chunk).getInt(checksumOffset)
@@ -80,17 +109,18 @@ public final class EffectChunks {
           "effect chunk of " + chunk.length + " bytes does not match its checksum");
     }
     ByteReader input = new ByteReader(chunk, 0, checksumOffset);
-    var _ = input.readVersion(FORMAT_VERSION, "effect chunk");
+    int version = input.readVersion(COLUMNS_VERSION, "effect chunk");
     byte[] partition = input.readBytes();
     if (!isValidPartition(partition)) {
       throw new MalformedDataException("effect chunk has an invalid partition name");
     }
     long rawBytes = input.readVarint();
-    if (rawBytes != UNCOMPRESSED) {
-      int offset = input.getPosition();
-      input = new ByteReader(decompressBody(chunk, offset, checksumOffset - offset, rawBytes));
-    }
-    return decodeBody(partition, input);
+    int offset = input.getPosition();
+    return readBody.apply(
+        partition,
+        rawBytes == UNCOMPRESSED
+            ? Arrays.copyOfRange(chunk, offset, checksumOffset)
+            : decompressBody(chunk, version, offset, checksumOffset, rawBytes));
   }
 
   /**
@@ -98,7 +128,7 @@ public final class EffectChunks {
    */
   public static boolean isFull(byte[] chunk) {
     ByteReader input = new ByteReader(chunk);
-    var _ = input.readVersion(FORMAT_VERSION, "effect chunk");
+    var _ = input.readVersion(COLUMNS_VERSION, "effect chunk");
     input.skip(input.readLength());
     long rawBytes = input.readVarint();
     int storedBytes = chunk.length - input.getPosition() - Integer.BYTES;
@@ -125,23 +155,36 @@ public final class EffectChunks {
     return effects;
   }
 
-  private static byte[] decompressBody(byte[] chunk, int offset, int length, long rawBytes) {
+  private static byte[] decompressBody(
+      byte[] chunk, int version, int start, int end, long rawBytes) {
+    int length = end - start;
     if (rawBytes < 0 || rawBytes > Math.min(MAX_RAW_BYTES, (long) length * MAX_COMPRESSION_RATIO)) {
       throw new MalformedDataException(
           "effect chunk claims " + rawBytes + " bytes from " + length + " compressed ones");
     }
-    byte[] body = new byte[(int) rawBytes];
-    int actualBytes;
-    try {
-      actualBytes = CODEC.decompressBytes(chunk, offset, length, body);
-    } catch (ZstdException e) {
-      throw new MalformedDataException("effect chunk does not decompress: " + e.getMessage(), e);
+    if (version != COLUMNS_VERSION) {
+      return CODEC.decompressExactly(chunk, start, end, (int) rawBytes);
     }
-    if (actualBytes != rawBytes) {
-      throw new MalformedDataException(
-          "effect chunk decompresses to " + actualBytes + " bytes, expected " + rawBytes);
+    ColumnReader reader = new ColumnReader(chunk, start, end, (int) rawBytes);
+    long[] counterValues = new long[ColumnReader.COUNTER_COUNT];
+    ColumnReader.Counters counters = _ -> counterValues;
+    while (reader.hasRows()) {
+      reader.restoreRow(reader.readShape(), counters);
     }
-    return body;
+    return reader.finishOutput();
+  }
+
+  private static byte[] createChunk(
+      int version, byte[] partition, int rawBytes, byte[] payload, int offset, int length) {
+    ByteWriter header = new ByteWriter(partition.length + 32);
+    header.writeByte(version);
+    header.writeBytes(partition);
+    header.writeVarint(rawBytes);
+    ByteBuffer chunk =
+        ByteBuffer.allocate(header.getLength() + length + Integer.BYTES)
+            .put(header.getBuffer(), 0, header.getLength())
+            .put(payload, offset, length);
+    return chunk.putInt(computeChecksum(chunk.array(), chunk.position())).array();
   }
 
   /** Returns whether a chunk can carry the partition with this UTF-8 name. */
@@ -237,17 +280,17 @@ public final class EffectChunks {
           payloadBytes = compressedBytes;
         }
       }
-      ByteWriter header = new ByteWriter(partition.length + 32);
-      header.writeByte(FORMAT_VERSION);
-      header.writeBytes(partition);
-      header.writeVarint(payloadBytes < rawBytes ? rawBytes : UNCOMPRESSED);
-      ByteBuffer chunk =
-          ByteBuffer.allocate(header.getLength() + payloadBytes + Integer.BYTES)
-              .put(header.getBuffer(), 0, header.getLength())
-              .put(body.getBuffer(), payloadOffset, payloadBytes);
+      byte[] chunk =
+          createChunk(
+              FORMAT_VERSION,
+              partition,
+              payloadBytes < rawBytes ? rawBytes : UNCOMPRESSED,
+              body.getBuffer(),
+              payloadOffset,
+              payloadBytes);
       body.truncate(0);
       previousVersion = 0;
-      return chunk.putInt(computeChecksum(chunk.array(), chunk.position())).array();
+      return chunk;
     }
   }
 }

@@ -169,7 +169,10 @@ final class PeerSender {
         return;
       }
       sentVector = sentVector.merge(builder.getEnd());
-      Block block = builder.build(/* allowCompression= */ !peer.isSameSite());
+      Block block =
+          peer.isSameSite()
+              ? builder.build(/* allowCompression= */ false)
+              : builder.buildCompressed(replica.getPrefix().getCatalog());
       sentBlockBytes += block.getRawBytes();
       link.send(Envelope.newBuilder().setBlock(block));
     }

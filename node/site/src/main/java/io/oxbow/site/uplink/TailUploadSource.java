@@ -64,7 +64,7 @@ final class TailUploadSource implements UploadSource {
     tracer.recordUpload(builder.getEnd().getTimestamp(replica.getOriginId()));
 
     return Upload.newBuilder()
-        .setBlock(builder.build(/* allowCompression= */ true))
+        .setBlock(builder.buildCompressed(replica.getPrefix().getCatalog()))
         .setUnsentWriteCount(tail.countWritesAfter(sentVector))
         .build();
   }

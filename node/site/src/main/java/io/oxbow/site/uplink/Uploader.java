@@ -37,6 +37,7 @@ public final class Uploader implements MessageLink.Handler {
   private final Runnable onEvent;
   private final Metrics.Counter uploadedWrites;
   private final Metrics.Counter uploadedBytes;
+  private final Metrics.Counter columnBlocks;
 
   /** Whether the link has had its first credit. */
   private boolean credited;
@@ -67,6 +68,7 @@ public final class Uploader implements MessageLink.Handler {
     Metrics metrics = environment.getMetrics();
     uploadedWrites = metrics.getCounter("site_uploaded_writes", "Writes sent to the leader");
     uploadedBytes = metrics.getCounter("site_uploaded_bytes", "Block bytes sent to the leader");
+    columnBlocks = metrics.getCounter("site_column_blocks", "Uploaded blocks in column format");
   }
 
   public ReconnectingLink getConnection() {
@@ -115,6 +117,7 @@ public final class Uploader implements MessageLink.Handler {
     sentBytes += block.getRawBytes();
     uploadedWrites.add(block.getWriteCount());
     uploadedBytes.add(block.getSerializedSize());
+    columnBlocks.add(block.getHasColumns() ? 1 : 0);
     pause(unsentWriteCount > 0 ? 0 : blockIntervalMillis);
   }
 

@@ -111,8 +111,7 @@ final class BlockSource {
   }
 
   static StampedBlock finishBlock(long originId, BlockBuilder builder) {
-    return new StampedBlock(
-        builder.build(/* allowCompression= */ true), builder.getEnd().getTimestamp(originId));
+    return new StampedBlock(builder.buildColumns(), builder.getEnd().getTimestamp(originId));
   }
 
   /** Returns the timestamp of the last entry. */

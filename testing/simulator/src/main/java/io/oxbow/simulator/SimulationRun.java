@@ -75,6 +75,8 @@ public final class SimulationRun {
           "commit_installed_writes",
           "commit_hinted_executions",
           "commit_decoded_blocks",
+          "site_frame_parts",
+          "site_column_blocks",
           "commit_confirmed_passes",
           "commit_rewritten_sessions",
           "commit_restarted_passes",

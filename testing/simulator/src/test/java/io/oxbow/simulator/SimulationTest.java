@@ -57,6 +57,8 @@ class SimulationTest {
             "commit_installed_writes",
             "commit_hinted_executions",
             "commit_decoded_blocks",
+            "site_frame_parts",
+            "site_column_blocks",
             "commit_confirmed_passes",
             "commit_rewritten_sessions",
             "commit_audited_hints",

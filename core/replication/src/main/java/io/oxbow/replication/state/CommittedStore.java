@@ -103,7 +103,7 @@ public final class CommittedStore implements AutoCloseable {
   /** Like {@link #apply(List, Position, byte[])}. The batch cannot be used again. */
   public void apply(EffectBatch effects, Position position, byte @Nullable [] metadata) {
     synchronized (changeLock) {
-      writeBatch(effects, advanceHeader(position, metadata));
+      writeBatch(effects, position.getCsn(), advanceHeader(position, metadata));
     }
   }
 
@@ -246,8 +246,8 @@ public final class CommittedStore implements AutoCloseable {
     }
   }
 
-  private void writeBatch(EffectBatch effects, StoreHeader next) {
-    replacedBodies.retainBodies(effects.getBodyKeys(), next.position().getCsn());
+  private void writeBatch(EffectBatch effects, long csn, StoreHeader next) {
+    replacedBodies.retainBodies(effects.getBodyKeys(), csn);
     effects.getRecords().addAll(effects.getBodies());
     addIndexRows(effects.finishIndexRows(), effects.getRecords());
     writeBatch(effects.getRecords(), next);
@@ -306,6 +306,20 @@ public final class CommittedStore implements AutoCloseable {
       TombstoneIndex.deleteRows(batch);
       ReplacedBodies.deleteAll(batch);
       store.write(batch);
+    }
+
+    /**
+     * Applies a part of the change to {@code position}. The last part publishes the new state,
+     * which is then as durable as after {@link CommittedStore#apply}.
+     */
+    public void applyEffects(List<Effect> effects, Position position, boolean isLast) {
+      EffectBatch batch = createBatch(effects);
+      synchronized (changeLock) {
+        checkNotBehind(position);
+        StoreHeader finished =
+            new StoreHeader(position, header.tombstoneHorizon(), header.metadata(), new byte[0]);
+        writeBatch(batch, position.getCsn(), isLast ? finished : header);
+      }
     }
 
     /** Applies {@code effects}, which cannot be used again. */

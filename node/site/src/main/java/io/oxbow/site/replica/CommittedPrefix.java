@@ -95,34 +95,50 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
         Map.of());
   }
 
-  /** Returns the prefix of {@code nextState}, which is this one's state after {@code effects}. */
-  CommittedPrefix advance(
-      StateView nextState, List<Effect> effects, Map<SessionKey, VerdictRun> newRuns) {
-    recentValues.addEffects(effects, nextState.getPosition().getCsn());
-    CommittedOrigins nextOrigins = origins;
-    Catalog.Builder catalogBuilder = null;
-    boolean changesDeviceBlocks = false;
-    for (Effect effect : effects) {
-      RecordKey key = effect.key();
-      byte[] value = effect.value();
-      changesDeviceBlocks |= key.isInternal() && DeviceBlocks.isBlocksKey(key);
-      if (Catalog.isSystemKey(key)) {
-        catalogBuilder = catalogBuilder == null ? catalog.toBuilder() : catalogBuilder;
-        catalogBuilder.applyRecord(key, effect.version(), value);
-      } else if (value != null && key.startsWith(setRecords.getOriginPrefix())) {
-        nextOrigins = nextOrigins.withRecord(effect);
+  /** Starts the prefix at {@code csn}. It uses only immutable fields, so this one may be closed. */
+  Successor startSuccessor(long csn) {
+    return new Successor(csn);
+  }
+
+  /** Derives a prefix from the effects that lead to it. One thread at a time uses it. */
+  final class Successor {
+    private final long csn;
+    private CommittedOrigins nextOrigins = origins;
+    private Catalog.@Nullable Builder catalogBuilder;
+    private boolean changesDeviceBlocks;
+
+    private Successor(long csn) {
+      this.csn = csn;
+    }
+
+    void addEffects(List<Effect> effects) {
+      recentValues.addEffects(effects, csn);
+      for (Effect effect : effects) {
+        RecordKey key = effect.key();
+        byte[] value = effect.value();
+        changesDeviceBlocks |= key.isInternal() && DeviceBlocks.isBlocksKey(key);
+        if (Catalog.isSystemKey(key)) {
+          catalogBuilder = catalogBuilder == null ? catalog.toBuilder() : catalogBuilder;
+          catalogBuilder.applyRecord(key, effect.version(), value);
+        } else if (value != null && key.startsWith(setRecords.getOriginPrefix())) {
+          nextOrigins = nextOrigins.withRecord(effect);
+        }
       }
     }
-    return new CommittedPrefix(
-        nextState,
-        partitions,
-        setRecords,
-        catalogBuilder == null ? catalog : catalogBuilder.build(),
-        nextOrigins,
-        rejections,
-        recentValues,
-        catalogBuilder != null || changesDeviceBlocks ? new Object() : deviceBlocksEpoch,
-        newRuns);
+
+    /** Takes ownership of {@code nextState}, which is the state after all added effects. */
+    CommittedPrefix build(StateView nextState, Map<SessionKey, VerdictRun> newRuns) {
+      return new CommittedPrefix(
+          nextState,
+          partitions,
+          setRecords,
+          catalogBuilder == null ? catalog : catalogBuilder.build(),
+          nextOrigins,
+          rejections,
+          recentValues,
+          catalogBuilder != null || changesDeviceBlocks ? new Object() : deviceBlocksEpoch,
+          newRuns);
+    }
   }
 
   public StateView getState() {

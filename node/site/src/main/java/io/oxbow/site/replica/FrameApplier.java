@@ -1,6 +1,5 @@
 package io.oxbow.site.replica;
 
-import com.google.protobuf.ByteString;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.DeviceBlocks;
 import io.oxbow.engine.ExceptionResolution;
@@ -16,20 +15,15 @@ import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictRun;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
-import io.oxbow.replication.state.EffectChunks;
 import io.oxbow.replication.state.StateView;
-import io.oxbow.replication.wire.Frame;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.site.log.CommitLog;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -54,8 +48,8 @@ public final class FrameApplier {
   /** Bounds the store's open snapshots while a rebase runs for long. */
   private static final int MAX_QUEUED_BATCHES = 256;
 
-  private static final Comparator<Effect> BY_KEY =
-      (first, second) -> first.key().compareTo(second.key());
+  /** Makes a part as large as {@link #MAX_BATCH_BYTES} at the default {@code site.rebase_bytes}. */
+  private static final int PARTS_PER_QUEUE = 64;
 
   /**
    * A committed prefix, and what changed since the previous one.
@@ -81,9 +75,11 @@ public final class FrameApplier {
   private final Executors executors;
   private final EventLoop mainLoop;
   private final long maxQueuedBytes;
+  private final long partBytes;
   private final Runnable onApplied;
   private final Metrics.Counter headCounter;
   private final Metrics.Counter bodyCounter;
+  private final Metrics.Counter partCounter;
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();
   private final ChangeList.SegmentPool segmentPool = new ChangeList.SegmentPool();
 
@@ -110,11 +106,18 @@ public final class FrameApplier {
     this.onApplied = onApplied;
     headCounter = metrics.getCounter("site_applied_heads", "Heads of split records from frames");
     bodyCounter = metrics.getCounter("site_applied_bodies", "Bodies of split records from frames");
+    partCounter = metrics.getCounter("site_frame_parts", "Parts of large frames, but their last");
+    partBytes = Math.max(1, maxQueuedBytes / PARTS_PER_QUEUE);
+    FrameParts.recoverParts(store, commitLog, partBytes);
     latest = CommittedPrefix.load(store.openView());
     while (latest.getCsn() < commitLog.getDurableCsn()) {
-      try (CommittedPrefix previous = latest) {
-        latest = applyFrames(previous, readFrames()).prefix();
-      }
+      BatchBuilder builder = readFrames();
+      Batch batch;
+      do {
+        batch = builder.applyNextPart();
+      } while (batch == null);
+      latest.close();
+      latest = batch.prefix();
     }
   }
 
@@ -147,14 +150,19 @@ public final class FrameApplier {
   /** Starts to apply the next durable frames. {@link #canApplyFrames} must be true. */
   public void applyNextFrames() {
     applying = true;
-    CommittedPrefix previous = latest;
-    List<Frame> frames = readFrames();
-    boolean isLarge =
-        frames.stream().mapToLong(Frame::getSerializedSize).sum() >= MIN_BACKGROUND_BATCH_BYTES;
-    Executor executor = isLarge ? executors.background() : executors.storeLoop();
+    BatchBuilder builder = readFrames();
+    boolean isLarge = builder.parts.getRemainingBytes() >= MIN_BACKGROUND_BATCH_BYTES;
+    scheduleNextPart(builder, isLarge ? executors.background() : executors.storeLoop());
+  }
+
+  private void scheduleNextPart(BatchBuilder builder, Executor executor) {
     executor.execute(
         () -> {
-          Batch batch = applyFrames(previous, frames);
+          Batch batch = builder.applyNextPart();
+          if (batch == null) {
+            scheduleNextPart(builder, executor);
+            return;
+          }
           mainLoop.execute(
               () -> {
                 applying = false;
@@ -265,44 +273,63 @@ public final class FrameApplier {
     onApplied.run();
   }
 
-  private List<Frame> readFrames() {
-    List<Frame> frames = new ArrayList<>();
-    long bytes = 0;
-    for (long csn = latest.getCsn(); csn < commitLog.getDurableCsn() && bytes < MAX_BATCH_BYTES; ) {
-      Frame frame = Objects.requireNonNull(commitLog.readFrameAfter(csn));
-      frames.add(frame);
-      bytes += frame.getSerializedSize();
-      csn = frame.getToCsn();
-    }
-    return frames;
+  private BatchBuilder readFrames() {
+    return new BatchBuilder(
+        new FrameParts(store, commitLog, commitLog.getDurableCsn(), MAX_BATCH_BYTES, partBytes));
   }
 
-  /** Runs off the main loop. It uses only the immutable fields of {@code previous}. */
-  private Batch applyFrames(CommittedPrefix previous, List<Frame> frames) {
-    List<Effect> effects = decodeLastEffects(frames);
-    store.apply(
-        effects, previous.getPosition().toBuilder().setCsn(frames.getLast().getToCsn()).build());
-    StateView state = store.openView();
-    SetReader setReader = new SetReader(state, previous.getSetRecords());
-    ChangeList changes = new ChangeList(segmentPool);
-    Map<SessionKey, Long> verdictSequences = new LinkedHashMap<>();
-    Map<SessionKey, VerdictRun> recentRuns = new HashMap<>();
-    int verdictCount = 0;
-    boolean hasSetDeletion = false;
-    for (Effect effect : effects) {
-      RecordKey key = effect.key();
-      byte[] value = effect.value();
+  /** Applies frames, and collects what they change. One thread at a time uses it. */
+  private final class BatchBuilder {
+    private final FrameParts parts;
+    private final SetRecords setRecords = latest.getSetRecords();
+    private final RejectionIndex rejections = latest.getRejections();
+    private final CommittedPrefix.Successor successor;
+    private final ChangeList changes = new ChangeList(segmentPool);
+    private final Map<SessionKey, Long> verdictSequences = new LinkedHashMap<>();
+    private final Map<SessionKey, VerdictRun> recentRuns = new HashMap<>();
+    private int verdictCount;
+    private boolean hasSetDeletion;
+
+    BatchBuilder(FrameParts parts) {
+      this.parts = parts;
+      successor = latest.startSuccessor(parts.getTargetCsn());
+    }
+
+    /** Returns the batch after its last part, and null after the others. */
+    @Nullable Batch applyNextPart() {
+      List<Effect> effects = parts.writeNextPart();
+      successor.addEffects(effects);
+      try (StateView state = store.openView()) {
+        SetReader setReader = new SetReader(state, setRecords);
+        effects.forEach(effect -> addEffect(effect.key(), effect.value(), setReader));
+      }
+      if (!parts.isFinished()) {
+        partCounter.increment();
+        return null;
+      }
+      boolean keepsRuns = verdictCount <= MAX_RECENT_VERDICTS && !hasSetDeletion;
+      return new Batch(
+          successor.build(store.openView(), keepsRuns ? recentRuns : Map.of()),
+          changes,
+          verdictSequences);
+    }
+
+    /** {@code setReader} has the state before the batch, or after it. */
+    private void addEffect(RecordKey key, byte @Nullable [] value, SetReader setReader) {
       if (isReadByWrites(key)) {
         changes.addChange(new Rebase.Change(key, value));
         countSplitRow(key, value);
-      } else if (value != null && key.startsWith(previous.getSetRecords().getVerdictPrefix())) {
+      } else if (value != null && key.startsWith(setRecords.getVerdictPrefix())) {
         SessionKey session = SetRecords.getKeySession(key);
         VerdictRun run = VerdictRun.decode(SetRecords.getKeyNumber(key), value);
-        previous.getRejections().addRun(session, run, () -> setReader.readLastSequence(session));
-        verdictSequences.merge(session, run.lastSequence(), Math::max);
+        long lastSequence = verdictSequences.merge(session, run.lastSequence(), Math::max);
+        rejections.addRun(
+            session, run, () -> Math.max(lastSequence, setReader.readLastSequence(session)));
         addRejections(changes, session, run);
         verdictCount += run.verdicts().size();
-        recentRuns.put(session, run);
+        if (verdictCount <= MAX_RECENT_VERDICTS) {
+          recentRuns.put(session, run);
+        }
       } else if (value != null && SessionMarks.isMark(key)) {
         verdictSequences.merge(
             SessionMarks.getSession(key), SessionMarks.decodeSequence(value), Math::max);
@@ -310,10 +337,6 @@ public final class FrameApplier {
         hasSetDeletion |= value == null;
       }
     }
-    if (verdictCount > MAX_RECENT_VERDICTS || hasSetDeletion) {
-      recentRuns = Map.of();
-    }
-    return new Batch(previous.advance(state, effects, recentRuns), changes, verdictSequences);
   }
 
   private void countSplitRow(RecordKey key, byte @Nullable [] row) {
@@ -322,33 +345,5 @@ public final class FrameApplier {
     } else if (row != null && SplitRecords.isBodyKey(key)) {
       bodyCounter.increment();
     }
-  }
-
-  /**
-   * Returns the last effect of each record in key order, in which the store inserts them fastest.
-   * All effects on internal partitions follow in their own order, since the catalog and the
-   * verdicts depend on their whole sequence.
-   */
-  private static List<Effect> decodeLastEffects(List<Frame> frames) {
-    List<Effect> recordEffects = new ArrayList<>();
-    List<Effect> internalEffects = new ArrayList<>();
-    for (Frame frame : frames) {
-      for (ByteString chunk : frame.getChunksList()) {
-        for (Effect effect : EffectChunks.decode(chunk)) {
-          (effect.key().isInternal() ? internalEffects : recordEffects).add(effect);
-        }
-      }
-    }
-    // The sort is stable, and only merges runs: each chunk is in key order.
-    recordEffects.sort(BY_KEY);
-    List<Effect> effects = new ArrayList<>(recordEffects.size() + internalEffects.size());
-    for (Effect effect : recordEffects) {
-      if (!effects.isEmpty() && effects.getLast().key().equals(effect.key())) {
-        effects.removeLast();
-      }
-      effects.add(effect);
-    }
-    effects.addAll(internalEffects);
-    return effects;
   }
 }

@@ -48,7 +48,7 @@ final class RejectionIndex {
   /**
    * Adds a run from the next frames. No run may be left out.
    *
-   * @param readLastSequence reads the end of the session's last run, after those frames
+   * @param readLastSequence reads the end of the session's last run so far, or any later sequence
    */
   void addRun(SessionKey session, VerdictRun run, LongSupplier readLastSequence) {
     // Retention rewrites old runs, which say nothing about the sequences after them.

@@ -92,7 +92,9 @@ public final class SiteStorage implements AutoCloseable {
       KeyValueStore keyValueStore = disk.openStore(STORE_NAME, StoreOptions.forSiteNode());
       closers.push(keyValueStore::close);
       store = new CommittedStore(keyValueStore);
-      SnapshotReceiver.recoverInstallation(disk, store);
+      if (!FrameParts.isInterrupted(store)) {
+        SnapshotReceiver.recoverInstallation(disk, store);
+      }
       if (TailStart.hasLostSegment(disk)) {
         throw new DamagedDataException(
             "the oldest segment of " + LogDirectories.TAIL_DIRECTORY + " is missing");

@@ -24,6 +24,13 @@ public interface Environment {
   /** Starts another loop. Its tasks may block on the disk. */
   EventLoop createLoop(String name);
 
+  /**
+   * Like {@link #createLoop}, for short tasks that wait for the disk while a reply waits for them.
+   */
+  default EventLoop createSyncLoop(String name) {
+    return createLoop(name);
+  }
+
   /** Starts a pool whose tasks run in any order. An exception from a task stops the node. */
   Executor createWorkerPool(String name, int threadCount);
 

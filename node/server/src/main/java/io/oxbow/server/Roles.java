@@ -8,6 +8,7 @@ import io.oxbow.server.config.SettingsBinder;
 import io.oxbow.server.config.Topology;
 import io.oxbow.server.process.HeapLimiter;
 import io.oxbow.server.process.ThreadPriority;
+import io.oxbow.server.process.TimeSlices;
 import io.oxbow.server.witness.RevocationSender;
 import io.oxbow.server.witness.WitnessService;
 import io.oxbow.service.CallerVerifier;
@@ -72,6 +73,9 @@ record Roles(
       return new NodeServer.RunningRole(node, node::runAdminCommand);
     }
     HeapLimiter.start();
+    environment
+        .getMainLoop()
+        .execute(() -> TimeSlices.setForCurrentThread(TimeSlices.MAIN_LOOP_NANOS));
     ThreadPriority.lowerOptimizingCompiler();
     Topology current = topology.get();
     List<SiteIdentity.Peer> peers =

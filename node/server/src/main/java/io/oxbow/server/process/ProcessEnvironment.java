@@ -65,6 +65,13 @@ public final class ProcessEnvironment implements Environment, Clock {
   }
 
   @Override
+  public EventLoop createSyncLoop(String name) {
+    EventLoop loop = createLoop(name);
+    loop.execute(() -> TimeSlices.setForCurrentThread(TimeSlices.SYNC_LOOP_NANOS));
+    return loop;
+  }
+
+  @Override
   public Executor createWorkerPool(String name, int threadCount) {
     return threads.createWorkerPool(name, threadCount);
   }

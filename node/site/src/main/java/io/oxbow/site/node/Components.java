@@ -102,7 +102,7 @@ final class Components implements AutoCloseable {
             logIndexPages,
             storage.getStore().getPosition(),
             clock,
-            environment.createLoop("commit-log"),
+            environment.createSyncLoop("commit-log"),
             mainLoop,
             requestRound);
     LogTruncator.checkRecoveredPosition(disk, commitLog.getPosition());
@@ -128,7 +128,7 @@ final class Components implements AutoCloseable {
             logIndexPages,
             prefix.getSetReader().readCommittedVector().merge(storage.getDiscardedVector()),
             clock,
-            environment.createLoop("tentative-log"),
+            environment.createSyncLoop("tentative-log"),
             mainLoop,
             requestRound);
     EventLoop viewLoop = environment.createLoop("view-files");

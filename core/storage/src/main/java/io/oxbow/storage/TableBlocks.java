@@ -66,12 +66,13 @@ final class TableBlocks {
 
   /** The lower half of {@code hash} selects a line, and the upper half the bits in it. */
   static boolean mayMatchFilter(byte[] filter, long hash) {
-    long lineCount = (filter.length - FILTER_METADATA_BYTES) / FILTER_LINE_BYTES;
-    int lineOffset = (int) ((hash & 0xffffffffL) * lineCount >>> Integer.SIZE) * FILTER_LINE_BYTES;
+    int lineCount = (filter.length - FILTER_METADATA_BYTES) / FILTER_LINE_BYTES;
+    int lineOffset =
+        (int) (((hash & 0xffffffffL) * lineCount) >>> Integer.SIZE) * FILTER_LINE_BYTES;
     int bits = (int) (hash >>> Integer.SIZE);
     for (int remaining = filter[filter.length - 3]; remaining > 0; remaining--) {
       int bitIndex = bits >>> (Integer.SIZE - 9);
-      if ((filter[lineOffset + (bitIndex >>> 3)] & 1 << (bitIndex & 7)) == 0) {
+      if ((filter[lineOffset + (bitIndex >>> 3)] & (1 << (bitIndex & 7))) == 0) {
         return false;
       }
       bits *= FILTER_PROBE_MULTIPLIER;

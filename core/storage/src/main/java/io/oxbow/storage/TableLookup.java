@@ -118,6 +118,7 @@ final class TableLookup {
   }
 
   /** Gives each key its state. Keys that it finds beyond {@code maxBytes} stay unknown. */
+  @SuppressWarnings("ReferenceEquality")
   void readValues(long maxBytes) {
     remainingBytes = maxBytes;
     probeFilters();

@@ -178,6 +178,14 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 | The history checker | For torture's principal with a one-site token, it compares a withheld verdict without its result | Torture had no such principal before |
 | `LongRebaseTest` | One set-up waits until the third node has published the commit | Otherwise that node can send the write as tentative, and the test's premise does not hold. No assertion changed |
 
+## Moves between members
+
+A site now moves a slow link only to a member that has proved faster ([resumable-fragments.md](resumable-fragments.md)).
+
+- `SlowMemberLinkTest.messagesThatOutlastTheTimeoutArriveIfAllMembersAreSlow` allowed four moves, and now allows none.
+- `timeoutOfEarlierMovesDoesNotOutlastAnOutage` counted moves between equally slow members. As `delayOfEarlierTrialsDoesNotOutlastAnOutage`, it counts trials, with the same timing.
+- `ChangeFeedTest.queuedPollsAtACommitNodeAreRefusedWithoutARead` assumed that all 100 polls arrive before the first read ends, which held by chance. It now delays the reads, and asserts the same.
+
 ## Gaps that remain
 
 - After a recovery's wait is abandoned, the product says which writes are late. A session's late writes must keep their order only if no node's report arrived between them, since each report may hold an earlier one.

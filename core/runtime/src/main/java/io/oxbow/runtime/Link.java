@@ -16,6 +16,9 @@ public interface Link {
   /** Returns the authenticated site of the node at the other end; "hq" for a commit node. */
   String getPeerSite();
 
+  /** Returns whether the other end is at another site than this node. */
+  boolean isRemote();
+
   /** Returns the negotiated {@link LinkProtocol} version. It is valid from {@code onOpen} on. */
   int getProtocolVersion();
 
@@ -24,6 +27,12 @@ public interface Link {
 
   /** Starts to transmit the queued messages now, and not when the loop's current task ends. */
   default void flush() {}
+
+  /**
+   * Lets the other end read what has arrived after about each {@code byteCount} bytes. A whole TLS
+   * record would take 8 s at 16 kbit/s.
+   */
+  default void setFragmentBytes(int byteCount) {}
 
   /** Returns how many sent bytes the operating system has not taken yet. */
   long getQueuedBytes();
@@ -38,6 +47,11 @@ public interface Link {
 
   /** Returns a count that grows whenever the other end answers a step of the link's set-up. */
   default long getHandshakeStepCount() {
+    return 0;
+  }
+
+  /** Returns how long the last step of the set-up took, at the end that connected. */
+  default long getHandshakeRoundTripMillis() {
     return 0;
   }
 

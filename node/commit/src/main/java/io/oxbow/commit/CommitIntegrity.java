@@ -37,7 +37,7 @@ final class CommitIntegrity implements DigestSource {
       Supplier<List<String>> commitNodeNames) {
     DigestServer.start(environment, settings, this, this::mayCompare);
     DigestAuditor.Subject subject =
-        new DigestAuditor.Subject(nodeName, this, _ -> listPartitions());
+        new DigestAuditor.Subject(nodeName, this, _ -> listPartitions(), () -> true);
     new DigestAuditor(environment, settings, subject, commitNodeNames).scheduleComparison();
   }
 

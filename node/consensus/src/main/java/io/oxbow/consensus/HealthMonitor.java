@@ -64,6 +64,11 @@ final class HealthMonitor {
     this.hasSteadyQuorum = hasSteadyQuorum;
   }
 
+  /** Returns the recently missed intervals, unless the other members have stalled too. */
+  long getOwnStalledTicks() {
+    return hasSteadyQuorum ? stalledTicks : 0;
+  }
+
   /** Starts before this member counts as lagging and ends later, so a common stall is no lag. */
   boolean isStalling() {
     return stalledTicks > 1;

@@ -521,6 +521,10 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     }
   }
 
+  long getOwnStalledTicks() {
+    return supervisor.getOwnStalledTicks();
+  }
+
   MemberHealth getHealth() {
     return supervisor.getHealth();
   }

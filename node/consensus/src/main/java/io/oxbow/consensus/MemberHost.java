@@ -40,6 +40,8 @@ final class MemberHost implements ReplicatedLog {
   /** The monotonic time at which the Raft loop last set {@link #health}. */
   private volatile long lastTickMillis;
 
+  private volatile long stalledTicks;
+
   private MemberHost(MemberContext context, MetadataFile metadata, long appliedIndex) {
     this.context = context;
     this.metadata = metadata;
@@ -113,7 +115,13 @@ final class MemberHost implements ReplicatedLog {
   public MemberHealth getHealth() {
     long missedTickCount =
         (pauses.recordActivity() - lastTickMillis) / context.getHeartbeatMillis();
-    return missedTickCount > HealthMonitor.MAX_LAG_TICKS ? MemberHealth.BLOCKED : health;
+    if (missedTickCount > HealthMonitor.MAX_LAG_TICKS) {
+      return MemberHealth.BLOCKED;
+    }
+    // A process that runs only briefly may be paused again before the tick that would count this.
+    return missedTickCount > 1 && missedTickCount - 1 + stalledTicks > HealthMonitor.MAX_LAG_TICKS
+        ? MemberHealth.LAGGING
+        : health;
   }
 
   @Override
@@ -209,6 +217,7 @@ final class MemberHost implements ReplicatedLog {
       long missedTicks = pauses.takeMissedIntervalCount();
       runOnMember(running -> running.runTick(missedTicks));
       health = member == null ? MemberHealth.NO_QUORUM : member.getHealth();
+      stalledTicks = member == null ? 0 : member.getOwnStalledTicks();
       protection = member == null ? protection : member.describeProtection();
       quorumWallClockMillis = member == null ? 0 : member.computeQuorumWallClockMillis();
       lastTickMillis = context.getMonotonicMillis();

@@ -38,6 +38,10 @@ final class ProgressSupervisor {
     this.forwarding = new ForwardingDelayCheck(context, messenger, reports);
   }
 
+  long getOwnStalledTicks() {
+    return monitor.getOwnStalledTicks();
+  }
+
   MemberHealth getHealth() {
     return monitor.getHealth();
   }

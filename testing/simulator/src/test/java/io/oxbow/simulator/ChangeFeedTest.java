@@ -122,6 +122,8 @@ final class ChangeFeedTest extends SessionTestBase {
     OverloadedResponder responder = new OverloadedResponder();
     commitAtHeadquarters("receive_stock", Map.of("partition", "global", "sku", "A", "quantity", 5));
     cluster.getSimulation().runFor(1_000);
+    // All polls then arrive before the first read ends.
+    cluster.getSimulation().getNode("hq-1").setBackgroundDelayMillis(50);
     startPolls("hq-1", 100, responder);
     cluster
         .getSimulation()

@@ -72,24 +72,25 @@ final class SlowMemberLinkTest {
     fleet.simulation.runFor(150_000);
 
     assertThat(fleet.getStatus(NODE_A).tentativeCount()).isZero();
-    assertThat(fleet.simulation.getCounterTotal("site_slow_link_moves")).isLessThanOrEqualTo(4);
+    assertThat(fleet.simulation.getCounterTotal("site_slow_link_moves")).isZero();
   }
 
   @Test
-  void timeoutOfEarlierMovesDoesNotOutlastAnOutage() {
+  void delayOfEarlierTrialsDoesNotOutlastAnOutage() {
     fleet.killNodes(NODES.subList(1, 3));
     fleet.simulation.runFor(10_000);
     COMMIT_NODES.forEach(this::throttleMember);
     fleet.submitWrite(NODE_A, createPut(100), 0);
     fleet.simulation.runFor(40_000);
-    assertThat(fleet.simulation.getCounterTotal("site_slow_link_moves")).isEqualTo(2);
+    long trialCount = fleet.simulation.getCounterTotal("site_slow_link_trials");
+    assertThat(trialCount).isGreaterThanOrEqualTo(2);
     fleet.cutSite(SITE);
     fleet.simulation.runFor(400_000);
 
     network.healAll();
     fleet.simulation.runFor(20_000);
 
-    assertThat(fleet.simulation.getCounterTotal("site_slow_link_moves")).isGreaterThan(2);
+    assertThat(fleet.simulation.getCounterTotal("site_slow_link_trials")).isGreaterThan(trialCount);
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Link;
 import io.oxbow.runtime.LinkListener;
 import io.oxbow.testkit.SimulatedNetwork.Route;
+import io.oxbow.testkit.SimulatedNetwork.Transmitter;
 import io.oxbow.testkit.SimulatedSockets.Binding;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -24,7 +25,7 @@ final class SimulatedLink implements Link {
   private final Queue<Packet> packets = new ArrayDeque<>();
   private @Nullable SimulatedLink peer;
   private @Nullable Binding binding;
-  private long busyUntilNanos;
+  private Transmitter transmitter = new Transmitter();
   private long unconsumedBytes;
   private boolean deliveryScheduled;
 
@@ -53,6 +54,11 @@ final class SimulatedLink implements Link {
   @Override
   public String getPeerSite() {
     return simulation.getNode(peerName).getSite();
+  }
+
+  @Override
+  public boolean isRemote() {
+    return !getPeerSite().equals(simulation.getNode(nodeName).getSite());
   }
 
   @Override
@@ -99,6 +105,11 @@ final class SimulatedLink implements Link {
   }
 
   @Override
+  public long getHandshakeRoundTripMillis() {
+    return 2 * route.getDelayMillis();
+  }
+
+  @Override
   public void close() {
     closed = true;
     if (!disconnected) {
@@ -131,10 +142,11 @@ final class SimulatedLink implements Link {
 
   /** Reschedules the queued packets after the removal of the route's bandwidth limit. */
   void removeTransmissionDelays() {
-    busyUntilNanos = simulation.getNowNanos();
+    transmitter = new Transmitter();
+    long nowNanos = simulation.getNowNanos();
     for (int remainingCount = packets.size(); remainingCount > 0; remainingCount--) {
       Packet packet = packets.remove();
-      long arrivalNanos = Math.min(packet.arrivalNanos(), busyUntilNanos + route.drawDelayNanos());
+      long arrivalNanos = Math.min(packet.arrivalNanos(), nowNanos + route.drawDelayNanos());
       packets.add(new Packet(arrivalNanos, 0, packet.byteCount(), packet.onArrival()));
     }
     deliveryEpoch++;
@@ -205,10 +217,10 @@ final class SimulatedLink implements Link {
     if (transmissionNanos > 0) {
       route.addThrottledLink(this);
     }
-    busyUntilNanos = Math.max(busyUntilNanos, simulation.getNowNanos()) + transmissionNanos;
+    long sentNanos =
+        route.selectTransmitter(transmitter).addPacket(simulation.getNowNanos(), transmissionNanos);
     packets.add(
-        new Packet(
-            busyUntilNanos + route.drawDelayNanos(), transmissionNanos, byteCount, onArrival));
+        new Packet(sentNanos + route.drawDelayNanos(), transmissionNanos, byteCount, onArrival));
     scheduleDelivery();
   }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The conditions between nodes. Links behave as TCP does: a cut stalls them silently, and they go
@@ -76,7 +77,24 @@ public final class SimulatedNetwork {
   }
 
   public void setBandwidthOneWay(String source, String target, long bytesPerSecond) {
-    getRoute(source, target).setBandwidth(bytesPerSecond);
+    getRoute(source, target).setBandwidth(bytesPerSecond, null);
+  }
+
+  /**
+   * Makes all links between {@code site} and other sites share one first-in, first-out queue in
+   * each direction, as at a router. A {@code bytesPerSecond} of 0 removes the queues.
+   */
+  public void setUplinkBandwidth(String site, long bytesPerSecond) {
+    Transmitter outbound = new Transmitter();
+    Transmitter inbound = new Transmitter();
+    for (SimulatedNode inside : simulation.getNodes()) {
+      for (SimulatedNode outside : simulation.getNodes()) {
+        if (inside.getSite().equals(site) && !outside.getSite().equals(site)) {
+          getRoute(inside.getName(), outside.getName()).setBandwidth(bytesPerSecond, outbound);
+          getRoute(outside.getName(), inside.getName()).setBandwidth(bytesPerSecond, inbound);
+        }
+      }
+    }
   }
 
   /** Closes the links between two nodes at both ends, losing the messages in flight. */
@@ -116,6 +134,7 @@ public final class SimulatedNetwork {
   final class Route {
     private final List<Runnable> retransmissions = new ArrayList<>();
     private final Set<SimulatedLink> throttledLinks = new LinkedHashSet<>();
+    private @Nullable Transmitter sharedTransmitter;
     private boolean cut;
     private long delayNanos = DEFAULT_DELAY_NANOS;
     private long bytesPerSecond;
@@ -123,6 +142,10 @@ public final class SimulatedNetwork {
 
     boolean isCut() {
       return cut;
+    }
+
+    long getDelayMillis() {
+      return delayNanos / NANOS_PER_MILLI;
     }
 
     long drawDelayNanos() {
@@ -143,7 +166,13 @@ public final class SimulatedNetwork {
       throttledLinks.add(link);
     }
 
-    private void setBandwidth(long newBytesPerSecond) {
+    /** Returns the transmitter that the route's links share, or else {@code own}. */
+    Transmitter selectTransmitter(Transmitter own) {
+      return sharedTransmitter == null ? own : sharedTransmitter;
+    }
+
+    private void setBandwidth(long newBytesPerSecond, @Nullable Transmitter shared) {
+      sharedTransmitter = newBytesPerSecond == 0 ? null : shared;
       bytesPerSecond = newBytesPerSecond;
       if (newBytesPerSecond == 0) {
         throttledLinks.forEach(SimulatedLink::removeTransmissionDelays);
@@ -157,6 +186,17 @@ public final class SimulatedNetwork {
         simulation.scheduleNanos(random.nextLong(MAX_RETRANSMISSION_NANOS), retransmission);
       }
       retransmissions.clear();
+    }
+  }
+
+  /** Sends one packet at a time. */
+  static final class Transmitter {
+    private long busyUntilNanos;
+
+    /** Returns the time at which a packet that is queued at {@code nowNanos} has been sent. */
+    long addPacket(long nowNanos, long transmissionNanos) {
+      busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + transmissionNanos;
+      return busyUntilNanos;
     }
   }
 }

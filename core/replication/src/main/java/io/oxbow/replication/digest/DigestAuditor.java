@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,13 +47,20 @@ public final class DigestAuditor {
   /** Bounds the load of a region of large records, or of many short ranges. */
   private static final long MIN_DELAY_MILLIS = 20;
 
+  /** A link that never has room still carries a comparison after this many intervals. */
+  private static final int MAX_SKIPPED_COUNT = 20;
+
   /**
    * The replica to audit.
    *
    * @param listPartitions returns the sorted partitions to compare; any thread may call it
+   * @param hasSpareCapacity whether the link to the members has room for a comparison
    */
   public record Subject(
-      String nodeName, DigestSource source, Function<StateView, List<String>> listPartitions) {}
+      String nodeName,
+      DigestSource source,
+      Function<StateView, List<String>> listPartitions,
+      BooleanSupplier hasSpareCapacity) {}
 
   private final Environment environment;
   private final EventLoop loop;
@@ -69,6 +77,7 @@ public final class DigestAuditor {
   private byte @Nullable [] nextKey;
 
   private int memberIndex;
+  private int skippedCount;
 
   /** The mean delay before the next comparison. A match shortens it in a large store. */
   private long delayMillis;
@@ -102,6 +111,12 @@ public final class DigestAuditor {
   }
 
   private void scanNextRange() {
+    if (!subject.hasSpareCapacity().getAsBoolean() && ++skippedCount <= MAX_SKIPPED_COUNT) {
+      delayMillis = settings.intervalMillis();
+      scheduleComparison();
+      return;
+    }
+    skippedCount = 0;
     byte[] startKey = nextKey;
     long startMillis = environment.getClock().getMonotonicMillis();
     subject
@@ -166,19 +181,23 @@ public final class DigestAuditor {
         differingMembers.clear();
       }
       memberIndex = (memberIndex + 1) % others.size();
-      MessageLink link =
-          MessageLink.connect(
-              environment,
-              loop,
-              MessageLink.Timeouts.DEFAULT,
-              others.get(memberIndex),
-              Channel.DIGEST,
-              this);
-      loop.schedule(REPLY_TIMEOUT_MILLIS, link::close);
+      MessageLink.connect(
+          environment,
+          loop,
+          MessageLink.Timeouts.DEFAULT,
+          others.get(memberIndex),
+          Channel.DIGEST,
+          this);
+    }
+
+    @Override
+    public boolean extendAttempt(MessageLink link) {
+      return true;
     }
 
     @Override
     public void onOpen(MessageLink link) {
+      loop.schedule(REPLY_TIMEOUT_MILLIS + link.getExtraTimeoutMillis(), link::close);
       link.send(
           Envelope.newBuilder()
               .setDigestRequest(

@@ -16,7 +16,7 @@ public record ChunkScan(SnapshotChunk.Builder chunk, long scannedBytes) {
    * on the disk.
    */
   static ChunkScan scanRange(
-      StateCursor cursor, StateView view, Range range, SnapshotSettings settings) {
+      StateCursor cursor, StateView view, Range range, int chunkBytes, int chunkScanBytes) {
     long missingTombstoneCsn = view.getTombstoneHorizon();
     long sinceCsn = range.getSinceCsn();
     KeyRange keys = WireRanges.parseKeys(range);
@@ -24,8 +24,7 @@ public record ChunkScan(SnapshotChunk.Builder chunk, long scannedBytes) {
     long scannedBytes = 0;
 
     for (Effect effect; (effect = cursor.readNext()) != null; ) {
-      if (effects.getRawBytes() >= settings.chunkBytes()
-          || scannedBytes >= settings.chunkScanBytes()) {
+      if (effects.getRawBytes() >= chunkBytes || scannedBytes >= chunkScanBytes) {
         keys = new KeyRange(keys.startKey(), effect.key().getEncoded());
         break;
       }

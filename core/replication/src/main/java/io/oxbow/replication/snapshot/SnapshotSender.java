@@ -10,6 +10,7 @@ import io.oxbow.runtime.MalformedDataException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +18,17 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotSender implements AutoCloseable {
   private final SnapshotSource source;
   private final Predicate<String> isPartitionAllowed;
+  private final IntUnaryOperator limitChunkBytes;
   private final Consumer<SnapshotChunk> send;
   private @Nullable Round round;
   private boolean closed;
 
   SnapshotSender(
-      SnapshotSource source, Predicate<String> isPartitionAllowed, Consumer<SnapshotChunk> send) {
+      SnapshotSource source,
+      Predicate<String> isPartitionAllowed,
+      IntUnaryOperator limitChunkBytes,
+      Consumer<SnapshotChunk> send) {
+    this.limitChunkBytes = limitChunkBytes;
     this.source = source;
     this.isPartitionAllowed = isPartitionAllowed;
     this.send = send;
@@ -166,7 +172,8 @@ public final class SnapshotSender implements AutoCloseable {
       }
       watchScans();
       scanning = true;
-      source.scanChunk(pin, remainingRanges.getFirst(), this::handleChunk);
+      int chunkBytes = limitChunkBytes.applyAsInt(source.getSettings().chunkBytes());
+      source.scanChunk(pin, remainingRanges.getFirst(), chunkBytes, this::handleChunk);
     }
 
     /** A scan may wait for any number of others, but not for a disk whose reads block. */

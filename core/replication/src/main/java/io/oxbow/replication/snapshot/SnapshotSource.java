@@ -14,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -85,12 +86,19 @@ public final class SnapshotSource {
     appliedCsn = supplier;
   }
 
-  /** Returns the sender for one link. Both arguments are called on the loop. */
+  /**
+   * Returns the sender for one link. The arguments are called on the loop.
+   *
+   * @param limitChunkBytes maps the configured size of a chunk to the size that suits the link
+   */
   public SnapshotSender openSender(
-      Predicate<String> isPartitionAllowed, Consumer<SnapshotChunk> send) {
+      Predicate<String> isPartitionAllowed,
+      IntUnaryOperator limitChunkBytes,
+      Consumer<SnapshotChunk> send) {
     return new SnapshotSender(
         this,
         isPartitionAllowed,
+        limitChunkBytes,
         chunk -> {
           sentBytes.add(chunk.getSerializedSize());
           send.accept(chunk);
@@ -149,11 +157,14 @@ public final class SnapshotSource {
 
   /** Queues one scan. {@code onChunk} gets its chunk on the loop, or null if the pin is revoked. */
   void scanChunk(
-      PinnedViews.Pin pin, Range range, Consumer<SnapshotChunk.@Nullable Builder> onChunk) {
+      PinnedViews.Pin pin,
+      Range range,
+      int chunkBytes,
+      Consumer<SnapshotChunk.@Nullable Builder> onChunk) {
     pin.retain();
     waitingScans.add(
         () -> {
-          ChunkScan scan = scanUnlessRevoked(pin, range);
+          ChunkScan scan = scanUnlessRevoked(pin, range, chunkBytes);
           loop.execute(
               () -> {
                 pin.release();
@@ -165,9 +176,9 @@ public final class SnapshotSource {
     startScans();
   }
 
-  private @Nullable ChunkScan scanUnlessRevoked(PinnedViews.Pin pin, Range range) {
+  private @Nullable ChunkScan scanUnlessRevoked(PinnedViews.Pin pin, Range range, int chunkBytes) {
     try {
-      return pin.isRevoked() ? null : scanRange(pin.getView(), range);
+      return pin.isRevoked() ? null : scanRange(pin.getView(), range, chunkBytes);
     } catch (IllegalStateException e) {
       if (pin.isRevoked()) {
         return null;
@@ -176,13 +187,13 @@ public final class SnapshotSource {
     }
   }
 
-  private ChunkScan scanRange(StateView view, Range requested) {
+  private ChunkScan scanRange(StateView view, Range requested, int chunkBytes) {
     Range range =
         requested.getSinceCsn() < view.getTombstoneHorizon()
             ? requested.toBuilder().clearSinceCsn().build()
             : requested;
     Function<StateCursor, ChunkScan> reader =
-        cursor -> ChunkScan.scanRange(cursor, view, range, settings);
+        cursor -> ChunkScan.scanRange(cursor, view, range, chunkBytes, settings.chunkScanBytes());
     ChunkScan indexed =
         range.getSinceCsn() == 0 ? null : changeIndex.readChanges(view, range, reader);
     if (indexed != null) {

@@ -56,7 +56,7 @@ final class DigestPaceTest {
       StoreSource source = new StoreSource(store);
       DigestServer.start(environment, SETTINGS, source, (_, _) -> true);
       DigestAuditor.Subject subject =
-          new DigestAuditor.Subject(name, source, _ -> List.of("global"));
+          new DigestAuditor.Subject(name, source, _ -> List.of("global"), () -> true);
       new DigestAuditor(environment, SETTINGS, subject, () -> MEMBERS).scheduleComparison();
     }
 

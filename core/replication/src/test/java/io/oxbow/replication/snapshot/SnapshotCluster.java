@@ -159,6 +159,7 @@ final class SnapshotCluster {
         sender =
             source.openSender(
                 isAllowed,
+                link::getMessageBytes,
                 chunk ->
                     link.send(Envelope.newBuilder().setSnapshotChunk(alterChunk.apply(chunk))));
       }

@@ -201,7 +201,8 @@ final class SnapshotTransferTest {
         SnapshotRequest.newBuilder()
             .addRanges(WireRanges.createRange("a", KeyRange.ofPartition("b"), 0))
             .build();
-    assertThatThrownBy(() -> sender.source.openSender(_ -> true, _ -> {}).onRequest(request))
+    assertThatThrownBy(
+            () -> sender.source.openSender(_ -> true, bytes -> bytes, _ -> {}).onRequest(request))
         .isInstanceOf(MalformedDataException.class);
   }
 

@@ -79,7 +79,7 @@ final class UploadLink {
 
   /** Sends the first credit, with the vector at which the upload resumes. */
   void sendFirstCredit(VersionVector committed) {
-    limitBytes = settings.enabled() ? settings.liveWindowBytes() : Long.MAX_VALUE;
+    limitBytes = settings.enabled() ? computeWindowBytes() : Long.MAX_VALUE;
     sendCredit(Credit.newBuilder().setCommitted(Vectors.toWire(committed)));
   }
 
@@ -182,12 +182,15 @@ final class UploadLink {
     return UploadEvent.newBuilder().setUploadId(id);
   }
 
+  private long computeWindowBytes() {
+    long laneBytes = isBacklogged ? forwarder.getPacing().getBacklogWindowBytes() : 0;
+    return Math.min(
+        Math.max(laneBytes, settings.liveWindowBytes()) + link.getExtraWindowBytes(),
+        settings.backlogWindowBytes());
+  }
+
   private void grantCredit() {
-    long windowBytes =
-        Math.clamp(
-            isBacklogged ? forwarder.getPacing().getBacklogWindowBytes() : 0,
-            settings.liveWindowBytes(),
-            settings.backlogWindowBytes());
+    long windowBytes = computeWindowBytes();
     if (executedBytes + windowBytes - limitBytes >= Math.max(1, windowBytes / GRANTS_PER_WINDOW)) {
       limitBytes = executedBytes + windowBytes;
       sendCredit(Credit.newBuilder());

@@ -7,6 +7,7 @@ import io.oxbow.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads changes from memory if they are recent, and else from the log. Owned by the feed loop. */
@@ -72,6 +73,32 @@ final class ChangeSource {
           ChangeRange range =
               log.read(partitions, afterCsn, Long.MAX_VALUE, maxBytes, MAX_GENERATIONS_PER_READ);
           loop.execute(() -> onRead.accept(range));
+        });
+  }
+
+  /**
+   * The same, up to the first boundary past {@code maxCsn}, with the result of {@code transform},
+   * which runs on a reader thread.
+   */
+  <T> void transformChanges(
+      List<String> partitions,
+      long afterCsn,
+      long maxCsn,
+      int maxBytes,
+      Function<ChangeRange, T> transform,
+      Consumer<@Nullable T> onRead) {
+    ChangeRange recentRange =
+        afterCsn >= recent.getStartCsn()
+            ? recent.read(partitions, afterCsn, maxBytes).copyPrefix(maxCsn, maxBytes)
+            : null;
+    readers.execute(
+        () -> {
+          ChangeRange range =
+              recentRange != null
+                  ? recentRange
+                  : log.read(partitions, afterCsn, maxCsn, maxBytes, MAX_GENERATIONS_PER_READ);
+          T result = range == null ? null : transform.apply(range);
+          loop.execute(() -> onRead.accept(result));
         });
   }
 }

@@ -115,7 +115,13 @@ public final class FeedServer {
             source,
             retention,
             components.state().getUnprotectedCsns(),
-            environment.getMetrics().getCounter("commit_feed_bytes", "Chunk bytes in frames"));
+            new HashMap<>(),
+            environment.getMetrics().getCounter("commit_feed_bytes", "Chunk bytes in frames"),
+            environment
+                .getMetrics()
+                .getCounter(
+                    "commit_merged_frames",
+                    "Frames with only the newest versions, for slow links"));
     snapshotViews =
         new SnapshotViews(
             loop,
@@ -358,6 +364,7 @@ public final class FeedServer {
       }
       subscription = new Subscription(context, from, request, historyId);
       subscription.sendUrgently();
+      from.prepareTransfer(request.getResumesTransfer());
     }
 
     private void sendSnapshot(MessageLink from, SnapshotRequest request) {
@@ -366,6 +373,7 @@ public final class FeedServer {
             snapshots.openSender(
                 partition ->
                     source.getState().catalog().getHeldPartitions(site).contains(partition),
+                from::getMessageBytes,
                 chunk -> {
                   snapshotBytes = Math.max(0, snapshotBytes) + chunk.getSerializedSize();
                   snapshotCsn = chunk.getCsn();
@@ -374,7 +382,10 @@ public final class FeedServer {
                   from.send(Envelope.newBuilder().setSnapshotChunk(marked));
                 });
       }
-      snapshotSender.onRequest(request);
+      snapshotSender.onRequest(
+          request.toBuilder()
+              .setLimitBytes(request.getLimitBytes() + from.getExtraWindowBytes())
+              .build());
     }
 
     private OptionalLong findUnprotectedCsn() {

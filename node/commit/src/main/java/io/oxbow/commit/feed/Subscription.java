@@ -15,6 +15,8 @@ import io.oxbow.replication.wire.Subscribe;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Metrics;
 import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +36,9 @@ final class Subscription {
       ChangeSource source,
       FeedRetention retention,
       UnprotectedCsns unprotectedCsns,
-      Metrics.Counter bytes) {}
+      Map<String, Deque<FrameReader.Plan>> plansBySite,
+      Metrics.Counter bytes,
+      Metrics.Counter mergedFrames) {}
 
   private record SentFrame(long toCsn, long sizeBytes) {}
 
@@ -46,6 +50,8 @@ final class Subscription {
   private final LongSupplier historyId;
 
   private final boolean acceptsPrefetch;
+  private final boolean prefersSnapshot;
+  private final FrameReader reader;
   private final Queue<SentFrame> unacknowledged = new ArrayDeque<>();
   private long unacknowledgedBytes;
   private long sentCsn;
@@ -54,6 +60,9 @@ final class Subscription {
 
   /** Whether the next frame is sent without waiting for the pacing interval, even if empty. */
   private boolean urgent = true;
+
+  /** Whether the next frame has waited for the link. */
+  private boolean hasWaited;
 
   private boolean started;
   private boolean reading;
@@ -64,6 +73,8 @@ final class Subscription {
     this.link = link;
     this.position = request.getPosition();
     this.acceptsPrefetch = request.getAcceptsPrefetch();
+    this.prefersSnapshot = request.getPrefersSnapshot();
+    this.reader = new FrameReader(context, link, request);
     this.historyId = historyId;
     this.sentCsn = position.getCsn();
   }
@@ -102,7 +113,12 @@ final class Subscription {
   }
 
   private void sendFrames() {
-    if (ended || reading || unacknowledgedBytes >= context.settings().windowBytes()) {
+    // The later a frame is read, the more it can merge.
+    hasWaited |= link.isBacklogged();
+    if (ended
+        || reading
+        || link.isBacklogged()
+        || unacknowledgedBytes >= context.settings().windowBytes() + link.getExtraWindowBytes()) {
       return;
     }
     boolean sameHistory = isInSameHistory();
@@ -117,13 +133,9 @@ final class Subscription {
       requireSnapshot("");
     } else {
       reading = true;
-      context
-          .source()
-          .readChanges(
-              position.getPartitionsList(),
-              sentCsn,
-              context.settings().frameBytes(),
-              this::sendRange);
+      boolean isLate = hasWaited;
+      hasWaited = false;
+      reader.readFrame(sentCsn, isLate, this::sendRange);
     }
   }
 
@@ -161,8 +173,12 @@ final class Subscription {
       requireSnapshot("");
       return;
     }
-    // A frame is one message and cannot end inside a generation. A snapshot travels in chunks.
-    if (range == null || range.getSizeBytes() > context.settings().maxFrameBytes()) {
+    // A frame cannot end inside a generation, and a site holds it in memory until it is complete.
+    int maxBytes =
+        prefersSnapshot && !started
+            ? link.getMessageBytes(context.settings().maxFrameBytes())
+            : context.settings().maxFrameBytes();
+    if (range == null || range.getSizeBytes() > maxBytes) {
       requireSnapshot(range == null ? context.retention().findMemberWithLog(sentCsn) : "");
       return;
     }

@@ -25,7 +25,7 @@ public record ServerSettings(
               300_000,
               60_000,
               "*"),
-          new Transport(2, 8 << 20, 10_000, ""),
+          new Transport(2, 8 << 20, 60_000, ""),
           false);
 
   /**

@@ -28,6 +28,7 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
   private final @Nullable Hello outgoingHello;
   private @Nullable SocketLink link;
   private @Nullable Future<?> timer;
+  private long helloSentNanos = System.nanoTime();
   private boolean isOpen;
   private boolean isRefused;
   private boolean hasReceivedMessage;
@@ -61,7 +62,9 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
   public void channelActive(ChannelHandlerContext context) {
     if (outgoingHello != null) {
       // The proxy and TLS handlers hold this back until their own handshakes are done.
-      var _ = writeMessage(context, outgoingHello.encode());
+      var _ =
+          writeMessage(context, outgoingHello.encode())
+              .addListener(_ -> helloSentNanos = System.nanoTime());
     }
   }
 
@@ -93,6 +96,8 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
       }
       String site = network.getPolicy().checkPeer(link.getPeerName(), identity);
       network.getPolicy().checkVersion(site, reply.version());
+      link.setHandshakeRoundTripMillis(
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - helloSentNanos));
       reports.recordOpen(isCommitNode);
       var _ = context.channel().closeFuture().addListener(_ -> reports.recordClose(isCommitNode));
       openLink(context, link, identity, reply.version());

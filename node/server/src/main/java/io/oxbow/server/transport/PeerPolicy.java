@@ -89,6 +89,10 @@ record PeerPolicy(
     }
   }
 
+  String getOwnSite() {
+    return self.site();
+  }
+
   private boolean isBetweenMembers(String site) {
     return self.isCommitNode() && site.equals(Topology.COMMIT_SITE);
   }

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Invariants;
 import io.oxbow.runtime.Link;
@@ -46,6 +47,7 @@ final class SocketLink implements Link {
   private volatile @Nullable Channel socket;
   private volatile @Nullable String handshakeFailure;
   private volatile int protocolVersion;
+  private volatile long handshakeRoundTripMillis;
   private volatile boolean isOpen;
   private volatile boolean isClosed;
 
@@ -72,6 +74,20 @@ final class SocketLink implements Link {
   @Override
   public String getPeerSite() {
     return peerSite;
+  }
+
+  @Override
+  public boolean isRemote() {
+    return !peerSite.equals(resources.policy().getOwnSite());
+  }
+
+  @Override
+  public void setFragmentBytes(int byteCount) {
+    Channel channel = socket;
+    SslHandler tls = channel == null ? null : channel.pipeline().get(SslHandler.class);
+    if (tls != null) {
+      tls.setWrapDataSize(Math.min(byteCount + MESSAGE_OVERHEAD_BYTES, COALESCED_BYTES));
+    }
   }
 
   @Override
@@ -120,6 +136,15 @@ final class SocketLink implements Link {
   @Override
   public long getHandshakeStepCount() {
     return handshakeStepCount.get();
+  }
+
+  @Override
+  public long getHandshakeRoundTripMillis() {
+    return handshakeRoundTripMillis;
+  }
+
+  void setHandshakeRoundTripMillis(long millis) {
+    handshakeRoundTripMillis = millis;
   }
 
   @Override

@@ -6,6 +6,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.proxy.HttpProxyHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.oxbow.engine.Catalog;
 import io.oxbow.runtime.Channel;
@@ -98,7 +100,7 @@ public final class SocketNetwork implements Network {
         "node links",
         socket -> {
           if (options.tls() != null) {
-            socket.pipeline().addLast(options.tls().get().linkServer().newHandler(socket.alloc()));
+            addTlsHandler(socket, options.tls().get().linkServer());
           }
           MessageDecoder decoder = new MessageDecoder();
           socket.pipeline().addLast(decoder, new LinkHandler(this, decoder, null, null));
@@ -240,10 +242,12 @@ public final class SocketNetwork implements Network {
     socket.config().setOption(ChannelOption.TCP_NODELAY, true);
     socket.pipeline().addLast(link.createHandshakeCounter());
     if (proxy != null) {
-      socket.pipeline().addLast(new HttpProxyHandler(proxy));
+      HttpProxyHandler tunnel = new HttpProxyHandler(proxy);
+      tunnel.setConnectTimeoutMillis(options.settings().handshakeTimeoutMillis());
+      socket.pipeline().addLast(tunnel);
     }
     if (options.tls() != null) {
-      socket.pipeline().addLast(options.tls().get().linkClient().newHandler(socket.alloc()));
+      addTlsHandler(socket, options.tls().get().linkClient());
     }
     socket.pipeline().addLast(decoder, handler);
     var _ =
@@ -259,6 +263,12 @@ public final class SocketNetwork implements Network {
                   var _ =
                       socket.connect(target).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
                 });
+  }
+
+  private void addTlsHandler(io.netty.channel.Channel socket, SslContext context) {
+    SslHandler tls = context.newHandler(socket.alloc());
+    tls.setHandshakeTimeoutMillis(options.settings().handshakeTimeoutMillis());
+    socket.pipeline().addLast(tls);
   }
 
   private void failLink(SocketLink link, Throwable cause) {

@@ -202,7 +202,10 @@ final class Components implements AutoCloseable {
             settings.siteBlockBytes());
     DigestAuditor.Subject subject =
         new DigestAuditor.Subject(
-            identity.nodeName(), this::readState, view -> view.getPosition().getPartitionsList());
+            identity.nodeName(),
+            this::readState,
+            view -> view.getPosition().getPartitionsList(),
+            uplink::hasSpareCapacity);
     new DigestAuditor(environment, settings.digest(), subject, identity.commitNodeNames())
         .scheduleComparison();
   }

@@ -104,6 +104,7 @@ final class Reconciler implements SnapshotHandoff.Listener {
                 && !parts.readiness.lacksSpaceToFollowPeer(),
             parts.uplink.isConnected(),
             parts.uplink.isClaiming(),
+            parts.uplink.hasSlowTransfer(),
             parts.handoff.isReceiving(),
             requiresLowLatency(),
             parts.watchdog.isStalled(),

@@ -34,6 +34,7 @@ public final class AntiEntropySession {
       boolean ready,
       boolean hasUplink,
       boolean claimsUplink,
+      boolean hasSlowTransfer,
       boolean receivingSnapshot,
       boolean urgent,
       boolean diskStalled,
@@ -293,6 +294,7 @@ public final class AntiEntropySession {
                     .setLacksSpace(flags.lacksSpace())
                     .setHasUplink(flags.hasUplink())
                     .setClaimsUplink(flags.claimsUplink())
+                    .setHasSlowTransfer(flags.hasSlowTransfer())
                     .addAllSelectedPeers(routing.getSelectedPeerNames())
                     .addAllRouteMoves(routing.getRouteMoves())
                     .addAllUnreachablePeers(

@@ -93,6 +93,10 @@ public final class PeerState {
     return isAlive() ? status.getUploadDelayMillis() : 0;
   }
 
+  public boolean hasSlowTransfer() {
+    return isAlive() && status.getHasSlowTransfer();
+  }
+
   public boolean claimsUplink() {
     return isAlive() && status.getClaimsUplink();
   }

@@ -98,13 +98,14 @@ public final class QueryLink implements QueryClient.Transport, MessageLink.Handl
                     .setPayload(UnsafeByteOperations.unsafeWrap(payload)))
             .build()
             .toByteArray();
+    MessageLink link = connection.getOpenLink();
     EventLoop.Timer timer =
         loop.schedule(
-            waitMillis + REPLY_TIMEOUT_MILLIS, () -> checkOverdueQuery(queryId, lastQueryId));
+            waitMillis + REPLY_TIMEOUT_MILLIS + (link == null ? 0 : link.getExtraTimeoutMillis()),
+            () -> checkOverdueQuery(queryId, lastQueryId));
     pendingQueries.put(queryId, new Pending(message, onReply, onFailure, timer));
     idleMillis = 0;
     connection.setEnabled(true);
-    MessageLink link = connection.getOpenLink();
     if (link != null) {
       link.sendEncoded(message);
     }

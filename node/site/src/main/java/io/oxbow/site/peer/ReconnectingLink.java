@@ -1,6 +1,7 @@
 package io.oxbow.site.peer;
 
 import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.PartialMessages;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
@@ -12,15 +13,45 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps one link open to any of several nodes, trying them in turn with jittered backoff. Owned by
  * the main loop.
+ *
+ * <p>An attempt gets a short timeout, so that a paused node or a long outage costs little. One
+ * remote attempt at a time continues beyond it as the <em>spare</em>, in case the round trip is
+ * long.
+ *
+ * <p>After the loss of a slow link, it returns to the same node if that is in reach. No other may
+ * be able to continue the interrupted message.
  */
 public final class ReconnectingLink implements MessageLink.Handler {
   private static final long MIN_BACKOFF_MILLIS = 20;
   private static final long MAX_BACKOFF_MILLIS = 500;
 
+  /** An interrupted message that has had less transfer time is not worth a return. */
+  private static final long MIN_RESUMED_MILLIS = 1000;
+
+  /** A new link has measured itself within this time, or has been cut and has timed out. */
+  private static final long RESUMPTION_MILLIS = 10_000;
+
+  /** While a transfer is interrupted, only one attempt in this many goes to another node. */
+  private static final int ATTEMPTS_PER_OTHER_NODE = 4;
+
   private final Environment environment;
   private final Channel channel;
   private final Supplier<List<String>> candidateNames;
   private final MessageLink.Handler handler;
+  private final PartialMessages partialMessages = new PartialMessages();
+  private MessageLink.Timeouts timeouts = MessageLink.Timeouts.DEFAULT;
+  private @Nullable MessageLink spare;
+
+  /** The node of the interrupted transfer, also while the link that resumes it is open. */
+  private @Nullable String resumeName;
+
+  private int resumeAttemptCount;
+
+  /** Whether the network is known to work, so that one more attempt decides about the return. */
+  private boolean isReturning;
+
+  private boolean isLastReturnAttempt;
+  private boolean hasOpened;
   private int candidateIndex;
   private @Nullable String redirectName;
   private @Nullable MessageLink link;
@@ -29,6 +60,7 @@ public final class ReconnectingLink implements MessageLink.Handler {
   private boolean switching;
   private long backoffMillis = MIN_BACKOFF_MILLIS;
   private long connectMillis;
+  private long openMillis;
 
   /** Starts disabled. {@code firstCandidateIndex} spreads sites over the candidates. */
   public ReconnectingLink(
@@ -56,17 +88,71 @@ public final class ReconnectingLink implements MessageLink.Handler {
     this.enabled = enabled;
     if (enabled) {
       connect();
-    } else if (link != null) {
+    } else {
+      abandonTransfer();
+      closeLinks();
+    }
+  }
+
+  public List<String> getCandidateNames() {
+    return candidateNames.get();
+  }
+
+  /** Returns whether the link has a slow transfer, or had one and has yet to resume it. */
+  public boolean hasSlowTransfer() {
+    MessageLink open = getOpenLink();
+    return open == null ? resumeName != null : isSlow(open) || isResuming(open);
+  }
+
+  private boolean isResuming(MessageLink opened) {
+    long ageMillis = environment.getClock().getMonotonicMillis() - openMillis;
+    return resumeName != null && ageMillis < RESUMPTION_MILLIS + opened.getExtraTimeoutMillis();
+  }
+
+  private static boolean isSlow(MessageLink link) {
+    return link.getMessageAgeMillis() >= MIN_RESUMED_MILLIS
+        || link.getSaturatedBytesPerSecond() < MessageLink.SLOW_BYTES_PER_SECOND;
+  }
+
+  /** Notes that the network works. An interrupted transfer then gets one more attempt. */
+  public void returnToTransfer() {
+    isReturning |= resumeName != null && getOpenLink() == null;
+    if (isReturning && link != null && !link.getPeerName().equals(resumeName)) {
       link.close();
+    }
+  }
+
+  /** See {@link PartialMessages#getDiscardCount}. */
+  public int getDiscardCount() {
+    return partialMessages.getDiscardCount();
+  }
+
+  private void abandonTransfer() {
+    resumeName = null;
+    isReturning = false;
+  }
+
+  private void closeLinks() {
+    closeSpare();
+    if (link != null) {
+      link.close();
+    }
+  }
+
+  private void closeSpare() {
+    if (spare != null) {
+      spare.close();
+      spare = null;
     }
   }
 
   /** Closes the link, and tries {@code nodeName} next; the next candidate if it is empty. */
   public void redirect(String nodeName) {
     redirectName = candidateNames.get().contains(nodeName) ? nodeName : null;
-    if (link != null) {
-      link.close();
+    if (!nodeName.equals(resumeName)) {
+      abandonTransfer();
     }
+    closeLinks();
   }
 
   /** Returns whether the link, open or not yet, goes to {@code nodeName}. */
@@ -83,12 +169,6 @@ public final class ReconnectingLink implements MessageLink.Handler {
     }
   }
 
-  /** Moves the link to the candidate after its current one. */
-  public void switchToNextTarget() {
-    List<String> names = candidateNames.get();
-    switchTarget(names.get(Math.floorMod(candidateIndex + 1, names.size())));
-  }
-
   /** Returns whether the link is open, or is the one that {@link #switchTarget} is opening. */
   public boolean isOpenOrSwitching() {
     return (enabled && switching) || getOpenLink() != null;
@@ -102,24 +182,50 @@ public final class ReconnectingLink implements MessageLink.Handler {
     if (!enabled || link != null) {
       return;
     }
+    connectMillis = environment.getClock().getMonotonicMillis();
+    isLastReturnAttempt = isReturning;
+    link =
+        MessageLink.connect(
+            environment,
+            environment.getMainLoop(),
+            timeouts,
+            chooseTarget(),
+            channel,
+            this,
+            partialMessages);
+  }
+
+  private String chooseTarget() {
     List<String> names = candidateNames.get();
     if (redirectName != null && names.contains(redirectName)) {
       candidateIndex = names.indexOf(redirectName);
     }
     redirectName = null;
-    connectMillis = environment.getClock().getMonotonicMillis();
-    link =
-        MessageLink.connect(
-            environment,
-            environment.getMainLoop(),
-            MessageLink.Timeouts.DEFAULT,
-            names.get(Math.floorMod(candidateIndex, names.size())),
-            channel,
-            this);
+    if (resumeName != null && !names.contains(resumeName)) {
+      abandonTransfer();
+    }
+    if (resumeName != null && (isReturning || ++resumeAttemptCount % ATTEMPTS_PER_OTHER_NODE > 0)) {
+      return resumeName;
+    }
+    return names.get(Math.floorMod(candidateIndex++, names.size()));
   }
 
   @Override
   public void onOpen(MessageLink opened) {
+    if (resumeName != null && !resumeName.equals(opened.getPeerName())) {
+      opened.close();
+      returnToTransfer();
+      return;
+    }
+    if (opened.equals(spare)) {
+      spare = link;
+      link = opened;
+    }
+    closeSpare();
+    hasOpened = true;
+    openMillis = environment.getClock().getMonotonicMillis();
+    isReturning = false;
+    candidateIndex = candidateNames.get().indexOf(opened.getPeerName()) + 1;
     handler.onOpen(opened);
   }
 
@@ -129,23 +235,63 @@ public final class ReconnectingLink implements MessageLink.Handler {
   }
 
   @Override
+  public boolean extendAttempt(MessageLink attempt) {
+    if (spare != null) {
+      return false;
+    }
+    spare = attempt;
+    endAttempt(attempt);
+    return true;
+  }
+
+  @Override
   public void onClose(MessageLink closed) {
+    if (closed.equals(spare)) {
+      spare = null;
+    } else if (closed.equals(link)) {
+      endAttempt(closed);
+    }
+  }
+
+  private void endAttempt(MessageLink ended) {
     link = null;
+    if (hasOpened) {
+      hasOpened = false;
+      recordMeasurements(ended);
+    } else if (isReturning && isLastReturnAttempt) {
+      abandonTransfer();
+    }
     switching &= enabled && redirectName != null;
-    handler.onClose(closed);
+    handler.onClose(ended);
     if (!enabled) {
       return;
     }
-    candidateIndex++;
     // An attempt that lasted was its own backoff, whether the link worked or timed out.
     boolean lasted =
         environment.getClock().getMonotonicMillis() - connectMillis >= MAX_BACKOFF_MILLIS;
     backoffMillis = lasted ? MIN_BACKOFF_MILLIS : Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
-    long ceilingMillis = redirectName != null ? MIN_BACKOFF_MILLIS : backoffMillis;
+    long ceilingMillis = redirectName != null || isReturning ? MIN_BACKOFF_MILLIS : backoffMillis;
     retryTimer =
         environment
             .getMainLoop()
             .schedule(
                 environment.getRandom().nextLong(ceilingMillis / 2, ceilingMillis), this::connect);
+  }
+
+  /** Derives the next attempts' timeout and target from a link that was open. */
+  private void recordMeasurements(MessageLink closed) {
+    MessageLink.Timeouts defaults = MessageLink.Timeouts.DEFAULT;
+    if (closed.hasMeasurements()) {
+      long extraMillis = closed.getExtraTimeoutMillis();
+      timeouts =
+          new MessageLink.Timeouts(
+              defaults.heartbeatMillis(),
+              defaults.silenceMillis(),
+              Math.min(defaults.connectMillis() + extraMillis, MessageLink.MAX_STEP_MILLIS));
+    }
+    boolean isUnresolved = closed.hasTimedOut() && isResuming(closed);
+    boolean shouldReturn = enabled && closed.isLost() && (isSlow(closed) || isUnresolved);
+    resumeName = shouldReturn && redirectName == null ? closed.getPeerName() : null;
+    resumeAttemptCount = 0;
   }
 }

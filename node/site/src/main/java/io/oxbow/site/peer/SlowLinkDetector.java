@@ -2,34 +2,30 @@ package io.oxbow.site.peer;
 
 import io.oxbow.replication.MessageLink;
 import io.oxbow.runtime.Metrics;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when traffic moves to another link, because its messages queue for long. A node whose
- * links to a site are slow looks healthy otherwise. Owned by the main loop.
+ * Decides when the traffic between two peer sites moves to another link, because its messages queue
+ * for long. A node whose links to a site are slow looks healthy otherwise. Owned by the main loop.
  *
- * <p>A slow uplink looks the same, and a move discards the message in transit. So each move
- * multiplies the timeout, until any message can arrive.
+ * <p>A slow uplink looks the same, and a move probably discards the message in transit. So each
+ * move multiplies the timeout, and only the first may discard more than a second of the link's
+ * work.
  */
-public final class SlowLinkDetector {
-  private static final long ECHO_INTERVAL_MILLIS = 1000;
-  private static final long MIN_TIMEOUT_MILLIS = 5000;
+final class SlowLinkDetector {
+  private static final long MIN_TIMEOUT_MILLIS = EchoTimer.LATE_MILLIS;
   private static final long TIMEOUT_FACTOR = 4;
 
   /** The timeout returns to its minimum after an open link has had no late echo for this long. */
   private static final long RESET_MILLIS = 60_000;
 
-  /** A link that delivers 1 Mbit/s is busy with a bulk transfer, and is not slow. */
-  private static final long MIN_BYTES_PER_MILLI = 125;
-
   /** It also returns once a link has carried this much each way without a late echo. */
-  private static final long RESET_BYTES = MIN_BYTES_PER_MILLI * MIN_TIMEOUT_MILLIS;
+  private static final long RESET_BYTES =
+      MessageLink.SLOW_BYTES_PER_SECOND * MIN_TIMEOUT_MILLIS / 1000;
+
+  private static final long MAX_DISCARDED_MILLIS = 1000;
 
   private final Metrics.Counter moves;
-  private @Nullable MessageLink measuredLink;
-  private boolean isMeasuredLinkSlow;
-  private long millisSinceRequest;
-  private long receivedBytesAtRequest;
+  private final EchoTimer echoes = new EchoTimer();
   private long millisSinceLateEcho;
   private long receivedBytesAtStart;
   private long deliveredBytesAtStart;
@@ -40,23 +36,12 @@ public final class SlowLinkDetector {
   private long millisWithoutLink;
   private long timeoutMillis = MIN_TIMEOUT_MILLIS;
 
-  public SlowLinkDetector(Metrics metrics) {
-    moves = metrics.getCounter("site_slow_link_moves", "Slow links moved to another node");
+  SlowLinkDetector(Metrics metrics) {
+    moves = getMoveCounter(metrics);
   }
 
-  /** Returns whether this detector has found {@code link} slow. */
-  public boolean isSlow(MessageLink link) {
-    return isMeasuredLinkSlow && link.equals(measuredLink);
-  }
-
-  /** Moves {@code connection} to its next target if its link is slow. */
-  public void handleTick(ReconnectingLink connection, long elapsedMillis) {
-    MessageLink link = connection.getOpenLink();
-    if (link == null) {
-      handleIdleTick(elapsedMillis);
-    } else if (checkLinkSlow(link, elapsedMillis)) {
-      connection.switchToNextTarget();
-    }
+  static Metrics.Counter getMoveCounter(Metrics metrics) {
+    return metrics.getCounter("site_slow_link_moves", "Slow links moved to another node");
   }
 
   /** Expires the timeout, but not while other nodes of the site may still be trying theirs. */
@@ -82,34 +67,28 @@ public final class SlowLinkDetector {
 
   /** Measures {@code link} for one tick, and returns whether the caller must leave it. */
   boolean checkLinkSlow(MessageLink link, long elapsedMillis) {
-    millisSinceRequest += elapsedMillis;
-    if (millisWithoutLink > 0 || !link.equals(measuredLink)) {
+    if (millisWithoutLink > 0 || !echoes.isMeasuring(link)) {
       hasMeasuredLinkBeenLate = false;
       receivedBytesAtStart = link.getReceivedBytes();
       deliveredBytesAtStart = link.getDeliveredBytes();
     }
     millisWithoutLink = 0;
-    if (!link.equals(measuredLink)
-        || (!link.awaitsEcho() && millisSinceRequest >= ECHO_INTERVAL_MILLIS)) {
-      measuredLink = link;
-      millisSinceRequest = 0;
-      receivedBytesAtRequest = link.getReceivedBytes();
-      link.requestEcho();
-    }
-    boolean isLate =
-        millisSinceRequest >= MIN_TIMEOUT_MILLIS
-            && link.getReceivedBytes() - receivedBytesAtRequest
-                < MIN_BYTES_PER_MILLI * millisSinceRequest;
+    boolean isLate = echoes.checkLate(link, elapsedMillis);
     millisSinceLateEcho = isLate ? 0 : millisSinceLateEcho + elapsedMillis;
     hasMeasuredLinkBeenLate |= isLate;
-    isMeasuredLinkSlow = isLate && millisSinceRequest >= timeoutMillis;
-    if (isMeasuredLinkSlow) {
+    long maxDiscardedMillis =
+        MAX_DISCARDED_MILLIS + (timeoutMillis == MIN_TIMEOUT_MILLIS ? 2 * MIN_TIMEOUT_MILLIS : 0);
+    boolean isSlow =
+        isLate
+            && echoes.getQueuedMillis() >= timeoutMillis
+            && link.getMessageAgeMillis() <= maxDiscardedMillis;
+    if (isSlow) {
       timeoutMillis *= TIMEOUT_FACTOR;
       moves.increment();
     } else if (millisSinceLateEcho >= RESET_MILLIS || hasProvedFast(link)) {
       timeoutMillis = MIN_TIMEOUT_MILLIS;
     }
-    return isMeasuredLinkSlow;
+    return isSlow;
   }
 
   /** One direction proves nothing, since an uplink may be slow in the other. */

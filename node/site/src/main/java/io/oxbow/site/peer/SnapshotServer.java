@@ -71,6 +71,7 @@ final class SnapshotServer {
   private SnapshotSender openSender(MessageLink link) {
     return source.openSender(
         partition -> commitLog.getPosition().getPartitionsList().contains(partition),
+        link::getMessageBytes,
         chunk -> {
           SnapshotChunk.Builder marked = chunk.toBuilder();
           commitLog.getUnprotectedAfterCsn().ifPresent(marked::setUnprotectedAfterCsn);

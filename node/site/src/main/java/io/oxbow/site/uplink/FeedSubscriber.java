@@ -16,7 +16,7 @@ import io.oxbow.site.log.CommitLog;
 import io.oxbow.site.log.GenerationRegister;
 import io.oxbow.site.peer.Membership;
 import io.oxbow.site.peer.ReconnectingLink;
-import io.oxbow.site.peer.SlowLinkDetector;
+import io.oxbow.site.peer.SlowMemberDetector;
 import io.oxbow.site.peer.SnapshotHandoff;
 import io.oxbow.site.replica.Replica;
 import io.oxbow.storage.Disk;
@@ -40,11 +40,14 @@ final class FeedSubscriber implements MessageLink.Handler {
   /** The frames, already received from peers, that the feed may have yet to repeat. */
   private static final long MAX_REDUNDANT_BYTES = 512 << 10;
 
+  /** After this many interrupted frames in a row that no member continued, a snapshot is faster. */
+  private static final int MAX_DISCARDED_FRAMES = 3;
+
   private final Membership membership;
   private final Replica replica;
   private final SnapshotHandoff handoff;
   private final ReconnectingLink connection;
-  private final SlowLinkDetector slowLinkDetector;
+  private final SlowMemberDetector slowMemberDetector;
   private final Runnable onEvent;
   private final HeldFrames heldFrames;
   private final SiteIdentity identity;
@@ -94,7 +97,7 @@ final class FeedSubscriber implements MessageLink.Handler {
             identity.commitNodeNames(),
             identity.siteName().hashCode(),
             this);
-    slowLinkDetector = new SlowLinkDetector(environment.getMetrics());
+    slowMemberDetector = new SlowMemberDetector(environment, connection, /* isUpload= */ false);
   }
 
   ReconnectingLink getConnection() {
@@ -124,7 +127,7 @@ final class FeedSubscriber implements MessageLink.Handler {
   }
 
   void handleTick(long elapsedMillis) {
-    slowLinkDetector.handleTick(connection, elapsedMillis);
+    slowMemberDetector.handleTick(elapsedMillis);
     MessageLink link = connection.getOpenLink();
     if (link == null) {
       return;
@@ -137,7 +140,7 @@ final class FeedSubscriber implements MessageLink.Handler {
     // A member that is merely idle has nothing to add to what this node has received.
     boolean waiting = !handoff.isReceiving() && acknowledgedCsn == receivedCsn;
     stalledMillis = waiting && !link.isMessageArriving() ? stalledMillis + elapsedMillis : 0;
-    if (stalledMillis >= STALL_TIMEOUT_MILLIS) {
+    if (stalledMillis >= STALL_TIMEOUT_MILLIS + link.getExtraTimeoutMillis()) {
       link.close();
     }
   }
@@ -194,6 +197,8 @@ final class FeedSubscriber implements MessageLink.Handler {
                 Subscribe.newBuilder()
                     .setPosition(subscribedPosition)
                     .setFollowedHistoryId(handoff.getHistoryGuard().getFollowedHistoryId())
+                    .setPrefersSnapshot(connection.getDiscardCount() >= MAX_DISCARDED_FRAMES)
+                    .setResumesTransfer(connection.hasSlowTransfer())
                     .setAcceptsPrefetch(subscribedWithPrefetch)));
   }
 
@@ -237,7 +242,9 @@ final class FeedSubscriber implements MessageLink.Handler {
     stalledMillis = 0;
     var _ = appendFrames(heldFrames.takeAllFrames());
     clearSubscription();
-    if (handoff.isSource(link) && !slowLinkDetector.isSlow(link)) {
+    if (handoff.isSource(link)
+        && !slowMemberDetector.hasLeft(link)
+        && !connection.hasSlowTransfer()) {
       // That member keeps its pinned view for a while, which saves a further round.
       connection.redirect(link.getPeerName());
     }

@@ -55,11 +55,11 @@ final class TailUploadSource implements UploadSource {
   }
 
   @Override
-  public Upload buildUpload() {
+  public Upload buildUpload(int maxRawBytes) {
     TentativeLog tail = replica.getTail();
     // The commit group knows what has committed, so the base names only what may be in flight.
     BlockBuilder builder = new BlockBuilder(sentVector.subtract(replica.getCommittedVector()));
-    tail.fillBlock(builder, sentVector, blockBytes);
+    tail.fillBlock(builder, sentVector, Math.min(blockBytes, maxRawBytes));
     sentVector = sentVector.merge(builder.getEnd());
     tracer.recordUpload(builder.getEnd().getTimestamp(replica.getOriginId()));
 

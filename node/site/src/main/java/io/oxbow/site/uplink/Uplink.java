@@ -13,7 +13,8 @@ import io.oxbow.site.pacing.PacingPolicy;
 import io.oxbow.site.peer.Membership;
 import io.oxbow.site.peer.PeerLinks;
 import io.oxbow.site.peer.PeerState;
-import io.oxbow.site.peer.SlowLinkDetector;
+import io.oxbow.site.peer.ReconnectingLink;
+import io.oxbow.site.peer.SlowMemberDetector;
 import io.oxbow.site.peer.SnapshotHandoff;
 import io.oxbow.site.replica.DiskWatchdog;
 import io.oxbow.site.replica.Replica;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * nobody. It also claims while it moves its links away from a former leader, which the others would
  * try first.
  *
+ * <p>A node with a transfer on a slow link precedes all others, since only it can resume the
+ * message in transit. After a cut, they hold their requests until it has had one more attempt.
+ *
  * <p>A node that is behind a peer, or whose disk is stalled or too full for a snapshot, does not
  * report its uplink as working. It keeps its links only until a peer has taken over, so the uplink
  * ends up at a current node.
@@ -43,11 +47,23 @@ import org.jspecify.annotations.Nullable;
 public final class Uplink {
   private static final long REPORT_INTERVAL_MILLIS = 1000;
 
+  /** Below this rate, two reports a second would take over 5% of a saturated upload. */
+  private static final long THIN_BYTES_PER_SECOND = 6000;
+
+  private static final long THIN_REPORT_INTERVAL_MILLIS = 3000;
+
+  /** A report on such an upload is stale when it arrives, and serves only to measure the delay. */
+  private static final int THIN_REPORTS_PER_UPLOAD_REPORT = 4;
+
   /** The delay per earlier name before a node tries, so that normally only one does. */
   private static final long STAGGER_MILLIS = 200;
 
   private static final long DELAY_STEP_MILLIS = 100;
   private static final long MAX_CLAIM_MILLIS = 1500;
+  private static final int CLAIM_ROUND_TRIPS = 4;
+
+  /** A node that has had no link for this long may claim again. */
+  private static final long CLAIM_RENEWAL_MILLIS = 2000;
 
   /** More than one tick, since the first may come right after the claim. */
   private static final long CONTEST_MILLIS = 200;
@@ -62,14 +78,16 @@ public final class Uplink {
   private final UplinkDiagnosis diagnosis;
   private final FeedSubscriber feed;
   private final Uploader uploader;
-  private final SlowLinkDetector slowUploadDetector;
+  private final SlowMemberDetector slowUploadDetector;
   private final LeaderWatch leaderWatch;
 
   private final SiteTracer tracer;
   private final Resubmitter resubmitter;
   private long vacantMillis;
   private long claimedMillis;
+  private long unlinkedMillis;
   private long millisSinceReport;
+  private long thinReportCount;
 
   /** The parts of the node whose state decides whether its uplink works. */
   public record Parts(
@@ -111,7 +129,8 @@ public final class Uplink {
                 this::listNodeStates,
                 settings.siteBlockBytes()),
             onEvent);
-    slowUploadDetector = new SlowLinkDetector(environment.getMetrics());
+    slowUploadDetector =
+        new SlowMemberDetector(environment, uploader.getConnection(), /* isUpload= */ true);
     resubmitter = new Resubmitter(environment, identity, parts);
     leaderWatch =
         new LeaderWatch(environment, identity, feed.getConnection(), uploader.getConnection());
@@ -126,11 +145,38 @@ public final class Uplink {
 
   /** Returns whether this node's uplink does not work yet, but probably will without a peer's. */
   public boolean isClaiming() {
-    return claimedMillis < MAX_CLAIM_MILLIS
-        && (feed.getConnection().isOpenOrSwitching()
-            || uploader.getConnection().isOpenOrSwitching())
-        && canCarryUplink()
-        && !isConnected();
+    return !isClaimExpired() && isLinked() && canCarryUplink() && !isConnected();
+  }
+
+  /** Returns whether this node precedes its peers, because of a transfer on a slow link. */
+  public boolean hasSlowTransfer() {
+    return (feed.getConnection().hasSlowTransfer() || uploader.getConnection().hasSlowTransfer())
+        && !isClaimExpired()
+        && canCarryUplink();
+  }
+
+  /** Returns whether the site is connected, and its uplink has room for background traffic. */
+  public boolean hasSpareCapacity() {
+    return isSiteConnected()
+        && !hasSlowTransfer()
+        && peers.stream().noneMatch(PeerState::hasSlowTransfer);
+  }
+
+  private boolean isLinked() {
+    return feed.getConnection().isOpenOrSwitching() || uploader.getConnection().isOpenOrSwitching();
+  }
+
+  /** One link may open several round trips after the other, and then needs one for its answer. */
+  private boolean isClaimExpired() {
+    long roundTripMillis =
+        Math.max(
+            getRoundTripMillis(feed.getConnection()), getRoundTripMillis(uploader.getConnection()));
+    return claimedMillis >= MAX_CLAIM_MILLIS + CLAIM_ROUND_TRIPS * roundTripMillis;
+  }
+
+  private static long getRoundTripMillis(ReconnectingLink connection) {
+    MessageLink link = connection.getOpenLink();
+    return link == null ? 0 : link.getRoundTripMillis();
   }
 
   /** Returns whether any node of the site is known to reach the commit group. */
@@ -194,22 +240,37 @@ public final class Uplink {
   public void handleTick(long elapsedMillis) {
     boolean vacant = peers.stream().noneMatch(this::hasUsableUplink);
     vacantMillis = vacant ? vacantMillis + elapsedMillis : 0;
-    if (!vacant || isConnected()) {
+    unlinkedMillis = isLinked() ? 0 : unlinkedMillis + elapsedMillis;
+    if (!vacant || isConnected() || unlinkedMillis >= CLAIM_RENEWAL_MILLIS) {
       claimedMillis = 0;
-    } else if (isClaiming() && !isFeedMessageArriving()) {
+    } else if (isLinked() && (isFeedMessageArriving() || hasSlowTransfer())) {
+      claimedMillis = Math.min(claimedMillis + elapsedMillis, CONTEST_MILLIS);
+    } else if (isClaiming()) {
       claimedMillis += elapsedMillis;
     }
+    if (!vacant || peers.stream().anyMatch(PeerState::claimsUplink)) {
+      feed.getConnection().returnToTransfer();
+      uploader.getConnection().returnToTransfer();
+    }
     feed.handleTick(elapsedMillis);
-    slowUploadDetector.handleTick(uploader.getConnection(), elapsedMillis);
-    leaderWatch.setEnabled(feed.isConnected() || uploader.isConnected());
+    slowUploadDetector.handleTick(elapsedMillis);
+    leaderWatch.setEnabled((feed.isConnected() || uploader.isConnected()) && !hasSlowTransfer());
     resubmitter.handleTick();
     uploader.measureDelay(feed.getConnection().getOpenLink());
     tracer.setUploadDelayMillis(getSiteUploadDelayMillis());
     diagnosis.handleTick(elapsedMillis, isSiteConnected());
+    sendDueReport(elapsedMillis);
+  }
+
+  private void sendDueReport(long elapsedMillis) {
+    MessageLink link = uploader.getConnection().getOpenLink();
+    boolean isThin = link != null && link.getSaturatedBytesPerSecond() < THIN_BYTES_PER_SECOND;
     millisSinceReport += elapsedMillis;
-    if (millisSinceReport >= REPORT_INTERVAL_MILLIS) {
+    if (millisSinceReport >= (isThin ? THIN_REPORT_INTERVAL_MILLIS : REPORT_INTERVAL_MILLIS)) {
       millisSinceReport = 0;
-      uploader.sendReport();
+      if (!isThin || ++thinReportCount % THIN_REPORTS_PER_UPLOAD_REPORT == 0) {
+        uploader.sendReport();
+      }
       uploader.sendOverdueReport(feed.getConnection().getOpenLink());
     }
   }
@@ -233,6 +294,10 @@ public final class Uplink {
 
     if (!isClaimContestable()) {
       feed.sendRequests();
+      MessageLink uploadLink = uploader.getConnection().getOpenLink();
+      if (uploadLink != null) {
+        uploadLink.prepareTransfer(hasSlowTransfer());
+      }
       uploader.sendNextBlock();
     }
   }
@@ -257,11 +322,19 @@ public final class Uplink {
 
   /** Returns whether an earlier peer's claim may have crossed this node's. */
   private boolean isClaimContestable() {
-    return claimedMillis < CONTEST_MILLIS
-        && !feed.isConnected()
-        && isClaiming()
+    boolean isContestOpen = claimedMillis < CONTEST_MILLIS && isClaiming();
+    return !feed.isConnected()
         && peers.stream()
-            .anyMatch(peer -> peer.isAlive() && peer.getIdentity().name().compareTo(nodeName) < 0);
+            .anyMatch(
+                peer ->
+                    peer.isAlive() && (isContestOpen || peer.hasSlowTransfer()) && precedes(peer));
+  }
+
+  /** Returns whether {@code peer} keeps the uplink if both nodes have it. */
+  private boolean precedes(PeerState peer) {
+    return peer.hasSlowTransfer() == hasSlowTransfer()
+        ? peer.getIdentity().name().compareTo(nodeName) < 0
+        : peer.hasSlowTransfer();
   }
 
   private boolean isFeedMessageArriving() {
@@ -290,7 +363,10 @@ public final class Uplink {
   private boolean shouldConnect() {
     int earlierPeerCount = 0;
     for (PeerState peer : peers) {
-      boolean earlier = peer.getIdentity().name().compareTo(nodeName) < 0;
+      boolean earlier = precedes(peer);
+      if (!earlier && hasSlowTransfer()) {
+        continue;
+      }
       if (hasUsableUplink(peer) && (earlier || !isConnected())) {
         return false;
       }

@@ -14,8 +14,11 @@ public interface UploadSource {
 
   boolean hasUnsentWrites();
 
-  /** Returns the next block. Call it only directly after {@link #hasUnsentWrites} was true. */
-  Upload buildUpload();
+  /**
+   * Returns the next block, which ends at the first entry past {@code maxRawBytes} at the latest.
+   * Call it only directly after {@link #hasUnsentWrites} was true.
+   */
+  Upload buildUpload(int maxRawBytes);
 
   /** Returns how many writes no block of this link has had. */
   long countUnsentWrites();

@@ -107,7 +107,7 @@ public final class Uploader implements MessageLink.Handler {
       pause(MIN_BLOCK_INTERVAL_MILLIS);
       return;
     }
-    Upload upload = source.buildUpload();
+    Upload upload = source.buildUpload(link.getMessageBytes(Integer.MAX_VALUE));
     Block block = upload.getBlock();
     unsentWriteCount = upload.getUnsentWriteCount();
     sentWriteCount += block.getWriteCount();

@@ -87,6 +87,11 @@ final class ShapedNetwork implements Network {
     }
 
     @Override
+    public boolean isRemote() {
+      return true;
+    }
+
+    @Override
     public int getProtocolVersion() {
       return Objects.requireNonNull(socket).getProtocolVersion();
     }

@@ -93,7 +93,7 @@ final class StandInTail implements UploadSource {
   }
 
   @Override
-  public Upload buildUpload() {
+  public Upload buildUpload(int maxRawBytes) {
     if (unsentBlocks.isEmpty()) {
       closeBlock();
     }

@@ -1,0 +1,107 @@
+package io.oxbow.commit.feed;
+
+import io.oxbow.engine.RecordKey;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.EffectChunks;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Merges several epochs or generations into what amounts to one generation, with only the newest
+ * version of each key. The result depends only on its two CSNs. One thread at a time uses it.
+ *
+ * <p>The chunks of internal partitions stay as they are, since a site follows the whole sequence of
+ * its catalog and its verdicts.
+ */
+final class ChangeMerger {
+  /** Half of a generation's default size, which also bounds a page of a site's change feed. */
+  private static final long MAX_MERGED_BYTES = 4 << 20;
+
+  /** Bounds the CPU time of one merge. */
+  private static final long MAX_DECODED_BYTES = 64 << 20;
+
+  /** A merged frame is published later than its first part would be, so it must save this much. */
+  private static final int MIN_SAVED_PERCENT = 25;
+
+  private final long afterCsn;
+  private final Map<String, Map<RecordKey, Effect>> rowsByPartition = new TreeMap<>();
+  private final List<byte[]> internalChunks = new ArrayList<>();
+  private long inputBytes;
+  private long mergedBytes;
+
+  private ChangeMerger(long afterCsn) {
+    this.afterCsn = afterCsn;
+  }
+
+  /**
+   * Returns the last boundary of {@code range} through which a merge is worthwhile, or {@code
+   * afterCsn} if there is none.
+   */
+  static long findMergeCsn(ChangeRange range, long afterCsn) {
+    ChangeMerger merger = new ChangeMerger(afterCsn);
+    long mergeCsn = afterCsn;
+    int chunkIndex = 0;
+    for (ChangeRange.Boundary boundary : range.getBoundaries()) {
+      for (; chunkIndex < boundary.chunkCount(); chunkIndex++) {
+        merger.addChunk(range.getChunks().get(chunkIndex));
+        if (merger.mergedBytes > MAX_MERGED_BYTES || merger.inputBytes > MAX_DECODED_BYTES) {
+          return mergeCsn;
+        }
+      }
+      if (100 * (merger.inputBytes - merger.mergedBytes) > MIN_SAVED_PERCENT * merger.inputBytes) {
+        mergeCsn = boundary.csn();
+      }
+    }
+    return mergeCsn;
+  }
+
+  /** Returns the changes of {@code range} after {@code afterCsn}, merged. */
+  static ChangeRange mergeChanges(ChangeRange range, long afterCsn) {
+    ChangeMerger merger = new ChangeMerger(afterCsn);
+    range.getChunks().forEach(merger::addChunk);
+    ChangeRange merged = new ChangeRange(afterCsn);
+    merger.internalChunks.forEach(merged::addChunk);
+    merger.rowsByPartition.forEach((partition, rows) -> encodeRows(partition, rows, merged));
+    merged.extendTo(range.getToCsn());
+    return merged;
+  }
+
+  private void addChunk(byte[] chunk) {
+    List<Effect> rows = EffectChunks.decode(chunk);
+    if (rows.isEmpty() || rows.getFirst().key().isInternal()) {
+      internalChunks.add(chunk);
+      inputBytes += chunk.length;
+      mergedBytes += chunk.length;
+      return;
+    }
+    Map<RecordKey, Effect> newest =
+        rowsByPartition.computeIfAbsent(rows.getFirst().key().getPartition(), _ -> new HashMap<>());
+    for (Effect row : rows) {
+      inputBytes += row.getSizeBytes();
+      // A generation may start before afterCsn, and the subscriber has those rows.
+      if (row.version() > afterCsn) {
+        Effect replaced = newest.put(row.key(), row);
+        mergedBytes += row.getSizeBytes() - (replaced == null ? 0 : replaced.getSizeBytes());
+      }
+    }
+  }
+
+  /** As in a generation, the rows are in key order, and each chunk but the last is full. */
+  private static void encodeRows(
+      String partition, Map<RecordKey, Effect> rows, ChangeRange output) {
+    EffectChunks.Builder builder = new EffectChunks.Builder(partition);
+    for (Effect row : rows.values().stream().sorted(Comparator.comparing(Effect::key)).toList()) {
+      builder.add(row);
+      if (builder.getRawBytes() >= EffectChunks.FULL_RAW_BYTES) {
+        output.addChunk(builder.build());
+      }
+    }
+    if (!builder.isEmpty()) {
+      output.addChunk(builder.build());
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package io.oxbow.site.peer;
+
+import io.oxbow.replication.MessageLink;
+import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.Metrics;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a feed or an upload whose messages queue for long to a member that has proved faster. On a
+ * slow uplink none does, so no message in transit is discarded. Owned by the main loop.
+ */
+public final class SlowMemberDetector {
+  /** Each trial that fails multiplies the delay before the next. */
+  private static final long MIN_DELAY_MILLIS = 5000;
+
+  private static final long MAX_DELAY_MILLIS = 320_000;
+  private static final long DELAY_FACTOR = 4;
+
+  /** An upload that has just become slow gets this long to measure its rate. */
+  private static final long MAX_MEASUREMENT_MILLIS = 20_000;
+
+  /** The delay starts anew after this long without a late echo. */
+  private static final long RESET_MILLIS = 120_000;
+
+  private final Environment environment;
+  private final ReconnectingLink connection;
+  private final boolean isUpload;
+  private final EchoTimer echoes = new EchoTimer();
+  private final Metrics.Counter trials;
+  private final Metrics.Counter moves;
+  private @Nullable LinkTrial trial;
+  private @Nullable MessageLink leftLink;
+  private int trialCount;
+  private long delayMillis;
+  private long millisSinceTrial;
+  private long receivedBytes;
+
+  /** Over all links, since one that opens on a busy uplink never sees it idle. */
+  private long minRoundTripMillis = MessageLink.MAX_STEP_MILLIS;
+
+  private long millisSinceLateEcho;
+
+  public SlowMemberDetector(
+      Environment environment, ReconnectingLink connection, boolean isUpload) {
+    this.environment = environment;
+    this.connection = connection;
+    this.isUpload = isUpload;
+    Metrics metrics = environment.getMetrics();
+    trials = metrics.getCounter("site_slow_link_trials", "Members compared with a slow link");
+    moves = SlowLinkDetector.getMoveCounter(metrics);
+  }
+
+  /** Returns whether this detector has closed {@code link}. */
+  public boolean hasLeft(MessageLink link) {
+    return link.equals(leftLink);
+  }
+
+  public void handleTick(long elapsedMillis) {
+    MessageLink link = connection.getOpenLink();
+    millisSinceTrial += elapsedMillis;
+    boolean isLate = link != null && echoes.checkLate(link, elapsedMillis);
+    // A silent link is probably cut, and a trial would only compete with its return.
+    long previousBytes = receivedBytes;
+    receivedBytes = link == null ? 0 : link.getReceivedBytes();
+    boolean hasReceived = receivedBytes > previousBytes;
+    millisSinceLateEcho = isLate ? 0 : millisSinceLateEcho + elapsedMillis;
+    if (millisSinceLateEcho >= RESET_MILLIS) {
+      delayMillis = 0;
+    }
+    if (link != null && link.hasMeasurements()) {
+      minRoundTripMillis = Math.min(minRoundTripMillis, link.getMinRoundTripMillis());
+    }
+    if (trial != null) {
+      continueTrial(trial, link, elapsedMillis);
+    } else if (link != null && isLate && hasReceived && millisSinceTrial >= delayMillis) {
+      startTrial(link);
+    }
+  }
+
+  private void startTrial(MessageLink link) {
+    List<String> others =
+        connection.getCandidateNames().stream()
+            .filter(name -> !name.equals(link.getPeerName()))
+            .toList();
+    // The member's own measurement of a feed waits behind the same messages as the echo.
+    long bytesPerSecond =
+        isUpload ? link.getSaturatedBytesPerSecond() : echoes.getReceivedBytesPerSecond(link);
+    boolean isRateUnknown = bytesPerSecond == Long.MAX_VALUE;
+    if (others.isEmpty() || (isRateUnknown && echoes.getQueuedMillis() < MAX_MEASUREMENT_MILLIS)) {
+      return;
+    }
+    delayMillis = Math.clamp(DELAY_FACTOR * delayMillis, MIN_DELAY_MILLIS, MAX_DELAY_MILLIS);
+    millisSinceTrial = 0;
+    trials.increment();
+    int index = connection.getCandidateNames().indexOf(link.getPeerName()) + trialCount++;
+    trial =
+        new LinkTrial(
+            environment,
+            others.get(Math.floorMod(index, others.size())),
+            minRoundTripMillis,
+            isRateUnknown ? 0 : bytesPerSecond,
+            isUpload);
+  }
+
+  private void continueTrial(LinkTrial current, @Nullable MessageLink link, long elapsedMillis) {
+    if (link == null) {
+      current.close();
+    } else if (current.checkFaster(elapsedMillis)) {
+      leftLink = link;
+      delayMillis = 0;
+      moves.increment();
+      connection.switchTarget(current.getMemberName());
+    }
+    if (current.isEnded()) {
+      trial = null;
+    }
+  }
+}

@@ -20,6 +20,7 @@ public final class SuppliedValues {
 
   /** A record, the interval of its {@link ValueBatch}, and the member that read it. */
   public static final class Entry {
+    private final long branchId;
     private final long fromCsn;
     private final long toCsn;
     private final String supplierName;
@@ -30,6 +31,7 @@ public final class SuppliedValues {
     private volatile @Nullable Effect record;
 
     private Entry(ValueBatch batch, Effect record, String supplierName, boolean isAudited) {
+      branchId = batch.branchId();
       fromCsn = batch.fromCsn();
       toCsn = batch.toCsn();
       this.supplierName = supplierName;
@@ -87,13 +89,14 @@ public final class SuppliedValues {
   }
 
   /**
-   * Removes the record of {@code key}, and returns it if it is the state at {@code appliedCsn}. A
-   * member that lags may not have reached the batch's interval, and one that is ahead of it may
-   * have changed the record since.
+   * Removes the record of {@code key}, and returns it if it is the state at {@code appliedCsn} of
+   * the branch {@code branchId}. A member that lags may not have reached the batch's interval, and
+   * one that is ahead of it may have changed the record since.
    *
    * @param cache in which a lookup has just missed {@code key}
    */
-  public @Nullable Value takeValue(RecordKey key, long appliedCsn, RecordCache cache) {
+  public @Nullable Value takeValue(
+      RecordKey key, long branchId, long appliedCsn, RecordCache cache) {
     Entry entry = entriesByKey.remove(key);
     Effect record = entry == null ? null : entry.record;
     if (entry == null || record == null) {
@@ -101,7 +104,9 @@ public final class SuppliedValues {
     }
     entry.record = null;
     long fromCsn = record.isDeletion() ? entry.fromCsn : Math.min(entry.fromCsn, record.version());
-    return fromCsn <= appliedCsn && cache.holdsAllChangesAfter(entry.toCsn)
+    return entry.branchId == branchId
+            && fromCsn <= appliedCsn
+            && cache.holdsAllChangesAfter(entry.toCsn)
         ? new Value(record, entry.supplierName, entry.isAudited)
         : null;
   }

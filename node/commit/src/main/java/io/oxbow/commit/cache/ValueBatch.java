@@ -13,15 +13,17 @@ import org.jspecify.annotations.Nullable;
  * Records that one member has read from its store for the others. Each had the given state at every
  * CSN from {@code fromCsn} through {@code toCsn}.
  *
+ * @param branchId names the history of those CSNs within the group
  * @param records an absent record is a deletion with version 0
  */
-public record ValueBatch(long fromCsn, long toCsn, List<Effect> records) {
+public record ValueBatch(long branchId, long fromCsn, long toCsn, List<Effect> records) {
   private static final int EXPECTED_RECORD_BYTES = 128;
 
   /** Returns the message for the members of the history {@code historyId}. */
   public byte[] encode(long historyId) {
     ByteWriter output = new ByteWriter(EXPECTED_RECORD_BYTES * (records.size() + 1));
     output.writeLong(historyId);
+    output.writeLong(branchId);
     output.writeVarint(fromCsn);
     output.writeVarint(toCsn);
     for (Effect record : records) {
@@ -47,7 +49,8 @@ public record ValueBatch(long fromCsn, long toCsn, List<Effect> records) {
     if (input.readLong() != historyId) {
       return null;
     }
-    ValueBatch batch = new ValueBatch(input.readVarint(), input.readVarint(), new ArrayList<>());
+    ValueBatch batch =
+        new ValueBatch(input.readLong(), input.readVarint(), input.readVarint(), new ArrayList<>());
     while (input.hasRemaining()) {
       RecordKey key = RecordKey.wrap(input.readBytes());
       long version = input.readVarint() - 1;

@@ -144,6 +144,6 @@ final class ColdKeySearch implements RecordReader {
     records.removeIf(record -> cache.findRecord(record.key()) != null);
     long fromCsn = cache.getEvictedCsn();
     boolean isValid = fromCsn <= start.csn() && state.hasCache(cache);
-    return new ValueBatch(fromCsn, start.csn(), isValid ? records : List.of());
+    return new ValueBatch(start.getBranchId(), fromCsn, start.csn(), isValid ? records : List.of());
   }
 }

@@ -6,20 +6,30 @@ import io.oxbow.runtime.ByteWriter;
 /**
  * The part of the log that a hint's preparer saw.
  *
+ * @param branchId see {@link io.oxbow.commit.state.AppliedState#getBranchId}
  * @param baseCsn each committed value in the hint was current at this CSN or a later one
  * @param lastReadIndex no such value stems from a later log entry
  * @param firstCatalogIndex the hint's catalog was in force after this entry
  * @param lastCatalogIndex and after each entry through this one
  */
 record HintAssumptions(
-    long baseCsn, long lastReadIndex, long firstCatalogIndex, long lastCatalogIndex) {
+    long branchId,
+    long baseCsn,
+    long lastReadIndex,
+    long firstCatalogIndex,
+    long lastCatalogIndex) {
 
   static HintAssumptions readFrom(ByteReader input) {
     return new HintAssumptions(
-        input.readVarint(), input.readVarint(), input.readVarint(), input.readVarint());
+        input.readLong(),
+        input.readVarint(),
+        input.readVarint(),
+        input.readVarint(),
+        input.readVarint());
   }
 
   void writeTo(ByteWriter output) {
+    output.writeLong(branchId);
     output.writeVarint(baseCsn);
     output.writeVarint(lastReadIndex);
     output.writeVarint(firstCatalogIndex);

@@ -78,7 +78,8 @@ final class HintLoader {
     input.expectVersion(HintFormat.VERSION, "hint");
     HintAssumptions assumptions = HintAssumptions.readFrom(input);
     AppliedState applied = state.getApplied();
-    if (!assumptions.precedesEntry(index)
+    if (assumptions.branchId() != applied.getBranchId()
+        || !assumptions.precedesEntry(index)
         || !assumptions.hasCatalogOf(state.getFirstCatalogIndex(applied), applied.index())) {
       return null;
     }

@@ -47,7 +47,7 @@ final class HintProducer {
   void prepareBlock(
       Command.Section block, List<Predecessor> predecessors, Consumer<Preparation> onPublished) {
     // Read before the job takes the cache, which a checkpoint replaces before it publishes its CSN.
-    long baseCsn = state.getApplied().csn();
+    AppliedState base = state.getApplied();
     WriteExecutor executor =
         Objects.requireNonNullElseGet(idleExecutors.poll(), WriteExecutor::createForCommitGroup);
     MemoryBudget budget = new MemoryBudget(MAX_RECORD_BYTES, MAX_RECORD_BYTES);
@@ -58,7 +58,7 @@ final class HintProducer {
         () -> {
           idleExecutors.push(executor);
           ByteString digest = HintFormat.computeDigest(block);
-          ByteWriter body = encodeHint(job, baseCsn, block);
+          ByteWriter body = encodeHint(job, base, block);
           if (body != null && body.getLength() <= HintFormat.MAX_BODY_BYTES) {
             publishHint.accept(HintFormat.compressBody(digest, body));
           }
@@ -70,7 +70,8 @@ final class HintProducer {
   }
 
   /** Returns null for a block that only the ordinary path can run. */
-  private @Nullable ByteWriter encodeHint(CommandJob job, long baseCsn, Command.Section block) {
+  private @Nullable ByteWriter encodeHint(
+      CommandJob job, AppliedState base, Command.Section block) {
     AppliedState applied = state.getApplied();
     if (!(job.getDecodedSection(0) instanceof DecodedSection.Upload upload
         && HintEncoder.canEncode(block, upload, applied.catalog()))) {
@@ -88,6 +89,10 @@ final class HintProducer {
         applied.index() + (encoder.getMaxCommittedVersion() > applied.csn() ? 1 : 0);
     return encoder.buildBody(
         new HintAssumptions(
-            baseCsn, lastReadIndex, state.getFirstCatalogIndex(applied), applied.index()));
+            base.getBranchId(),
+            base.csn(),
+            lastReadIndex,
+            state.getFirstCatalogIndex(applied),
+            applied.index()));
   }
 }

@@ -61,6 +61,13 @@ final class SpeculationQueue {
   private final Queue<QueuedCommand> awaitingWorker = new PriorityBlockingQueue<>(1, LOG_ORDER);
 
   private final Deque<WriteExecutor> idleExecutors = new ArrayDeque<>();
+
+  /**
+   * The unapplied commands that start a history. Later commands wait for them, since a hint or a
+   * supplied value is checked against the applied state's history.
+   */
+  private final Queue<Long> historyStartIndexes = new ArrayDeque<>();
+
   private int startedWeight;
 
   /** The sum of {@link Command#estimateCsnCount} over all commands that were added. */
@@ -127,6 +134,9 @@ final class SpeculationQueue {
     queued.earlierCsnTotal = estimatedCsnTotal;
     estimatedCsnTotal += queued.command.estimateCsnCount();
     for (Command.Section section : queued.command.sections()) {
+      if (section.kind() == Command.Kind.START) {
+        historyStartIndexes.add(queued.index);
+      }
       QueuedCommand previous = lastCommandBySet.put(section.replicaSet(), queued);
       if (previous != null && !previous.equals(queued)) {
         queued.predecessors.add(previous);
@@ -151,6 +161,7 @@ final class SpeculationQueue {
   void removeApplied() {
     QueuedCommand applied = commands.remove();
     startedWeight -= applied.weight;
+    historyStartIndexes.removeIf(index -> index == applied.index);
     if (applied.executor != null) {
       idleExecutors.push(applied.executor);
     }
@@ -166,6 +177,8 @@ final class SpeculationQueue {
   /** The next command in log order starts even at the limit, since all others wait for it. */
   private void startCommands() {
     while (!startable.isEmpty()
+        && (historyStartIndexes.isEmpty()
+            || startable.first().index <= historyStartIndexes.element())
         && (startedWeight < maxStartedWeight
             || startable.first().index == commands.element().index)) {
       QueuedCommand queued = startable.removeFirst();

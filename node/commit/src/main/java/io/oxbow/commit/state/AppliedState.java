@@ -20,4 +20,13 @@ public record AppliedState(
     CacheWindow window,
     long unflushedAddress,
     long endAddress,
-    List<Generation> generations) {}
+    List<Generation> generations) {
+
+  /**
+   * Returns the id of the history that an override of the restart rule has started, or 0. Within
+   * one group, two members' CSNs and log indexes name the same commits only if this id is equal.
+   */
+  public long getBranchId() {
+    return catalog.getRestores().getHistoryId(0);
+  }
+}

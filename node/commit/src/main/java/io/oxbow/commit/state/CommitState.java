@@ -192,8 +192,9 @@ public final class CommitState implements AutoCloseable {
    * @param missed the cache in which a lookup has just missed {@code key}
    */
   public @Nullable Effect takeSuppliedRecord(RecordKey key, RecordCache missed) {
-    long csn = applied.csn();
-    SuppliedValues.Value value = suppliedValues.takeValue(key, csn, missed);
+    AppliedState state = applied;
+    long csn = state.csn();
+    SuppliedValues.Value value = suppliedValues.takeValue(key, state.getBranchId(), csn, missed);
     if (value == null) {
       return null;
     }

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.commit.cache.SuppliedValues;
 import io.oxbow.commit.cache.ValueBatch;
+import io.oxbow.commit.hints.HintStore.HeldHint;
 import io.oxbow.commit.log.Command;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.StartRecord;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.testkit.SimulatedDisk;
@@ -63,6 +65,35 @@ final class SuppliedValuesTest {
     deliverValues(batch);
 
     catchUp();
+  }
+
+  /** The supplier is in the history that the override has lost. */
+  @Test
+  void valuesAndHintsOfLostCommitsAreNotUsedAfterAnOverride() {
+    commitBlock(otherSite.buildReceipts(range(0, 20)));
+    evictCaches();
+    Command.Section block = site.buildReceipts(range(0, 20));
+    ValueBatch batch = findValues(block);
+    supplier
+        .createProducer(hint -> receiver.hints.addHint(new HeldHint(hint, "hq-2", false)))
+        .prepareBlock(block, List.of(), _ -> {});
+    runTasks();
+    deliverValues(batch);
+    TestMember reference = createMember();
+
+    for (TestMember member : List.of(receiver, reference)) {
+      long index = 1;
+      while (index <= log.size()) {
+        member.addEntry(++index, new Command(0, 64 << 20, List.of()));
+      }
+      member.addEntry(++index, Command.createStart(new StartRecord(1, HISTORY_ID, 0, true, true)));
+      member.addEntry(++index, block);
+      runTasks();
+      assertThat(member.state.getApplied().index()).isEqualTo(index);
+    }
+
+    assertThat(receiver.listRecords()).isEqualTo(reference.listRecords());
+    assertThat(receiver.takeCount("commit_invalid_hints")).isOne();
   }
 
   @Test
@@ -141,12 +172,13 @@ final class SuppliedValuesTest {
     range(0, 1_000).forEach(number -> values.addBatch(createBatch(number), "hq-2"));
 
     assertThat(values.getSizeBytes()).isBetween(9_000L, 10_000L);
-    assertThat(values.takeValue(createKey(0), 5, receiver.state.getCache())).isNull();
-    assertThat(values.takeValue(createKey(999), 5, receiver.state.getCache())).isNotNull();
+    assertThat(values.takeValue(createKey(0), 0, 5, receiver.state.getCache())).isNull();
+    assertThat(values.takeValue(createKey(999), 0, 5, receiver.state.getCache())).isNotNull();
   }
 
   private static ValueBatch createBatch(int number) {
     return new ValueBatch(
+        0,
         3,
         5,
         List.of(

@@ -63,12 +63,7 @@ class BulkImportTest {
       Path mistyped = Files.copy(records, files.resolve("input/site-01.jsonl"));
       assertThat(runForError(LOAD, files.resolve("input"), topology)).contains("partition site-01");
       Files.delete(mistyped);
-      Commands.Result refused = Commands.runCommand(LOAD, files.resolve("input"), topology);
-      assertThat(refused.exitCode()).isOne();
-      assertThat(refused.errors().lines().filter(line -> !line.startsWith("Loaded ")))
-          .singleElement()
-          .asString()
-          .startsWith("oxbow: ")
+      assertThat(runForError(LOAD, files.resolve("input"), topology))
           .contains("stock.csv line 1502: ");
       assertThat(backup).doesNotExist();
       Files.writeString(stock, stockRows);

@@ -73,7 +73,8 @@ public final class Commands {
     String errors =
         result
             .errors()
-            .replaceAll("(?m)^(Checked|Committed) [\\d,]+ (lines|of [\\d,]+ rows)\\R", "");
+            .replaceAll("(?m)^(Checked|Committed) [\\d,]+ (lines|of [\\d,]+ rows)\\R", "")
+            .replaceAll("(?m)^Loaded .* s remain\\R", "");
     assertThat(errors).startsWith("oxbow: ").hasLineCount(1);
     return errors;
   }

@@ -6,9 +6,7 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteExecutor;
-import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.WriteRequest;
-import io.oxbow.engine.WriteValidator;
 import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.state.Effect;
@@ -58,7 +56,6 @@ public final class PartitionLoader {
   private final RecordKey partitionPrefix;
   private final long maxBufferBytes;
   private final long expectedBufferBytes;
-  private final WriteValidator validator = new WriteValidator();
   private final WriteExecutor executor = WriteExecutor.createForCommitGroup();
   private final Map<String, byte[]> chunk = new HashMap<>();
   private final Map<RecordKey, Effect> internalEffects = new HashMap<>();
@@ -139,16 +136,9 @@ public final class PartitionLoader {
     WriteRequest request =
         WriteRequest.createCall("load-" + partition, ++chunkCount, "put_records", arguments)
             .withCsns(loader.getCsn(), 0);
-    try {
-      return validator.validate(
-          loader.getCatalog(),
-          request,
-          LoadCatalog.CALLER,
-          Catalog.HEADQUARTERS,
-          System.currentTimeMillis());
-    } catch (WriteRefusedException e) {
-      throw new RejectedException(String.valueOf(e.getMessage()), firstChunkKey, false);
-    }
+    // The executor repeats every check that a node makes before it accepts this call.
+    return Write.create(
+        request, LoadCatalog.CALLER, Catalog.HEADQUARTERS, System.currentTimeMillis());
   }
 
   private Execution executeWrite(Write write) {

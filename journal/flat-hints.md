@@ -41,3 +41,13 @@ The same work took up to a third longer from one run to the next, so the last co
 | --- | --- | --- | --- | --- |
 | Before (14823d9b) | 363 | 1.3 | 5.57 | 5.57 |
 | Arrays, and the executions of shared writes | 318 | 1.0 | 3.79 | 2.94 |
+| Also batched cold reads, by another change, and the sort below | 328 | 1.17 | 2.94 | 3.2 |
+| Also a lookahead that ends | 298 | 0.47 | 2.57 | 2.6 |
+
+The last two rows are scaled by the links, the feed, Raft and the main loop only, and the third has no fetch threads any more.
+
+**A stale key never healed.** The arrays alone hardly saved any decompression. Headquarters changes a site's hot keys twice a second. The home prepared each block on the speculation of the link's previous one, which was always
+still unapplied, so the wrong value went from block to block for the whole storm. A link now gets a second block prepared only while the other links' blocks are fewer than the member applies in 150 ms. With 24 links a member,
+that is seldom, and the home then does not copy the block's changes either.
+
+**The sort** copies its keys into one array first, and the flush reads each entry once, in prefetched batches. Sorting and copying went from 0.84 µs to 0.46 by the profile.

@@ -9,13 +9,13 @@ import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Metrics;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,13 +28,19 @@ import org.jspecify.annotations.Nullable;
  * top of the link's earlier ones, and releases the block once its hint is published. That work has
  * threads of its own and is outside the ordered pipeline, so no live write waits for it.
  *
- * <p>The further ahead a block is prepared, the more of its reads change before its turn. So the
- * link with the fewest unapplied blocks goes first, and their number is bounded. Owned by the main
- * loop.
+ * <p>The further ahead a block is prepared, the more of its reads change before its turn. A stale
+ * key also stays so for as long as each block is prepared on the previous one's speculation. So the
+ * link with the fewest unapplied blocks goes first, and a link gets a second one only if the other
+ * links' do not keep the group busy. Owned by the main loop.
  */
 public final class BlockPreparer {
   /** Beyond this many unapplied blocks, only a link that has none gets a block prepared. */
   private static final int MAX_UNAPPLIED_BLOCK_COUNT = 48;
+
+  /**
+   * The group is kept busy by the blocks that it applies in this time, which exceeds their transit.
+   */
+  private static final double LOOKAHEAD_MILLIS = 150;
 
   /** Every member stores the hints of all five, which are smaller than their blocks' changes. */
   private static final int MEMBERS_PER_HINT_STORE = 5;
@@ -58,7 +64,7 @@ public final class BlockPreparer {
 
   private record WaitingBlock(Command.Section section, boolean isLive, Runnable onPrepared) {}
 
-  /** {@code changes} is null if it did not fit {@link #MAX_RETAINED_BYTES}. */
+  /** {@code changes} is null if no later block may be prepared on this one. */
   private record UnappliedBlock(
       ByteString digest, long deadlineMillis, @Nullable Predecessor changes, long retainedBytes) {}
 
@@ -91,6 +97,12 @@ public final class BlockPreparer {
   private int runningCount;
   private int unappliedCount;
   private long retainedBytes;
+
+  /** The applied blocks, decayed exponentially by {@link #LOOKAHEAD_MILLIS}, and as of when. */
+  private double recentAppliedCount;
+
+  private long recentAppliedMillis;
+
   private long lastProgressMillis;
   private long backlogEndMillis = Long.MIN_VALUE;
   private boolean isStalled;
@@ -177,8 +189,25 @@ public final class BlockPreparer {
       }
     }
 
+    private boolean mayStartPreparation() {
+      return unapplied.isEmpty()
+          || (unapplied.size() <= WorkingSet.MAX_PREDECESSOR_COUNT
+              && unapplied.getLast().changes() != null
+              && needsLookahead());
+    }
+
+    private boolean needsLookahead() {
+      return unappliedCount < MAX_UNAPPLIED_BLOCK_COUNT
+          && retainedBytes < maxLookaheadBytes
+          && unappliedCount + runningCount - unapplied.size() <= 1 + getRecentAppliedCount();
+    }
+
     private void startPreparation() {
       WaitingBlock block = waiting.element();
+      boolean keepsChanges = needsLookahead();
+      if (runningCount++ == 0) {
+        lastProgressMillis = clock.getMonotonicMillis();
+      }
       running = block;
       List<Predecessor> predecessors =
           unapplied.reversed().stream()
@@ -190,18 +219,21 @@ public final class BlockPreparer {
               producer.prepareBlock(
                   block.section(),
                   predecessors,
+                  keepsChanges,
                   preparation -> loop.execute(() -> finishPreparation(this, block, preparation))));
     }
 
     private void releasePreparedBlock(Preparation preparation) {
-      boolean isRetained =
-          retainedBytes + preparation.changes().getSizeBytes() <= MAX_RETAINED_BYTES;
+      PreparedChanges changes = preparation.changes();
+      if (changes != null && retainedBytes + changes.getSizeBytes() > MAX_RETAINED_BYTES) {
+        changes = null;
+      }
       UnappliedBlock block =
           new UnappliedBlock(
               preparation.blockDigest(),
               clock.getMonotonicMillis() + APPLY_TIMEOUT_MILLIS,
-              isRetained ? preparation.changes() : null,
-              isRetained ? preparation.changes().getSizeBytes() : 0);
+              changes,
+              changes == null ? 0 : changes.getSizeBytes());
       unapplied.add(block);
       streamsByDigest.put(block.digest(), this);
       unappliedCount++;
@@ -238,6 +270,8 @@ public final class BlockPreparer {
       if (stream != null) {
         loop.execute(
             () -> {
+              recentAppliedCount = getRecentAppliedCount() + 1;
+              recentAppliedMillis = clock.getMonotonicMillis();
               stream.removeBlocksThrough(digest);
               startPreparations();
             });
@@ -245,21 +279,20 @@ public final class BlockPreparer {
     }
   }
 
+  private double getRecentAppliedCount() {
+    long ageMillis = Math.max(0, clock.getMonotonicMillis() - recentAppliedMillis);
+    return recentAppliedCount * StrictMath.exp(-ageMillis / LOOKAHEAD_MILLIS);
+  }
+
   private void startPreparations() {
-    while (runningCount < maxRunningCount && !startable.isEmpty()) {
-      UploadStream stream = Collections.min(startable, BY_LOOKAHEAD);
-      int maxLookahead =
-          unappliedCount < MAX_UNAPPLIED_BLOCK_COUNT && retainedBytes < maxLookaheadBytes
-              ? WorkingSet.MAX_PREDECESSOR_COUNT
-              : 0;
-      if (stream.unapplied.size() > maxLookahead) {
+    while (runningCount < maxRunningCount) {
+      Optional<UploadStream> next =
+          startable.stream().filter(UploadStream::mayStartPreparation).min(BY_LOOKAHEAD);
+      if (next.isEmpty()) {
         return;
       }
-      startable.remove(stream);
-      if (runningCount++ == 0) {
-        lastProgressMillis = clock.getMonotonicMillis();
-      }
-      stream.startPreparation();
+      startable.remove(next.get());
+      next.get().startPreparation();
     }
   }
 

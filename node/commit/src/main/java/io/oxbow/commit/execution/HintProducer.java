@@ -21,7 +21,7 @@ final class HintProducer {
   private static final long MAX_RECORD_BYTES = 16 << 20;
 
   /** A block's identity, and what later blocks of its link build on. */
-  record Preparation(ByteString blockDigest, PreparedChanges changes) {}
+  record Preparation(ByteString blockDigest, @Nullable PreparedChanges changes) {}
 
   private final CommitState state;
   private final StoreFetcher fetcher;
@@ -43,9 +43,14 @@ final class HintProducer {
   /**
    * Runs {@code block} on the applied state and on {@code predecessors}, newest first. It blocks on
    * the disk, and {@code onPublished} may run on another thread.
+   *
+   * @param keepsChanges whether a later block may be prepared on this one
    */
   void prepareBlock(
-      Command.Section block, List<Predecessor> predecessors, Consumer<Preparation> onPublished) {
+      Command.Section block,
+      List<Predecessor> predecessors,
+      boolean keepsChanges,
+      Consumer<Preparation> onPublished) {
     // Read before the job takes the cache, which a checkpoint replaces before it publishes its CSN.
     AppliedState base = state.getApplied();
     WriteExecutor executor =
@@ -65,7 +70,9 @@ final class HintProducer {
           metrics.executions().add(job.getRunner().getExecutionCount());
           metrics.storeReads().add(job.getRecords().getStoreReadCount());
           onPublished.accept(
-              new Preparation(digest, new PreparedChanges(job.getRecords(), block.replicaSet())));
+              new Preparation(
+                  digest,
+                  keepsChanges ? new PreparedChanges(job.getRecords(), block.replicaSet()) : null));
         });
   }
 

@@ -78,6 +78,20 @@ final class BlockPreparerTest {
   }
 
   @Test
+  void aLinkGetsNoLookaheadWhileOtherLinksKeepTheGroupBusy() {
+    for (int count = 0; count < 4; count++) {
+      addBlock(preparer.openStream("a"), createLargePayload());
+    }
+    range(0, 4).forEach(_ -> addBlock(stream, createLargePayload()));
+    simulation.runFor(1_000);
+    assertThat(releasedNumbers).containsExactlyInAnyOrder(0, 1, 2, 3, 4);
+
+    preparer.reportApplied(digests.subList(0, 5));
+    simulation.runFor(1_000);
+    assertThat(releasedNumbers).hasSize(8);
+  }
+
+  @Test
   void linksWhoseBlocksAreNotOrderedDoNotStarveAnother() {
     for (int count = 0; count < 10; count++) {
       UploadStream other = preparer.openStream("b");

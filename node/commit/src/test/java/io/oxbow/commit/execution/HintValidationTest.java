@@ -424,6 +424,7 @@ final class HintValidationTest {
         .prepareBlock(
             block,
             List.copyOf(preparedChanges),
+            /* keepsChanges= */ true,
             result -> preparedChanges.addFirst(result.changes()));
     runTasks();
     return hints.getFirst();

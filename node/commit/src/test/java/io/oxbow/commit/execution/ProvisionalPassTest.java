@@ -90,7 +90,7 @@ final class ProvisionalPassTest {
   private void deliverHint(Command.Section block) {
     reference
         .createProducer(hint -> member.hints.addHint(new HeldHint(hint, "hq-1", false)))
-        .prepareBlock(block, List.of(), _ -> {});
+        .prepareBlock(block, List.of(), /* keepsChanges= */ false, _ -> {});
     runTasks();
   }
 

@@ -79,7 +79,10 @@ final class WorkerHandOffTest {
         List<Predecessor> earlier = predecessors.get(index).stream().limit(3).toList();
         CompletableFuture<HintProducer.Preparation> preparation = new CompletableFuture<>();
         threads
-            .newThread(() -> producer.prepareBlock(block, earlier, preparation::complete))
+            .newThread(
+                () ->
+                    producer.prepareBlock(
+                        block, earlier, /* keepsChanges= */ true, preparation::complete))
             .start();
         blocks.add(block);
         preparations.add(preparation);

@@ -51,3 +51,14 @@ still unapplied, so the wrong value went from block to block for the whole storm
 that is seldom, and the home then does not copy the block's changes either.
 
 **The sort** copies its keys into one array first, and the flush reads each entry once, in prefetched batches. Sorting and copying went from 0.84 µs to 0.46 by the profile.
+
+## The home executed cold writes twice
+
+The home found a block's cold keys by running it with every cache miss taken as absent. A move of a cold pallet thus ran once into its rejection, message included, and again after the batched read: 28 executions for 20 writes.
+
+| Option | Decision |
+| --- | --- |
+| Abort an execution at its first miss | Not built. It still binds the arguments twice, and a new id, which is a fifth of the misses, would then run twice too |
+| **Build the keys of a procedure's leading reads from the arguments** | Chosen. `Footprint` already followed such keys for writes. One batch reads them and the sessions before the first pass. It costs 0.4 µs a write at the home, and overlaps the cache's memory misses too |
+
+Executions per 1,000 writes at each member fell from 298 to 227, and the preparers' time from 3.34 µs a write to 2.16, or 2.7 when scaled as above. Every block without a hint takes the same path, live ones included.

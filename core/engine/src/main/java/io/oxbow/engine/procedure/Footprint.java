@@ -1,5 +1,6 @@
 package io.oxbow.engine.procedure;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -8,8 +9,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a program can write in any state. The analysis follows variables and string concatenation,
- * and gives up on anything else. Immutable.
+ * What a program can write in any state, and what it reads first. The analysis follows variables
+ * and string concatenation, and gives up on anything else. Immutable.
  */
 public final class Footprint {
   /** No key is longer. Without a limit, a program that doubles a string would exhaust the heap. */
@@ -41,11 +42,12 @@ public final class Footprint {
     }
   }
 
-  /** The operands of a {@code put} or a {@code delete}. */
+  /** The operands of a {@code put}, a {@code delete} or a {@code read}. */
   public record Target(Text partition, Text key) {}
 
   private final Map<Long, Text> textsBySlot = new HashMap<>();
   private final Set<Target> targets = new LinkedHashSet<>();
+  private final List<KeyTemplate> leadingReads = new ArrayList<>();
 
   /** {@code body} has been linked. The compiler assigns each variable in one statement. */
   Footprint(ParameterList parameters, @Nullable Object body) {
@@ -57,10 +59,27 @@ public final class Footprint {
       }
     }
     visitBlock(body);
+    for (Object element : body instanceof List<?> statements ? statements : List.of()) {
+      List<?> statement = (List<?>) element;
+      if (!"set".equals(statement.getFirst()) && !"observe".equals(statement.getFirst())) {
+        break;
+      }
+      if (statement.get(2) instanceof List<?> call && "read".equals(call.getFirst())) {
+        Target target = new Target(evaluateText(call.get(1)), evaluateText(call.get(2)));
+        if (target.partition().isExact() && target.key().isExact()) {
+          leadingReads.add(new KeyTemplate(target));
+        }
+      }
+    }
   }
 
   public Iterable<Target> getTargets() {
     return targets;
+  }
+
+  /** Returns the reads before the first branch whose keys follow from the arguments alone. */
+  public List<KeyTemplate> getLeadingReads() {
+    return leadingReads;
   }
 
   private void visitBlock(@Nullable Object block) {

@@ -5,6 +5,7 @@ import io.oxbow.commit.log.Command;
 import io.oxbow.commit.log.CommandFeature;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.engine.ArgumentKeys;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Write;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,7 +102,6 @@ final class CommandJob {
         hintedSections[index] = hintedUploads.getLast();
       }
     }
-    sessions.loadCachedRecords();
   }
 
   private static int estimateExecutedWrites(Command command, Set<Integer> hintedSectionIndexes) {
@@ -124,12 +125,32 @@ final class CommandJob {
 
   /** Runs the command against a recent state. {@code onSpeculated} may run on another thread. */
   void speculate(StoreFetcher fetcher, Runnable onSpeculated) {
+    records.requestBases(predictReadSlots());
+    records.loadAssumedSlots(fetcher, _ -> runSpeculativePasses(fetcher, onSpeculated));
+  }
+
+  /** A write that runs before its record has been fetched must run again. */
+  private List<Slot> predictReadSlots() {
+    Catalog catalog = state.getApplied().catalog();
+    List<Slot> slots = new ArrayList<>(sessions.listSlots());
+    Consumer<RecordKey> addSlot = key -> slots.add(records.getSlot(key));
+    for (DecodedSection section : decodedSections) {
+      if (section != null) {
+        for (List<PendingWrite> writes : CommandLogger.listWriteGroups(section)) {
+          writes.forEach(pending -> ArgumentKeys.predictReads(catalog, pending.write, addSlot));
+        }
+      }
+    }
+    return slots;
+  }
+
+  private void runSpeculativePasses(StoreFetcher fetcher, Runnable onSpeculated) {
     runSpeculativePass();
     records.loadAssumedSlots(
         fetcher,
         isPassUseful -> {
           if (isPassUseful && ++speculativePassCount < MAX_SPECULATIVE_PASSES) {
-            speculate(fetcher, onSpeculated);
+            runSpeculativePasses(fetcher, onSpeculated);
           } else {
             records.prepareCommit();
             speculativeExecutionCount = runner.getExecutionCount();

@@ -57,10 +57,9 @@ final class CommandSessions {
     return session;
   }
 
-  /** Loads the records of the sessions so far together, so that their memory misses overlap. */
-  void loadCachedRecords() {
-    records.loadCachedBases(
-        sessions.values().stream().map(session -> session.slot).toArray(Slot[]::new));
+  /** Returns the slots of the sessions so far. */
+  List<Slot> listSlots() {
+    return sessions.values().stream().map(session -> session.slot).toList();
   }
 
   SessionRecord getRecord(SessionProgress session) {

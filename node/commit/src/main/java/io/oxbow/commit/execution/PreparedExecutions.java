@@ -90,11 +90,11 @@ final class PreparedExecutions {
   }
 
   private void supplyBases() {
-    records.loadCachedBases(slots);
+    records.prefetchBases(Arrays.asList(slots));
     for (int index = 0; index < slots.length; index++) {
       if (baseVersions[index] != UNKNOWN_VERSION) {
-        records.supplyUncachedBase(
-            slots[index], baseVersions[index], baseValues[index], hint.baseCsn());
+        slots[index].hintedBase =
+            new Slot.HintedBase(baseVersions[index], baseValues[index], hint.baseCsn());
       }
     }
   }

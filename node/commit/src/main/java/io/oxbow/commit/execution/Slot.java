@@ -17,6 +17,12 @@ final class Slot {
     STORE
   }
 
+  /**
+   * A record that another member found committed at {@code currentCsn} or later, but before this
+   * command. Without a value, its version is 0.
+   */
+  record HintedBase(long version, byte @Nullable [] value, long currentCsn) {}
+
   static final int NOT_IN_HINT = -1;
 
   final RecordKey key;
@@ -28,6 +34,9 @@ final class Slot {
 
   /** The cache entry that {@code baseValue} was copied from. */
   long baseAddress;
+
+  /** What replaces a read of the store. */
+  @Nullable HintedBase hintedBase;
 
   /** Whether a rule of the order, such as that of sessions, has accessed the key. */
   boolean isRuleKey;

@@ -208,27 +208,23 @@ final class WorkingSet implements Predecessor {
     return read(slot);
   }
 
-  /**
-   * Loads those bases of {@code batch} that need no read of the store, overlapping the memory
-   * misses.
-   */
-  void loadCachedBases(Slot[] batch) {
-    cache.prefetchChains(listLocalityHashes(Arrays.asList(batch)), 0);
-    for (Slot slot : batch) {
-      if (slot.source == Source.UNREAD) {
-        var _ = loadCachedBase(slot);
-      }
-    }
+  /** Overlaps the memory misses of later look-ups of {@code batch} in the cache. */
+  void prefetchBases(List<Slot> batch) {
+    cache.prefetchChains(listLocalityHashes(batch), 0);
   }
 
   /**
-   * Follows {@link #loadCachedBases}, and replaces a read of the store. Another member found {@code
-   * value} committed at {@code currentCsn} or later, but before this command. If this member has
-   * not reached that state yet, {@link #endSpeculation} finds the change.
+   * Loads the bases of {@code batch} before the first pass, within half of the budget. Those that
+   * need the store are left to {@link #loadAssumedSlots}.
    */
-  void supplyUncachedBase(Slot slot, long version, byte @Nullable [] value, long currentCsn) {
-    if (slot.source == Source.UNREAD && cache.holdsAllChangesAfter(currentCsn)) {
-      setStoredBase(slot, value == null ? null : new Effect(slot.key, version, value));
+  void requestBases(List<Slot> batch) {
+    prefetchBases(batch);
+    long remainingBytes = budget.getRemainingBytes() / 2;
+    for (Slot slot : batch) {
+      if (slot.source == Source.UNREAD && remainingBytes > 0) {
+        loadBase(slot, /* mayAssumeAbsent= */ true);
+        remainingBytes -= MemoryBudget.getAccessBytes(slot.baseValue);
+      }
     }
   }
 
@@ -434,7 +430,7 @@ final class WorkingSet implements Predecessor {
   }
 
   private void loadBase(Slot slot, boolean mayAssumeAbsent) {
-    if (loadCachedBase(slot) || loadSuppliedBase(slot)) {
+    if (loadCachedBase(slot) || loadHintedBase(slot) || loadSuppliedBase(slot)) {
       return;
     }
     if (mayAssumeAbsent) {
@@ -445,6 +441,21 @@ final class WorkingSet implements Predecessor {
     setStoredBase(slot, state.<@Nullable Effect>useStore(store -> store.get(slot.key)));
     storeReadCount += slot.baseValue == null ? 0 : 1;
     defersStoreReads |= speculating && ++missCount >= MAX_SINGLE_MISS_COUNT;
+  }
+
+  /**
+   * Returns false unless a hint has the record of {@code slot}, a cache miss. If this member has
+   * not reached the state in which it was read, {@link #endSpeculation} finds the change.
+   */
+  private boolean loadHintedBase(Slot slot) {
+    Slot.HintedBase hinted = slot.hintedBase;
+    if (hinted == null || !cache.holdsAllChangesAfter(hinted.currentCsn())) {
+      return false;
+    }
+    slot.source = Source.STORE;
+    slot.baseVersion = hinted.version();
+    slot.baseValue = hinted.value();
+    return true;
   }
 
   /** Returns false unless another member has read the key of {@code slot}, a cache miss. */

@@ -150,7 +150,9 @@ final class BlockPreparerTest {
     assertThat(releasedNumbers).containsExactly(0, 1);
     assertThat(hints).isEmpty();
 
-    diskReads.forEach(Runnable::run);
+    while (!diskReads.isEmpty()) {
+      diskReads.removeFirst().run();
+    }
     simulation.runFor(100);
     addBlock(stream, createLargePayload());
     simulation.runFor(100);

@@ -51,6 +51,15 @@ final class HintValidationTest {
   }
 
   @Test
+  void aWriteWhoseArgumentsNameItsColdRecordRunsOnce() {
+    applyBlock(site.buildReceipts(range(0, 50)));
+    evictCaches();
+
+    assertThat(applyBlock(site.buildReceipts(range(0, 50)))).isEqualTo(50);
+    assertThat(receiver.takeCount("commit_store_reads")).isGreaterThanOrEqualTo(50);
+  }
+
+  @Test
   void onlyWritesWhoseReadsChangedRunAgain() {
     Command.Section block = site.buildReceipts(range(0, 100).map(number -> number % 50));
     deliverHint(prepareBlock(block), false);

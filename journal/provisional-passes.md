@@ -86,3 +86,9 @@ No item is large enough to restore the old rate.
 - **A second loop for installing.** It would split the executor's time about 55 to 45, but add a hop for every object, and make the final pass read commands that are not in the cache yet.
 - **Not waiting for the slowest member.** It gains only where machines differ, and leaves that member minutes behind.
 - **Hints for live blocks on small records.** They would save about half a core on each member, but put the preparation and a message on the path of every live verdict.
+
+## One check in place of thirteen
+
+`CommandPass` had thirteen calls of `requireFinalPass()`, one for each rule that a provisional pass cannot validate, and a forgotten one would have made members diverge. The list is now inverted. `ProvisionalPass.isConfirmable` accepts
+only a pass that gave each declared write its first verdict under one catalog. Every other record needs `DecisionRecorder.requestFinalVerdicts`, which gives a speculative pass null and ends its provisional state.
+The one explicit call that remains is for a block whose predecessor is not visible yet, which speculation runs although a final pass might skip it. A batch with a refusal now takes a final pass too.

@@ -118,7 +118,7 @@ final class CommandJob {
 
   /** Makes the speculation a {@link ProvisionalPass} that follows {@code csn}. */
   void expectStartCsn(long csn) {
-    if (findAudit().isEmpty()) {
+    if (ProvisionalPass.supportsCommand(command) && findAudit().isEmpty()) {
       expectedStartCsn = OptionalLong.of(csn);
     }
   }
@@ -170,10 +170,9 @@ final class CommandJob {
           createPass(/* hasVerdicts= */ expectedStartCsn.isPresent(), applied.catalog(), startCsn);
     } while (!tryRunPass(pass));
     long chargedBytes = remainingBytes - records.getBudget().getRemainingBytes();
-    provisional =
-        pass.getRecorder().hasVerdicts()
-            ? new ProvisionalPass(pass, applied.catalog(), startCsn, chargedBytes)
-            : null;
+    ProvisionalPass candidate =
+        new ProvisionalPass(pass, applied.catalog(), startCsn, chargedBytes);
+    provisional = candidate.isConfirmable(command) ? candidate : null;
   }
 
   /** Returns false if {@code pass} relied on a part of a hint that proved wrong. */

@@ -8,7 +8,6 @@ import io.oxbow.commit.execution.DecodedSection.Source;
 import io.oxbow.commit.execution.DecodedSection.StampedWrites;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.VersionVector;
@@ -32,9 +31,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One sequential run of a command: the rules of the commit order. A speculative pass only discovers
- * keys and executions for later passes; the final pass also writes the verdicts, as does a {@link
- * ProvisionalPass} until it meets something that only the final pass can decide.
+ * One sequential run of a command: the rules of the commit order. A speculative pass runs on a
+ * state that may be outdated, to discover keys and executions for later passes. {@link
+ * ProvisionalPass} alone decides whether its verdicts can stand, so the rules here need not.
  */
 final class CommandPass {
   private static final Logger LOG = LoggerFactory.getLogger(CommandPass.class);
@@ -89,6 +88,14 @@ final class CommandPass {
     return csn;
   }
 
+  /**
+   * Returns whether every section has completed, and {@code writeCount} writes got their verdicts.
+   */
+  boolean hasDecidedAll(long writeCount) {
+    return verdictCount == writeCount
+        && sectionResults.stream().allMatch(result -> result.status() == Status.COMPLETED);
+  }
+
   /** Returns the next CSN, for effects that are no write's execution. */
   long takeCsn() {
     return ++csn;
@@ -113,9 +120,9 @@ final class CommandPass {
     return csn >= maxCsn || records.getBudget().isExhausted() || steps.isExhausted(replicaSet);
   }
 
-  /** Returns null unless this pass records verdicts. */
+  /** Returns null unless this is a final pass. */
   @Nullable GapWriter createGapWriter() {
-    VerdictWriter verdicts = recorder.getVerdicts();
+    VerdictWriter verdicts = recorder.requestFinalVerdicts();
     return verdicts == null ? null : new GapWriter(records, verdicts);
   }
 
@@ -129,18 +136,14 @@ final class CommandPass {
         sectionResults,
         directResults,
         decodedSections,
-        Objects.requireNonNull(recorder.getVerdicts()).getDerivableRuns());
+        Objects.requireNonNull(recorder.requestFinalVerdicts()).getDerivableRuns());
   }
 
   void run(List<DecodedSection> sections) {
     decodedSections = sections;
     records.startPass();
     for (DecodedSection section : sections) {
-      if (!(section instanceof DecodedSection.Upload
-          || section instanceof HintedUpload
-          || section instanceof DecodedSection.Direct)) {
-        recorder.requireFinalPass();
-      }
+
       sectionResults.add(
           switch (section) {
             case DecodedSection.Upload upload ->
@@ -180,20 +183,13 @@ final class CommandPass {
             }
           });
     }
-    if (records.getBudget().isExhausted()) {
-      recorder.requireFinalPass();
-    }
     recorder.finishSessions();
-    if (records.getTable().hasRuleKeyInExecution()) {
-      recorder.requireFinalPass();
-    }
   }
 
   private SectionResult measureSection(Source source, Supplier<Status> section) {
     long startSteps = steps.getExcessSteps(source.replicaSet());
     Status status = section.get();
     if (status == Status.INTERRUPTED && records.isSpeculating()) {
-      recorder.requireFinalPass();
       records.markInterrupted(source.replicaSet());
     }
     return new SectionResult(status, steps.getExcessSteps(source.replicaSet()) - startSteps);
@@ -212,7 +208,7 @@ final class CommandPass {
         return Status.SKIPPED;
       }
       // A speculative pass may run before the command that holds the predecessor is applied.
-      recorder.requireFinalPass();
+      recorder.endProvisionalVerdicts();
       if (records.followsInterruption(source.replicaSet())) {
         // The final pass will skip the block, and later commands would wait for its speculation.
         return Status.INTERRUPTED;
@@ -235,14 +231,12 @@ final class CommandPass {
           committed.computeIfAbsent(entry.originId(), origin -> readTimestamp(source, origin));
       if (entry.timestamp() <= timestamp) {
 
-        recorder.requireFinalPass();
         continue;
       }
       SiteRecord foreignSite = entry.findForeignSite(source, recorder.getCatalog());
       if (foreignSite != null) {
         // A rejection would use up the ids of writes that their own replica set has yet to upload.
         status = Status.SKIPPED;
-        recorder.requireFinalPass();
         logMalformed(
             new DecodedSection.Malformed(
                 source, "it holds an entry of site " + foreignSite.name()));
@@ -290,7 +284,7 @@ final class CommandPass {
     if (sessions.getCommandVersion() < 3 && csn < maxCsn) {
       return;
     }
-    VerdictWriter writer = records.isSpeculating() ? null : recorder.getVerdicts();
+    VerdictWriter writer = recorder.requestFinalVerdicts();
     for (int index = 0; writer != null && startCsn + index < csn; index++) {
       // A duplicate's mark names no verdict, and is never read.
       writer.markFirstCopy(source, entry.writes().get(index).write, startCsn + index + 1);
@@ -306,8 +300,7 @@ final class CommandPass {
     }
     csn++;
     duplicateCount++;
-    recorder.requireFinalPass();
-    VerdictWriter writer = recorder.getVerdicts();
+    VerdictWriter writer = recorder.requestFinalVerdicts();
     if (writer != null) {
       writer.addDuplicate(recorder.getCatalog(), source, pending, record, csn);
     }
@@ -356,11 +349,13 @@ final class CommandPass {
         return gap;
       }
       verdict = executeWrite(source, pending, record, null);
-    } else if (records.isSpeculating()) {
-      recorder.requireFinalPass();
     } else {
+      VerdictWriter writer = recorder.requestFinalVerdicts();
+      if (writer == null) {
+        return null;
+      }
       duplicateCount++;
-      verdict = Objects.requireNonNull(recorder.getVerdicts()).findFirstVerdict(pending, record);
+      verdict = writer.findFirstVerdict(pending, record);
       if (verdict == null) {
         return Refusal.createVerdictExpired(pending.sequence);
       }
@@ -388,7 +383,6 @@ final class CommandPass {
   /** A write with an open sequence may have been listed as lost, with its former verdict. */
   private @Nullable Verdict executeLateWrite(
       Source source, PendingWrite pending, SessionRecord record, @Nullable Execution rejection) {
-    recorder.requireFinalPass();
     GapWriter gaps = createGapWriter();
     List<GapWriter.LostWrite> listings =
         gaps == null ? List.of() : gaps.findLostWrites(pending, record);
@@ -411,25 +405,23 @@ final class CommandPass {
   }
 
   private @Nullable Verdict decideWrite(
-      Source source, PendingWrite pending, SessionRecord record, @Nullable Execution rejection) {
+      Source source,
+      PendingWrite pending,
+      SessionRecord record,
+      @Nullable Execution givenRejection) {
     var _ = takeVerdictCsn();
     if (pending.formatVersion == 1 && !pending.isRecovered) {
       // The rule under which release 0.1.0 logged its commands.
-      recorder.requireFinalPass();
       record.rejectThrough(pending.sequence - 1);
     }
-    Execution ruling = rejection != null ? rejection : sessions.checkDependencies(pending);
-    if (ruling == null) {
-      Execution execution = runner.run(pending, recorder.getCatalog(), source.replicaSet(), csn);
+    Execution rejection =
+        givenRejection != null ? givenRejection : sessions.checkDependencies(pending);
+    if (rejection == null) {
+      var _ = runner.run(pending, recorder.getCatalog(), source.replicaSet(), csn);
 
       steps.chargeWrite(source.replicaSet(), pending.excessSteps);
-      if (execution.getOutcome() == Outcome.DEFERRED || pending.hasRangeRead) {
-        recorder.requireFinalPass();
-      }
     }
-    Verdict verdict = recorder.recordWrite(source, pending, record, ruling, csn);
-    recorder.noteDecision(source, pending, csn, /* isExecuted= */ ruling == null);
-    return verdict;
+    return recorder.recordWrite(source, pending, record, rejection, csn);
   }
 
   private void logMalformed(DecodedSection.Malformed malformed) {

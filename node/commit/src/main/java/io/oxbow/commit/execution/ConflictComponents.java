@@ -3,7 +3,6 @@ package io.oxbow.commit.execution;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteFeature;
 import java.util.ArrayList;
@@ -129,9 +128,8 @@ final class ConflictComponents {
     Execution execution = runner.findCurrentExecution(pending);
     return execution != null
         && catalog.equals(pending.catalog)
-        && !pending.hasRangeRead
+        && pending.hasRepeatableExecution()
         && pending.excessSteps == 0
-        && execution.getOutcome() != Outcome.DEFERRED
         && execution.getCauses().isEmpty()
         && !pending.changesCatalog;
   }

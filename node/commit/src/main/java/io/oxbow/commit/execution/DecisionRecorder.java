@@ -6,6 +6,7 @@ import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionCause;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
+import io.oxbow.engine.WriteFeature;
 import io.oxbow.replication.Verdict;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,7 +63,12 @@ final class DecisionRecorder {
     this.catalog = catalog;
   }
 
-  @Nullable VerdictWriter getVerdicts() {
+  /**
+   * Returns the writer for anything but a write's first verdict. Such records depend on state that
+   * nothing validates, so a speculative pass gets null, and is then no longer provisional.
+   */
+  @Nullable VerdictWriter requestFinalVerdicts() {
+    endProvisionalVerdicts();
     return verdicts;
   }
 
@@ -127,7 +133,7 @@ final class DecisionRecorder {
   }
 
   /** Makes a provisional pass continue as a merely speculative one. */
-  void requireFinalPass() {
+  void endProvisionalVerdicts() {
     if (records.isSpeculating()) {
       verdicts = null;
     }
@@ -158,17 +164,6 @@ final class DecisionRecorder {
     }
   }
 
-  /** Keeps what {@link #rewriteSession} needs, if the pass is provisional. */
-  void noteDecision(Source source, PendingWrite write, long csn, boolean isExecuted) {
-    if (isProvisional()) {
-      DecidedWrite decided = new DecidedWrite(source, write, csn, isExecuted);
-      write.session.decisions.add(decided);
-      if (isExecuted) {
-        executedWrites.add(decided);
-      }
-    }
-  }
-
   /** Records {@code rejection}, or without one the write's execution, in its session. */
   @Nullable Verdict recordWrite(
       Source source,
@@ -176,6 +171,9 @@ final class DecisionRecorder {
       SessionRecord record,
       @Nullable Execution rejection,
       long csn) {
+    if (isProvisional()) {
+      noteDecision(new DecidedWrite(source, pending, csn, /* isExecuted= */ rejection == null));
+    }
     boolean isLate =
         pending.sequence
             <= (pending.wasListedAsLost
@@ -208,12 +206,23 @@ final class DecisionRecorder {
     return verdict;
   }
 
+  /** Keeps what {@link #rewriteSession} needs, or ends the provisional verdicts. */
+  private void noteDecision(DecidedWrite decided) {
+    PendingWrite pending = decided.write();
+    if (!WriteFeature.OPEN_SEQUENCES.isEnabledIn(pending.formatVersion)
+        || (decided.isExecuted() && !pending.hasRepeatableExecution())) {
+      endProvisionalVerdicts();
+      return;
+    }
+    pending.session.decisions.add(decided);
+    if (decided.isExecuted()) {
+      executedWrites.add(decided);
+    }
+  }
+
   private void updateCatalog(PendingWrite pending, Execution execution, long csn) {
     Catalog previousCatalog = catalog;
     catalog = catalog.withEffects(execution, csn);
     pending.changesCatalog = !catalog.equals(previousCatalog);
-    if (pending.changesCatalog) {
-      requireFinalPass();
-    }
   }
 }

@@ -134,7 +134,7 @@ record LegacyRecovery(
     WorkingSet records = pass.getRecords();
     CommandSessions sessions = pass.getSessions();
     DecisionRecorder recorder = pass.getRecorder();
-    VerdictWriter finalVerdicts = recorder.getVerdicts();
+    VerdictWriter finalVerdicts = recorder.requestFinalVerdicts();
     RecoveryWriter writer =
         finalVerdicts == null ? null : new RecoveryWriter(records, finalVerdicts, step);
     StalledWrites stalled = new StalledWrites(step.getRules());

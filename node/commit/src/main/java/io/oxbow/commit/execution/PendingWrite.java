@@ -122,6 +122,11 @@ final class PendingWrite {
         && Arrays.equals(detail, predictedResult);
   }
 
+  /** Returns whether {@code execution} is a decision that follows from its recorded reads alone. */
+  boolean hasRepeatableExecution() {
+    return execution != null && execution.getOutcome() != Outcome.DEFERRED && !hasRangeRead;
+  }
+
   /** Makes the write run as one whose commit a gap has lost. */
   void markCommitted() {
     List<String> usedPartitions = previousVerdict == null ? null : previousVerdict.partitions();

@@ -1,10 +1,10 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.DecisionRecorder.DecidedWrite;
+import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +23,27 @@ import java.util.Set;
  * @param chargedBytes what the pass took from its {@link MemoryBudget}
  */
 record ProvisionalPass(CommandPass pass, Catalog catalog, long startCsn, long chargedBytes) {
+  /** Returns whether a speculative pass over {@code command} should write verdicts. */
+  static boolean supportsCommand(Command command) {
+    return command.sections().stream()
+        .allMatch(
+            section ->
+                section.kind() == Command.Kind.UPLOAD || section.kind() == Command.Kind.DIRECT);
+  }
+
+  /**
+   * Returns whether the pass did nothing but give each write of {@code command} its first verdict,
+   * under one catalog. Only that can be confirmed, so any other rule of the order needs no check of
+   * its own.
+   */
+  boolean isConfirmable(Command command) {
+    DecisionRecorder recorder = pass.getRecorder();
+    return recorder.isProvisional()
+        && pass.hasDecidedAll(command.estimateCsnCount())
+        && recorder.getCatalog().equals(catalog)
+        && !pass.getRecords().getBudget().isExhausted()
+        && !pass.getRecords().getTable().hasRuleKeyInExecution();
+  }
 
   /**
    * Brings the pass's effects up to date, or returns false if the command needs a final pass. It
@@ -63,8 +84,7 @@ record ProvisionalPass(CommandPass pass, Catalog catalog, long startCsn, long ch
       if (execution.equals(previous)) {
         continue;
       }
-      if (execution.getOutcome() == Outcome.DEFERRED
-          || pending.hasRangeRead
+      if (!pending.hasRepeatableExecution()
           || pending.excessSteps != excessSteps
           || records.getTable().hasRuleKeyInExecution()
           || !catalog.withEffects(execution, decided.csn()).equals(catalog)) {

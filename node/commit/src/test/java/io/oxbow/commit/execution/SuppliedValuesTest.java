@@ -76,7 +76,7 @@ final class SuppliedValuesTest {
     ValueBatch batch = findValues(block);
     supplier
         .createProducer(hint -> receiver.hints.addHint(new HeldHint(hint, "hq-2", false)))
-        .prepareBlock(block, List.of(), _ -> {});
+        .prepareBlock(block, List.of(), /* keepsChanges= */ false, _ -> {});
     runTasks();
     deliverValues(batch);
     TestMember reference = createMember();

@@ -3,11 +3,13 @@ package io.oxbow.storage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One index block of a table file: for each block that it lists, an upper bound of its keys and its
- * position. The bounds' common prefix is kept once, so an entry takes about 20 bytes. Immutable.
+ * position. The bounds' common prefix is kept once, so an entry takes about 30 bytes. Any thread
+ * may use it.
  */
 final class BlockIndex {
   private static final int OVERHEAD_BYTES = 128;
@@ -21,6 +23,8 @@ final class BlockIndex {
   private final long[] positions;
   private final int[] lengths;
 
+  private final AtomicLongArray cacheAddresses;
+
   private record Entry(byte[] bound, long position, int length) {}
 
   private BlockIndex(List<Entry> entries) {
@@ -30,6 +34,7 @@ final class BlockIndex {
     boundEnds = new int[entries.size() + 1];
     positions = new long[entries.size()];
     lengths = new int[entries.size()];
+    cacheAddresses = new AtomicLongArray(entries.size());
     boundEnds[0] = prefixLength;
     for (int index = 0; index < entries.size(); index++) {
       Entry entry = entries.get(index);
@@ -88,24 +93,29 @@ final class BlockIndex {
     return lengths[index];
   }
 
+  /** Returns the block's last address in the {@link DataBlockCache}. */
+  long getCacheAddress(int index) {
+    return cacheAddresses.get(index);
+  }
+
+  void setCacheAddress(int index, long address) {
+    cacheAddresses.setRelease(index, address);
+  }
+
   long getSizeBytes() {
-    return OVERHEAD_BYTES + bounds.length + 16L * positions.length;
+    return OVERHEAD_BYTES + bounds.length + 24L * positions.length;
   }
 
   /** Returns the first block whose bound is at least {@code key}, or else the last. */
   int findBlock(byte[] key) {
-    int prefixLength = boundEnds[0];
-    int order =
-        Arrays.compareUnsigned(key, 0, Math.min(prefixLength, key.length), bounds, 0, prefixLength);
+    int order = comparePrefix(key);
     if (order != 0) {
       return order < 0 ? 0 : positions.length - 1;
     }
     int low = 0;
     for (int high = positions.length - 1; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (Arrays.compareUnsigned(
-              bounds, boundEnds[middle], boundEnds[middle + 1], key, prefixLength, key.length)
-          < 0) {
+      if (isBoundBelow(middle, key)) {
         low = middle + 1;
       } else {
         high = middle;
@@ -114,17 +124,21 @@ final class BlockIndex {
     return low;
   }
 
-  /**
-   * Returns the bound of a block, or null for the last, which {@link #findBlock} gives all later
-   * keys.
-   */
-  byte @Nullable [] copyBound(int index) {
-    if (index == positions.length - 1) {
-      return null;
-    }
-    int length = boundEnds[index + 1] - boundEnds[index];
-    byte[] bound = Arrays.copyOf(bounds, boundEnds[0] + length);
-    System.arraycopy(bounds, boundEnds[index], bound, boundEnds[0], length);
-    return bound;
+  /** Returns whether {@link #findBlock} gives {@code index} or an earlier block for {@code key}. */
+  boolean includesKey(int index, byte[] key) {
+    int order = comparePrefix(key);
+    return index == positions.length - 1 || order < 0 || (order == 0 && !isBoundBelow(index, key));
+  }
+
+  private int comparePrefix(byte[] key) {
+    return Arrays.compareUnsigned(
+        key, 0, Math.min(boundEnds[0], key.length), bounds, 0, boundEnds[0]);
+  }
+
+  /** {@code key} starts with the common prefix. */
+  private boolean isBoundBelow(int index, byte[] key) {
+    return Arrays.compareUnsigned(
+            bounds, boundEnds[index], boundEnds[index + 1], key, boundEnds[0], key.length)
+        < 0;
   }
 }

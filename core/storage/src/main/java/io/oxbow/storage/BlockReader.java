@@ -6,19 +6,26 @@ import java.nio.file.Path;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads many small ranges of files at once, through an {@link IoRing} where the system has one.
  * Each caller has a queue of its own, so a few reads never wait behind another thread's thousands,
- * only behind the {@link #QUEUE_DEPTH} that are at the disk. Any thread may use it.
+ * only behind the {@link #TOTAL_DEPTH} that are at the disk. Any thread may use it.
  */
 final class BlockReader {
   /** The longest range that {@link #readAll} accepts. */
   static final int MAX_RANGE_BYTES = 12 << 10;
 
   private static final int QUEUE_DEPTH = 64;
+  private static final int MIN_DEPTH = 16;
+
+  /** The callers share this depth. More would gain no throughput, and delay the logs' syncs. */
+  private static final int TOTAL_DEPTH = 128;
+
+  private static final AtomicInteger ACTIVE_RING_COUNT = new AtomicInteger();
   private static final int MAX_ALIGNMENT_BYTES = 4096;
   private static final int SLOT_BYTES = MAX_RANGE_BYTES + MAX_ALIGNMENT_BYTES;
   private static final Deque<BlockReader> IDLE_READERS = new ConcurrentLinkedDeque<>();
@@ -85,7 +92,12 @@ final class BlockReader {
       if (reader.ring == null || requests.size() == 1) {
         requests.forEach(reader::readBlocking);
       } else {
-        reader.readConcurrently(reader.ring, requests);
+        ACTIVE_RING_COUNT.incrementAndGet();
+        try {
+          reader.readConcurrently(reader.ring, requests);
+        } finally {
+          ACTIVE_RING_COUNT.decrementAndGet();
+        }
       }
       IDLE_READERS.push(reader);
     }
@@ -131,7 +143,8 @@ final class BlockReader {
           freeSlots[freeSlotCount++] = slot;
         };
     for (int nextIndex = 0; nextIndex < requests.size() || freeSlotCount < QUEUE_DEPTH; ) {
-      for (; nextIndex < requests.size() && freeSlotCount > 0; nextIndex++) {
+      int depth = Math.clamp(TOTAL_DEPTH / ACTIVE_RING_COUNT.get(), MIN_DEPTH, QUEUE_DEPTH);
+      for (; nextIndex < requests.size() && QUEUE_DEPTH - freeSlotCount < depth; nextIndex++) {
         int slot = freeSlots[--freeSlotCount];
         requestIndexesBySlot[slot] = nextIndex;
         Request request = requests.get(nextIndex);

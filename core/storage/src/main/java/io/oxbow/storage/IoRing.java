@@ -4,8 +4,6 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
@@ -108,10 +106,8 @@ final class IoRing {
   void submitAndWait(int minCompletionCount, CompletionHandler handler) {
     COUNTER.setRelease(queues, submissionTailOffset, submissionTail);
     int result = LinuxCalls.enterRing(descriptor, unsubmittedCount, minCompletionCount);
-    if (result >= 0) {
-      unsubmittedCount -= result;
-    } else if (result != -LinuxCalls.EINTR && result != -LinuxCalls.EAGAIN) {
-      throw createError("io_uring_enter", result);
+    if (result != -LinuxCalls.EINTR && result != -LinuxCalls.EAGAIN) {
+      unsubmittedCount -= (int) LinuxCalls.checkResult("io_uring_enter", result);
     }
     int tail = (int) COUNTER.getAcquire(queues, completionTailOffset);
     for (; completionHead != tail; completionHead++) {
@@ -122,14 +118,7 @@ final class IoRing {
   }
 
   private MemorySegment mapRegion(long length, long position) {
-    long address = LinuxCalls.mapFile(descriptor, length, position);
-    if (address < 0) {
-      throw createError("mmap", address);
-    }
-    return MemorySegment.ofAddress(address).reinterpret(length);
-  }
-
-  private static UncheckedIOException createError(String call, long result) {
-    return new UncheckedIOException(new IOException(call + " failed with errno " + -result));
+    return MemorySegment.ofAddress(LinuxCalls.mapFile(descriptor, length, position))
+        .reinterpret(length);
   }
 }

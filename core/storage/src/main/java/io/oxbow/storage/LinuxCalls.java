@@ -3,6 +3,8 @@ package io.oxbow.storage;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -10,7 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
-/** The system calls that the JDK does not offer. Each returns a negative errno on failure. */
+/** The system calls that the JDK does not offer. A negative result is a negated errno. */
 @SuppressWarnings("restricted")
 final class LinuxCalls {
   static final int EINTR = 4;
@@ -26,6 +28,8 @@ final class LinuxCalls {
   private static final int CLOSE = IS_ARM ? 57 : 3;
   private static final int PREAD = IS_ARM ? 67 : 17;
   private static final int MMAP = IS_ARM ? 222 : 9;
+  private static final int MUNMAP = IS_ARM ? 215 : 11;
+  private static final int MADVISE = IS_ARM ? 233 : 28;
   private static final int FADVISE = IS_ARM ? 223 : 221;
   private static final int IO_URING_SETUP = 425;
   private static final int IO_URING_ENTER = 426;
@@ -36,6 +40,8 @@ final class LinuxCalls {
   private static final int FADV_RANDOM = 1;
   private static final int PROT_READ_WRITE = 3;
   private static final int MAP_SHARED = 1;
+  private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
+  private static final int MADV_HUGEPAGE = 14;
   private static final int IORING_ENTER_GETEVENTS = 1;
 
   private LinuxCalls() {}
@@ -61,9 +67,30 @@ final class LinuxCalls {
     return (int) call(PREAD, descriptor, address, length, position, 0, 0);
   }
 
-  /** Returns the mapping's address. */
+  /** Returns the mapping's address, or throws. */
   static long mapFile(int descriptor, long length, long position) {
-    return call(MMAP, 0, length, PROT_READ_WRITE, MAP_SHARED, descriptor, position);
+    return checkResult(
+        "mmap", call(MMAP, 0, length, PROT_READ_WRITE, MAP_SHARED, descriptor, position));
+  }
+
+  /** Returns the address of zeroed memory that is not resident yet, or throws. */
+  static long mapMemory(long length) {
+    long address =
+        checkResult("mmap", call(MMAP, 0, length, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0));
+    var _ = call(MADVISE, address, length, MADV_HUGEPAGE, 0, 0, 0);
+    return address;
+  }
+
+  static void unmapMemory(long address, long length) {
+    var _ = call(MUNMAP, address, length, 0, 0, 0, 0);
+  }
+
+  /** Returns {@code result} of the call {@code name}, unless that has failed. */
+  static long checkResult(String name, long result) {
+    if (result < 0) {
+      throw new UncheckedIOException(new IOException(name + " failed with errno " + -result));
+    }
+    return result;
   }
 
   static int setUpRing(int entryCount, MemorySegment parameters) {

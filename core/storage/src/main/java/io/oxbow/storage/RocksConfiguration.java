@@ -56,7 +56,7 @@ final class RocksConfiguration implements AutoCloseable {
                 : BLOOM_BITS_PER_KEY);
     cache =
         new LRUCache(
-            settings.cacheBytes(),
+            settings.cacheBytes() - settings.getTableBlockCacheBytes(),
             AUTOMATIC_SHARD_BITS,
             /* strictCapacityLimit= */ false,
             INDEX_AND_FILTER_CACHE_RATIO);
@@ -69,8 +69,8 @@ final class RocksConfiguration implements AutoCloseable {
             .setPartitionFilters(true)
             .setCacheIndexAndFilterBlocks(true)
             .setCacheIndexAndFilterBlocksWithHighPriority(true)
-            .setPinL0FilterAndIndexBlocksInCache(settings.metadataCacheBytes() == 0)
-            .setPinTopLevelIndexAndFilter(true);
+            .setPinL0FilterAndIndexBlocksInCache(settings.getTableBlockCacheBytes() == 0)
+            .setPinTopLevelIndexAndFilter(settings.getTableBlockCacheBytes() == 0);
     options
         .setTableFormatConfig(tables)
         .setCompressionPerLevel(

@@ -51,9 +51,7 @@ final class RocksStore implements KeyValueStore {
     this.reader = new RocksReader(database, readOptions, references);
     StoreOptions options = configuration.getSettings();
     tables =
-        options.metadataCacheBytes() > 0 && LinuxCalls.IS_SUPPORTED
-            ? new TableReads(database, reader, options)
-            : null;
+        options.getTableBlockCacheBytes() > 0 ? new TableReads(database, reader, options) : null;
   }
 
   static RocksStore open(LocalDisk disk, String name, StoreOptions options) {
@@ -96,7 +94,7 @@ final class RocksStore implements KeyValueStore {
   public List<byte @Nullable []> getLeadingValues(List<byte[]> keys, long maxBytes) {
     return tables == null
         ? KeyValueStore.super.getLeadingValues(keys, maxBytes)
-        : tables.getLeadingValues(keys, maxBytes);
+        : callNative(() -> tables.getLeadingValues(keys, maxBytes));
   }
 
   @Override

@@ -87,6 +87,11 @@ public record StoreOptions(
         metadataCacheBytes);
   }
 
+  /** Returns the share of {@code cacheBytes} for {@link TableReads}. Scans use the rest. */
+  long getTableBlockCacheBytes() {
+    return metadataCacheBytes > 0 && LinuxCalls.IS_SUPPORTED ? cacheBytes - cacheBytes / 4 : 0;
+  }
+
   /** Returns options with 14 MiB of cache and memtables, for many nodes on one machine. */
   public static StoreOptions forSiteNode() {
     return new StoreOptions(6 << 20, 4 << 20, 64 << 20, 4, WritePath.MEMTABLE, 2);

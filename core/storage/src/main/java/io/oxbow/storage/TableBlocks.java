@@ -66,9 +66,7 @@ final class TableBlocks {
 
   /** The lower half of {@code hash} selects a line, and the upper half the bits in it. */
   static boolean mayMatchFilter(byte[] filter, long hash) {
-    int lineCount = (filter.length - FILTER_METADATA_BYTES) / FILTER_LINE_BYTES;
-    int lineOffset =
-        (int) (((hash & 0xffffffffL) * lineCount) >>> Integer.SIZE) * FILTER_LINE_BYTES;
+    int lineOffset = getLineOffset(filter, hash);
     int bits = (int) (hash >>> Integer.SIZE);
     for (int remaining = filter[filter.length - 3]; remaining > 0; remaining--) {
       int bitIndex = bits >>> (Integer.SIZE - 9);
@@ -78,6 +76,19 @@ final class TableBlocks {
       bits *= FILTER_PROBE_MULTIPLIER;
     }
     return true;
+  }
+
+  /** Loads what {@link #mayMatchFilter} needs into the processor's cache, and returns its sum. */
+  static int prefetchFilter(byte[] filter, long hash) {
+    int lineOffset = getLineOffset(filter, hash);
+    return filter[lineOffset]
+        + filter[lineOffset + FILTER_LINE_BYTES - 1]
+        + filter[filter.length - 3];
+  }
+
+  private static int getLineOffset(byte[] filter, long hash) {
+    int lineCount = (filter.length - FILTER_METADATA_BYTES) / FILTER_LINE_BYTES;
+    return (int) (((hash & 0xffffffffL) * lineCount) >>> Integer.SIZE) * FILTER_LINE_BYTES;
   }
 
   /**

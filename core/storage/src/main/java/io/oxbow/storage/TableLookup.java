@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class TableLookup {
   private static final int DELETION_TYPE = 0;
   private static final int VALUE_TYPE = 1;
+  private static final int PROBE_GROUP_SIZE = 32;
   private static final int MAX_CONTENT_BYTES = 64 << 10;
 
   /** What is known of a key. */
@@ -59,6 +61,9 @@ final class TableLookup {
     }
   }
 
+  /** One partition of a file's filter, and the keys [start, end) in its range. */
+  private record Probe(int runIndex, TableLayout layout, int partition, int start, int end) {}
+
   /** A block to read, for some adjacent keys. */
   private record BlockRead(
       BlockReader.Source source,
@@ -73,12 +78,19 @@ final class TableLookup {
   }
 
   private final List<List<TableFile>> runs;
+  private final DataBlockCache blockCache;
+  private final List<Probe> probes = new ArrayList<>(PROBE_GROUP_SIZE);
   private final List<BlockRead> queuedReads = new ArrayList<>();
   private @Nullable BlockCursor cursor;
+  private byte[] cachedBlock = {};
   private byte[] content = {};
   private Key[] keys;
   private long remainingBytes;
   private int readCount;
+
+  /** Keeps the compiler from dropping the loads that prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchSum;
 
   /**
    * Starts a look-up of {@code keys}, an array that it reorders.
@@ -86,7 +98,8 @@ final class TableLookup {
    * @param runs each file of level 0 and each other level, newest first, with its files in key
    *     order
    */
-  TableLookup(List<List<TableFile>> runs, Key[] keys) {
+  TableLookup(List<List<TableFile>> runs, DataBlockCache blockCache, Key[] keys) {
+    this.blockCache = blockCache;
     this.runs = runs;
     this.keys = keys;
     Arrays.sort(keys, (left, right) -> Arrays.compareUnsigned(left.bytes, right.bytes));
@@ -106,14 +119,17 @@ final class TableLookup {
           break;
         }
         TableFile file = files.get(fileIndex);
-        start = findEnd(start, keys.length, file.smallestKey, /* isIncluded= */ false);
-        int end = findEnd(start, keys.length, file.largestKey, /* isIncluded= */ true);
+        start =
+            findEnd(start, keys.length, key -> Arrays.compareUnsigned(key, file.smallestKey) < 0);
+        int end =
+            findEnd(start, keys.length, key -> Arrays.compareUnsigned(key, file.largestKey) <= 0);
         if (start < end) {
-          probeFile(runIndex, file, start, end);
+          addProbes(runIndex, file, start, end);
         }
         start = end;
       }
     }
+    runProbes();
     runQueuedReads();
   }
 
@@ -142,7 +158,7 @@ final class TableLookup {
     }
   }
 
-  private void probeFile(int runIndex, TableFile file, int firstKey, int endKey) {
+  private void addProbes(int runIndex, TableFile file, int firstKey, int endKey) {
     TableLayout layout = file.findLayout();
     if (layout == null) {
       addCandidates(runIndex, null, 0, null, firstKey, endKey);
@@ -150,17 +166,49 @@ final class TableLookup {
     }
     for (int start = firstKey, end; start < endKey; start = end) {
       int partition = layout.filterPartitions().findBlock(keys[start].bytes);
-      byte[] bound = start + 1 == endKey ? null : layout.filterPartitions().copyBound(partition);
-      end = bound == null ? endKey : findEnd(start + 1, endKey, bound, /* isIncluded= */ true);
-      byte[] filter = layout.filters().findValue(partition);
-      // Most keys that reach the oldest run are in it, except in the ranges that get new ids.
-      boolean isWorthReading = runIndex < runs.size() - 1 || layout.hasMissedKeys()[partition];
-      if (filter == null && isWorthReading) {
-        readFilter(runIndex, layout, partition, start, end);
-      } else {
-        addCandidates(runIndex, layout, partition, filter, start, end);
+      end =
+          start + 1 == endKey
+              ? endKey
+              : findEnd(
+                  start + 1, endKey, key -> layout.filterPartitions().includesKey(partition, key));
+      probes.add(new Probe(runIndex, layout, partition, start, end));
+      if (probes.size() == PROBE_GROUP_SIZE) {
+        runProbes();
       }
     }
+  }
+
+  /** Each step misses the processor's cache, and a short loop over a group overlaps the misses. */
+  private void runProbes() {
+    byte[] @Nullable [] filters = new byte[probes.size()][];
+    for (int index = 0; index < filters.length; index++) {
+      filters[index] =
+          probes.get(index).layout().filters().findValue(probes.get(index).partition());
+    }
+    for (int index = 0; index < filters.length; index++) {
+      if (filters[index] != null) {
+        prefetchSum +=
+            TableBlocks.prefetchFilter(filters[index], keys[probes.get(index).start()].hash);
+      }
+    }
+    for (int index = 0; index < filters.length; index++) {
+      Probe probe = probes.get(index);
+      // Most keys that reach the oldest run are in it, except in the ranges that get new ids.
+      if (filters[index] == null
+          && (probe.runIndex() < runs.size() - 1
+              || probe.layout().hasMissedKeys()[probe.partition()])) {
+        readFilter(probe.runIndex(), probe.layout(), probe.partition(), probe.start(), probe.end());
+      } else {
+        addCandidates(
+            probe.runIndex(),
+            probe.layout(),
+            probe.partition(),
+            filters[index],
+            probe.start(),
+            probe.end());
+      }
+    }
+    probes.clear();
   }
 
   private void readFilter(int runIndex, TableLayout layout, int partition, int start, int end) {
@@ -248,23 +296,39 @@ final class TableLookup {
   }
 
   private void readDataBlock(TableLayout layout, BlockIndex index, int block, int start, int end) {
+    long address = index.getCacheAddress(block);
+    if (address != DataBlockCache.NO_ADDRESS) {
+      if (index.getLength(block) > cachedBlock.length) {
+        cachedBlock = new byte[index.getLength(block) * 5 / 4];
+      }
+      MemorySegment copy = MemorySegment.ofArray(cachedBlock).asSlice(0, index.getLength(block));
+      if (blockCache.copyBlock(address, copy)
+          && searchDataBlock(layout, copy, index.getPosition(block), start, end)) {
+        return;
+      }
+    }
     queueRead(
         layout,
         index,
         block,
         stored -> {
-          BlockCursor entries =
-              stored == null
-                  ? null
-                  : openDataBlock(stored, index.getPosition(block), layout.checksumSeed());
-          if (entries == null) {
+          if (stored != null
+              && searchDataBlock(layout, stored, index.getPosition(block), start, end)) {
+            index.setCacheAddress(block, blockCache.addBlock(stored));
+          } else {
             markUnknown(start, end);
-            return;
-          }
-          for (int keyIndex = start; keyIndex < end; keyIndex++) {
-            searchDataBlock(layout, entries, keys[keyIndex]);
           }
         });
+  }
+
+  /** Returns false, without a search, if the block is unreadable. */
+  private boolean searchDataBlock(
+      TableLayout layout, MemorySegment stored, long position, int start, int end) {
+    BlockCursor entries = openDataBlock(stored, position, layout.checksumSeed());
+    for (int index = start; entries != null && index < end; index++) {
+      searchEntries(layout, entries, keys[index]);
+    }
+    return entries != null;
   }
 
   private @Nullable BlockCursor openDataBlock(
@@ -282,7 +346,7 @@ final class TableLookup {
         : null;
   }
 
-  private void searchDataBlock(TableLayout layout, BlockCursor entries, Key key) {
+  private void searchEntries(TableLayout layout, BlockCursor entries, Key key) {
     if (!entries.findKey(key.bytes)) {
       Candidate missed = getCandidate(key);
       layout.hasMissedKeys()[missed.filterIndex] = true;
@@ -350,12 +414,12 @@ final class TableLookup {
     return low;
   }
 
-  /** Returns the end of the keys in [start, end) that are below {@code bound}, or equal to it. */
-  private int findEnd(int start, int end, byte[] bound, boolean isIncluded) {
+  /** Returns the end of the leading keys in [start, end) that satisfy {@code condition}. */
+  private int findEnd(int start, int end, Predicate<byte[]> condition) {
     int low = start;
     for (int high = end; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (Arrays.compareUnsigned(keys[middle].bytes, bound) < (isIncluded ? 1 : 0)) {
+      if (condition.test(keys[middle].bytes)) {
         low = middle + 1;
       } else {
         high = middle;

@@ -32,6 +32,7 @@ final class TableReads {
   private final KeyValueReader fallback;
   private final StoreOptions options;
   private final MetadataCache cache;
+  private final DataBlockCache blockCache;
   private final LongAdder blockReadCount = new LongAdder();
   private final LongAdder fallbackCount = new LongAdder();
   private Map<String, TableFile> filesByName = Map.of();
@@ -44,6 +45,7 @@ final class TableReads {
     this.fallback = fallback;
     this.options = options;
     cache = new MetadataCache(options.metadataCacheBytes());
+    blockCache = new DataBlockCache(options.getTableBlockCacheBytes());
     version = createVersion(createMemtableKeys());
   }
 
@@ -60,7 +62,7 @@ final class TableReads {
   /** Lists the files if they changed. {@code isFlushed} says that they hold every earlier write. */
   void refreshFiles(boolean isFlushed) throws RocksDBException {
     long number = database.getLongProperty("rocksdb.current-super-version-number");
-    if (number == listedVersionNumber && !isFlushed) {
+    if (number == listedVersionNumber) {
       return;
     }
     listedVersionNumber = number;
@@ -73,7 +75,9 @@ final class TableReads {
     cache.removeClosedFiles();
   }
 
+  /** No thread may read during or after this call. */
   void close() {
+    blockCache.close();
     version.references().close();
   }
 
@@ -111,7 +115,8 @@ final class TableReads {
           searched[searchedCount++] = key;
         }
       }
-      TableLookup lookup = new TableLookup(current.runs(), Arrays.copyOf(searched, searchedCount));
+      TableLookup lookup =
+          new TableLookup(current.runs(), blockCache, Arrays.copyOf(searched, searchedCount));
       lookup.readValues(maxBytes);
       blockReadCount.add(lookup.getReadCount());
       return results;

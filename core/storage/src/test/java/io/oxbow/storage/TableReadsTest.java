@@ -31,7 +31,7 @@ final class TableReadsTest {
 
   /** Small levels make compactions run between and during the reads. */
   private static StoreOptions createOptions(boolean usesDirectReads, long metadataCacheBytes) {
-    return new StoreOptions(1 << 20, 256 << 10, 256 << 10, 4, StoreOptions.WritePath.INGESTION, 2)
+    return new StoreOptions(256 << 10, 256 << 10, 256 << 10, 4, StoreOptions.WritePath.INGESTION, 2)
         .withReads(usesDirectReads, metadataCacheBytes);
   }
 
@@ -69,7 +69,7 @@ final class TableReadsTest {
   }
 
   @Test
-  void newIdsSeldomReadTheDiskAndNoKeyNeedsRocksDb() {
+  void newIdsAndRepeatedKeysSeldomReadTheDiskAndNoneNeedsRocksDb() {
     try (Disk disk = LocalDisk.open(directory);
         KeyValueStore store = disk.openStore("state", createOptions(false, AMPLE_CACHE_BYTES))) {
       store.setCompactionPaused(true);
@@ -83,6 +83,9 @@ final class TableReadsTest {
       }
       assertThat(store.getReadStatistics().blockReadCount()).isLessThan(KEY_COUNT / 2 / 50);
       assertThat(store.multiGet(listKeys(7, 40))).containsOnly(createValue(7));
+      long readCount = store.getReadStatistics().blockReadCount();
+      assertThat(store.multiGet(listKeys(7, 40))).containsOnly(createValue(7));
+      assertThat(store.getReadStatistics().blockReadCount()).isEqualTo(readCount);
       assertThat(store.getReadStatistics().fallbackCount()).isZero();
     }
   }

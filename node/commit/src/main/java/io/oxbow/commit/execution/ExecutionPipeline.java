@@ -49,9 +49,6 @@ public final class ExecutionPipeline {
   /** Where a checkpoint stands in the log and in the commit order. */
   public record CheckpointPosition(long index, long csn) {}
 
-  /** Compaction is deferred only while about one write in ten, or fewer, reads the store. */
-  private static final long MIN_CHANGE_BYTES_PER_READ = 2 << 10;
-
   /** A generation with this many large blocks belongs to a drain, even if it did not fill up. */
   private static final int MIN_BACKLOG_BLOCK_COUNT = 256;
 
@@ -81,7 +78,6 @@ public final class ExecutionPipeline {
   private List<Generation> generations = List.of(new Generation(SessionRecord.PARTITION));
 
   private long generationStartIndex;
-  private long generationReadCount;
   private long generationLargeBlockCount;
   private long unflushedAddress;
   private long epochStartCsn;
@@ -301,7 +297,6 @@ public final class ExecutionPipeline {
       executionDelayMicros = average + (sample - average) / DELAY_SAMPLE_COUNT;
     }
     generationLargeBlockCount += queued.blockDigests.size();
-    generationReadCount += outcome.storeReadCount();
     metrics.storeReads().add(outcome.storeReadCount());
     metrics.verdicts().add(outcome.verdictCount());
     metrics.duplicates().add(outcome.duplicateCount());
@@ -375,9 +370,7 @@ public final class ExecutionPipeline {
   }
 
   private void closeBacklogGeneration() {
-    // Each new table file slows every read of the store.
-    flusher.deferCompaction(
-        generationReadCount * MIN_CHANGE_BYTES_PER_READ < generations.getLast().getSizeBytes());
+    flusher.deferCompaction();
     closeGeneration();
   }
 
@@ -405,7 +398,6 @@ public final class ExecutionPipeline {
         Stream.concat(generations.stream(), Stream.of(new Generation(SessionRecord.PARTITION)))
             .toList();
     generationStartIndex = end.index();
-    generationReadCount = 0;
     generationLargeBlockCount = 0;
   }
 

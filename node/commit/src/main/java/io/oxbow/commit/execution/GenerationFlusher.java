@@ -54,10 +54,10 @@ final class GenerationFlusher {
   /** Each part adds files to level 0, and their number starts compactions. */
   private static final long MIN_PART_BYTES = 32 << 20;
 
-  /** A deferral ends here, since a read may probe every file of level 0. */
-  private static final int MAX_DEFERRED_FILE_COUNT = 4 * StoreOptions.COMMIT_NODE_LEVEL0_FILE_COUNT;
+  /** A deferral ends here, since a scan reads a block of each file of level 0 in its range. */
+  private static final int MAX_DEFERRED_FILE_COUNT = 8 * StoreOptions.COMMIT_NODE_LEVEL0_FILE_COUNT;
 
-  /** Backlog waits beyond this, a quarter of the count at which the store stops live writes too. */
+  /** Backlog waits beyond this, half of the count at which the store stops live writes too. */
   private static final int MAX_LEVEL0_FILE_COUNT = 2 * MAX_DEFERRED_FILE_COUNT;
 
   private final Clock clock;
@@ -171,14 +171,12 @@ final class GenerationFlusher {
         });
   }
 
-  /** Leaves the processors to a backlog that is filling generations, or with false stops that. */
-  void deferCompaction(boolean deferred) {
+  /** Leaves the processors to a backlog that is filling generations. */
+  void deferCompaction() {
     loop.execute(
         () -> {
           compactionDeferredUntilMillis =
-              deferred
-                  ? clock.getMonotonicMillis() + settings.compactionDeferralMillis()
-                  : Long.MIN_VALUE;
+              clock.getMonotonicMillis() + settings.compactionDeferralMillis();
           updateCompaction();
         });
   }

@@ -27,8 +27,8 @@ final class WorkingSet implements Predecessor {
   /** Each key that a command reads is looked up in all of its predecessors. */
   static final int MAX_PREDECESSOR_COUNT = 8;
 
-  /** After this many cache misses, a speculative pass leaves the others to one batch. */
-  private static final int MAX_SINGLE_MISS_COUNT = 4;
+  /** A key may depend on an earlier read. After this many batches, a miss is read at once. */
+  private static final int MAX_BATCH_COUNT = 3;
 
   private final CommitState state;
   private final RecordCache cache;
@@ -60,9 +60,9 @@ final class WorkingSet implements Predecessor {
    * Whether a cache miss counts as absent until the pass ends. A batch probes the filters and reads
    * the disk at a fraction of the cost of single keys, but one that exists costs a second pass.
    */
-  private boolean defersStoreReads;
+  private boolean defersStoreReads = true;
 
-  private int missCount;
+  private int batchCount;
 
   private boolean speculating = true;
 
@@ -290,6 +290,7 @@ final class WorkingSet implements Predecessor {
       onLoaded.accept(false);
       return;
     }
+    defersStoreReads = ++batchCount < MAX_BATCH_COUNT;
     assumedSlots.sort((left, right) -> left.key.compareTo(right.key));
     List<RecordKey> keys = new ArrayList<>(assumedSlots.size());
     assumedSlots.forEach(slot -> keys.add(slot.key));
@@ -440,7 +441,6 @@ final class WorkingSet implements Predecessor {
     }
     setStoredBase(slot, state.<@Nullable Effect>useStore(store -> store.get(slot.key)));
     storeReadCount += slot.baseValue == null ? 0 : 1;
-    defersStoreReads |= speculating && ++missCount >= MAX_SINGLE_MISS_COUNT;
   }
 
   /**

@@ -23,7 +23,7 @@ import io.oxbow.runtime.Setting;
  *     be truncated
  * @param maxCompactionDebtBytes backlog is not admitted while compaction lags by more than this
  * @param compactionDeferralMillis for this long after a generation has filled up, compaction is
- *     paused, until level 0 has 128 files or the debt is half of its limit
+ *     paused, until level 0 has 256 files or the debt is half of its limit
  * @param minEpochMillis the least interval at which changes are handed to the feed
  * @param maxEpochMillis that interval while commands are queued, when coalescing pays
  * @param smallSectionBytes a block up to this compressed size is speculated without waiting for the
@@ -56,7 +56,9 @@ public record PipelineSettings(
     @Setting("pipeline.hint_audit_interval") int hintAuditInterval,
     @Setting("pipeline.direct_reads") boolean usesDirectReads) {
 
-  private static final long MIN_METADATA_CACHE_BYTES = 4 << 20;
+  /** The filters of a full storm's table files take about 100 MB until they are compacted. */
+  private static final long MIN_METADATA_CACHE_BYTES = 128 << 20;
+
   private static final long MIN_HINT_STORE_BYTES = 256 << 10;
 
   public static final PipelineSettings DEFAULTS =

@@ -30,6 +30,12 @@ final class RocksConfiguration implements AutoCloseable {
   /** Without a reserve, data blocks that are read once evict the indexes and filters. */
   private static final double INDEX_AND_FILTER_CACHE_RATIO = 0.8;
 
+  /**
+   * Without a limit, RocksDB opens every table file at the start, and reads its whole index and
+   * filter to do so. With one, it opens 16.
+   */
+  private static final int MAX_OPEN_FILE_COUNT = 8192;
+
   private static final int AUTOMATIC_SHARD_BITS = -1;
   private static final double MEMTABLE_BLOOM_SIZE_RATIO = 0.02;
   private static final long MAX_INFO_LOG_BYTES = 1 << 20;
@@ -139,6 +145,7 @@ final class RocksConfiguration implements AutoCloseable {
         // behind.
         .setSoftPendingCompactionBytesLimit(0)
         .setHardPendingCompactionBytesLimit(0);
+    options.setMaxOpenFiles(MAX_OPEN_FILE_COUNT);
     // The process's stores share this pool.
     options.getEnv().lowerThreadPoolCPUPriority(Priority.LOW);
   }

@@ -1,6 +1,7 @@
 package io.oxbow.storage;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -58,13 +59,40 @@ final class RocksStore implements KeyValueStore {
     RocksManifest.checkHeaders(disk, name);
     RocksDB.loadLibrary();
     RocksConfiguration configuration = new RocksConfiguration(options);
+    RocksStore store;
     try {
       String path = disk.resolvePath(name).toString();
-      return new RocksStore(disk, configuration, RocksDB.open(configuration.getOptions(), path));
+      store = new RocksStore(disk, configuration, RocksDB.open(configuration.getOptions(), path));
     } catch (RocksDBException e) {
       configuration.close();
       throw RocksErrors.translateError(e);
     }
+    String damage = store.findDamagedFile();
+    if (damage != null) {
+      store.close();
+      throw new DamagedDataException(
+          "store is damaged: " + damage + " is missing or has another size");
+    }
+    return store;
+  }
+
+  /** RocksDB notices a missing or truncated table file only once it opens that file. */
+  private @Nullable String findDamagedFile() {
+    return callNative(
+            () -> {
+              database.disableFileDeletions();
+              try {
+                return database.getLiveFilesMetaData().stream()
+                    .filter(
+                        file ->
+                            Path.of(file.path(), file.fileName()).toFile().length() != file.size())
+                    .map(file -> file.path() + file.fileName())
+                    .findFirst();
+              } finally {
+                database.enableFileDeletions();
+              }
+            })
+        .orElse(null);
   }
 
   static RocksStore openCheckpoint(LocalDisk disk, String directory) {

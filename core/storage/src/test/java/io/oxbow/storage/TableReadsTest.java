@@ -1,6 +1,7 @@
 package io.oxbow.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -150,6 +151,27 @@ final class TableReadsTest {
       }
     }
     assertThat(errorCount).isPositive();
+  }
+
+  @Test
+  void reportsAMissingFileThatTheStartDoesNotOpen() {
+    StoreOptions options = createOptions(false, AMPLE_CACHE_BYTES);
+    try (Disk disk = LocalDisk.open(directory)) {
+      try (KeyValueStore store = disk.openStore("state", options)) {
+        for (byte key = 0; key < 60; key++) {
+          store.ingest(List.of(store.prepareRun(createBatch(List.of(new byte[] {key}), 1))));
+        }
+      }
+      disk.delete(
+          "state/"
+              + disk.listFiles("state").stream()
+                  .filter(name -> name.endsWith(".sst"))
+                  .toList()
+                  .get(50));
+
+      assertThatThrownBy(() -> disk.openStore("state", options).close())
+          .isInstanceOf(DamagedDataException.class);
+    }
   }
 
   private static void applyRandomChange(

@@ -202,3 +202,8 @@ A site now moves a slow link only to a member that has proved faster ([resumable
 - `KeyFilterTest`, `BatchReadsTest` and `StoreFetcherTest.readsConsecutiveIdsOnTheCallingThread` were deleted with their mechanisms. `TableReadsTest` covers their successor.
 - The contract test and `RocksStoreFaultTest` now call the store's `getLeadingValues`, which has a byte limit and throws on damage where the snapshot's method ended early.
 - `RocksRunTest` reopens its store with other options, since no file gets a whole-file filter any more.
+
+| Check | Change | Reason |
+| --- | --- | --- |
+| The checker's comparison of one write's verdicts | A rejection that says that a restore lost its details equals a complete one with its code and CSN | [The details return](bug-gap-loses-rejection-details.md) when their site resubmits |
+| The commit tests' `ScriptedSite` | It hides the runs that a floor covers | A real site's store does. Expiry no longer sends a deletion for each run |

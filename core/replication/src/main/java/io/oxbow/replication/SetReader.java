@@ -82,7 +82,16 @@ public record SetReader(StateView state, SetRecords records) {
         state.findFloor(
             records.createSessionPrefix(session),
             records.createVerdictRunKey(session, Long.MAX_VALUE));
-    return run == null ? 0 : SetRecords.getKeyNumber(run.key());
+    if (run != null) {
+      return SetRecords.getKeyNumber(run.key());
+    }
+    return OneWriteSessions.hasPage(session)
+            && OneWriteSessions.isUsed(
+                state.readValue(
+                    new OneWriteSessions(records.getPartition()).createPageKey(session)),
+                session)
+        ? 1
+        : 0;
   }
 
   /** Returns the run that contains {@code sequence}, which may be an expired one. */

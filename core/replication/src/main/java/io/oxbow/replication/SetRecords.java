@@ -5,6 +5,7 @@ import io.oxbow.engine.ExceptionLocation;
 import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
+import io.oxbow.replication.state.VerdictKeys;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.nio.charset.StandardCharsets;
@@ -37,6 +38,8 @@ import java.util.Arrays;
  *   <li>{@code 's' csn}: one of the {@link ScheduledRuns}.
  *   <li>{@code 'u' session 0x00 sequence hash}: one of the {@link UnpredictedVerdicts}.
  *   <li>{@code 'v' session 0x00 lastSequence}: a {@link VerdictRun}.
+ *   <li>{@code 'w' page}: the expired {@link OneWriteSessions}.
+ *   <li>{@code 'x' session 0x00}: a {@link io.oxbow.replication.state.VerdictFloor}.
  * </ul>
  *
  * Numbers in keys are 8 bytes, big-endian.
@@ -45,7 +48,6 @@ public final class SetRecords {
   private static final byte FORK_ORIGIN = 'g';
   private static final byte KEPT_WRITES = 'h';
   private static final byte ORIGIN = 'o';
-  private static final byte VERDICT_RUN = 'v';
   private static final byte[] PARTITION_PREFIX =
       Catalog.getSetPartition("").getBytes(StandardCharsets.UTF_8);
 
@@ -60,7 +62,7 @@ public final class SetRecords {
     exceptionPrefix = RecordKey.of(partition, new byte[] {ExceptionResolution.EXCEPTION_KEY_TAG});
     resolutionPrefix = RecordKey.of(partition, new byte[] {ExceptionResolution.RESOLUTION_KEY_TAG});
     originPrefix = RecordKey.of(partition, new byte[] {ORIGIN});
-    verdictPrefix = RecordKey.of(partition, new byte[] {VERDICT_RUN});
+    verdictPrefix = RecordKey.of(partition, new byte[] {VerdictKeys.RUN_TAG});
   }
 
   public String getReplicaSet() {
@@ -136,11 +138,7 @@ public final class SetRecords {
 
   /** Returns whether {@code key} is that of a verdict run of any replica set. */
   public static boolean isVerdictRunKey(RecordKey key) {
-    int offset = key.getPartitionLength() + 1;
-    return key.isInternal()
-        && offset < key.getEncoded().length
-        && key.getEncoded()[offset] == VERDICT_RUN
-        && Arrays.mismatch(key.getEncoded(), PARTITION_PREFIX) == PARTITION_PREFIX.length;
+    return VerdictKeys.isRunKey(key);
   }
 
   /** Returns the CSN, origin id or last sequence with which {@code key} ends. */

@@ -8,6 +8,7 @@ import io.oxbow.replication.digest.DigestAuditor;
 import io.oxbow.replication.digest.DigestServer;
 import io.oxbow.replication.digest.DigestSettings;
 import io.oxbow.replication.digest.DigestSource;
+import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.Environment;
 import java.util.List;
@@ -54,7 +55,7 @@ final class CommitIntegrity implements DigestSource {
 
   @Override
   public long estimateRecordCount() {
-    return state.useStore(store -> store.getKeyValueStore().estimateKeyCount());
+    return state.useStore(CommittedStore::estimateRecordCount);
   }
 
   private boolean mayCompare(String site, String partition) {

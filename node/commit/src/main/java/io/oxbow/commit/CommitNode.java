@@ -453,7 +453,11 @@ public final class CommitNode implements NodeService {
   @Override
   public boolean hasSessions(String principal) {
     return state.readView(
-        view -> !view.scan(SessionRecord.createPrincipalPrefix(principal), null, 1).isEmpty());
+        view ->
+            !view.scan(SessionRecord.createPrincipalPrefix(principal), null, 1).isEmpty()
+                || !view.scan(
+                        SessionRecord.EXPIRED_SESSIONS.createPrincipalPrefix(principal), null, 1)
+                    .isEmpty());
   }
 
   @Override

@@ -19,6 +19,7 @@ import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictRun;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;
+import io.oxbow.replication.state.VerdictFloor;
 import io.oxbow.replication.wire.Block;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.FeedAck;
@@ -176,7 +177,16 @@ final class ScriptedSite {
   List<Effect> listRecords(RecordKey prefix) {
     return records.tailMap(prefix).values().stream()
         .takeWhile(record -> record.key().startsWith(prefix))
+        .filter(record -> !isCovered(record))
         .toList();
+  }
+
+  private boolean isCovered(Effect record) {
+    Effect floor =
+        SetRecords.isVerdictRunKey(record.key())
+            ? records.get(VerdictFloor.createKey(record.key()))
+            : null;
+    return floor != null && VerdictFloor.decode(floor.value()).covers(record);
   }
 
   private String pickMember() {

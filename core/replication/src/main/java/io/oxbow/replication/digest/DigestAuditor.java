@@ -230,7 +230,9 @@ public final class DigestAuditor {
               .intersect(new KeyRange(startKey.getEncoded(), reply.getEndKey().toByteArray()));
       Set<RecordKey> changedKeys = new HashSet<>();
       reply.getChangedKeysList().forEach(key -> changedKeys.add(RecordKey.wrap(key.toByteArray())));
-      long digest = scan.computeDigest(key -> compared.contains(key) && !changedKeys.contains(key));
+      long digest =
+          scan.computeDigest(
+              key -> compared.contains(key) && RangeScan.isUnchanged(key, changedKeys));
       if (digest != reply.getDigest()) {
         handleMismatch(memberName);
         return;

@@ -6,13 +6,17 @@ import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
 import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.state.VerdictFloor;
+import io.oxbow.replication.state.VerdictKeys;
 import io.oxbow.runtime.ByteWriter;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -37,7 +41,7 @@ public record RangeScan(KeyRange range, Map<RecordKey, Long> hashes, List<Record
       for (Effect effect; (effect = cursor.readNext()) != null; ) {
         if (bytes >= maxBytes || changedKeys.size() >= MAX_CHANGED_KEYS) {
           KeyRange scanned = new KeyRange(range.startKey(), effect.key().getEncoded());
-          return new RangeScan(scanned, hashes, changedKeys);
+          return createScan(view, scanned, csn, hashes, changedKeys);
         }
         bytes += effect.getSizeBytes();
         if (effect.version() > csn) {
@@ -46,6 +50,32 @@ public record RangeScan(KeyRange range, Map<RecordKey, Long> hashes, List<Record
           hashes.put(effect.key(), hashRecord(sha256, effect));
         }
       }
+    }
+    return createScan(view, range, csn, hashes, changedKeys);
+  }
+
+  /** Returns whether {@code changedKeys} has neither {@code key} nor a floor that may cover it. */
+  public static boolean isUnchanged(RecordKey key, Set<RecordKey> changedKeys) {
+    return !changedKeys.contains(key)
+        && !(VerdictKeys.isRunKey(key) && changedKeys.contains(VerdictFloor.createKey(key)));
+  }
+
+  /** A floor leaves no tombstones, so its change counts as one of each run of its session. */
+  private static RangeScan createScan(
+      StateView view,
+      KeyRange range,
+      long csn,
+      Map<RecordKey, Long> hashes,
+      List<RecordKey> changedKeys) {
+    Set<RecordKey> changedFloors = new LinkedHashSet<>();
+    for (Effect floor : VerdictFloor.listFloors(view, range)) {
+      if (floor.version() > csn) {
+        changedFloors.add(floor.key());
+      }
+    }
+    if (!changedFloors.isEmpty()) {
+      hashes.keySet().removeIf(key -> !isUnchanged(key, changedFloors));
+      changedKeys.addAll(changedFloors);
     }
     return new RangeScan(range, hashes, changedKeys);
   }

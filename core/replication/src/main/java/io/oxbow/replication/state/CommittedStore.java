@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class CommittedStore implements AutoCloseable {
   private final KeyValueStore store;
   private final ReplacedBodies replacedBodies;
+  private final VerdictCompactor verdicts;
   private final Object changeLock = new Object();
   private final Object flushLock = new Object();
   private final Object viewLock = new Object();
@@ -40,6 +41,7 @@ public final class CommittedStore implements AutoCloseable {
   public CommittedStore(KeyValueStore store) {
     this.store = store;
     replacedBodies = new ReplacedBodies(store);
+    verdicts = new VerdictCompactor(store);
     header = StoreHeader.read(store);
     durablePosition = header.position();
     publishState(header);
@@ -157,6 +159,7 @@ public final class CommittedStore implements AutoCloseable {
       TombstoneIndex.Sweep sweep =
           TombstoneIndex.sweepRows(
               TombstoneIndex.Kind.RECORDS, store, sweepStartKey, horizon, maxKeyCount, batch);
+      verdicts.deleteRuns(sweep.droppedKeys(), batch);
       if (!batch.isEmpty()) {
         long nextHorizon = Math.max(header.tombstoneHorizon(), sweep.highestVersion());
         writeBatch(
@@ -178,6 +181,32 @@ public final class CommittedStore implements AutoCloseable {
           && replacedBodies.sweepBodies(
               Math.clamp(logStartCsn, 0, getPosition().getCsn()), maxKeyCount);
     }
+  }
+
+  /**
+   * Packs old verdict runs, and drops those that their {@link VerdictFloor} covers. It reads about
+   * {@code maxRunCount} of them; the caller paces the calls.
+   *
+   * @param nowMillis a monotonic time
+   * @param tombstoneMillis a pass starts every sixteenth of this, and at least every 15 minutes
+   * @return whether the pass has further steps
+   */
+  @CanIgnoreReturnValue
+  public boolean compactVerdicts(long nowMillis, long tombstoneMillis, int maxRunCount) {
+    synchronized (changeLock) {
+      if (header.isInstalling()) {
+        return false;
+      }
+      return verdicts.runStep(getPosition().getCsn(), nowMillis, tombstoneMillis, maxRunCount);
+    }
+  }
+
+  /** Returns about the number of records that views show, with each run of a pack. */
+  public long estimateRecordCount() {
+    KeyRange packs = VerdictPack.ALL_PACKS;
+    return store.estimateKeyCount()
+        + (VerdictPack.MAX_RUN_COUNT - 1)
+            * store.estimateKeyCount(packs.startKey(), packs.endKey());
   }
 
   /** Returns the {@code recoveryData} of an unfinished installation, or null without one. */
@@ -283,6 +312,9 @@ public final class CommittedStore implements AutoCloseable {
 
     /** Removes the records and the tombstones of {@code range}. */
     public void deleteRange(KeyRange range) {
+      synchronized (changeLock) {
+        verdicts.deleteRange(range);
+      }
       deleteStoredRange(range);
       deleteStoredRange(StoredRecords.getBodyRange(range));
     }

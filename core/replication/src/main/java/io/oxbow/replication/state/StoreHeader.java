@@ -20,8 +20,8 @@ record StoreHeader(Position position, long tombstoneHorizon, byte[] metadata, by
   /** Sorts after the rows of the tombstone index. */
   private static final byte[] KEY = {0, 'h'};
 
-  /** Version 1 has the same layout, but its reader would misjudge the catalog of version 2. */
-  private static final int FORMAT_VERSION = 2;
+  /** All have one layout. A reader of 1 would misjudge the catalog, and one of 2 miss packs. */
+  private static final int FORMAT_VERSION = 3;
 
   static StoreHeader read(KeyValueReader store) {
     byte[] stored = store.get(KEY);

@@ -4,7 +4,6 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.state.StateCursor.Direction;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.storage.ReferenceCount;
-import io.oxbow.storage.StoreIterator;
 import io.oxbow.storage.StoreSnapshot;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +44,11 @@ final class StoredView implements StateView {
   @Override
   public @Nullable Effect get(RecordKey key) {
     checkOpen();
-    return key.getPartitionLength() == 0
-        ? null
+    if (key.getPartitionLength() == 0) {
+      return null;
+    }
+    return VerdictKeys.isRunKey(key)
+        ? findFloor(key, key)
         : StoredRecords.decodeLiveRecord(key, snapshot.get(StoredRecords.getStoredKey(key)));
   }
 
@@ -60,9 +62,17 @@ final class StoredView implements StateView {
   public StateCursor openCursor(KeyRange range, Direction direction) {
     checkOpen();
     KeyRange records = range.intersect(KeyRange.ALL_RECORDS);
+    StateCursor rows =
+        VerdictKeys.mayContainRuns(records)
+            ? VerdictFloor.hideCoveredRuns(
+                this, records, new PackedCursor(snapshot, records, direction))
+            : new RowCursor(snapshot, records, direction);
     return mayContainBodies(records)
-        ? new MergeCursor(records, direction)
-        : new Cursor(records, direction);
+        ? new MergeCursor(
+            rows,
+            new RowCursor(snapshot, StoredRecords.getBodyRange(records), direction),
+            direction)
+        : rows;
   }
 
   @Override
@@ -81,78 +91,5 @@ final class StoredView implements StateView {
   /** Spares the many short scans of internal partitions a second iterator. */
   private static boolean mayContainBodies(KeyRange range) {
     return !range.isEmpty() && (range.startKey()[0] != '_' || range.endKey()[0] != '_');
-  }
-
-  /** Returns the bodies, which are stored apart, in key order with the other rows. */
-  private final class MergeCursor implements StateCursor {
-    private final Cursor records;
-    private final Cursor bodies;
-    private final int orderSign;
-    private @Nullable Effect nextRecord;
-    private @Nullable Effect nextBody;
-
-    MergeCursor(KeyRange range, Direction direction) {
-      records = new Cursor(range, direction);
-      bodies = new Cursor(StoredRecords.getBodyRange(range), direction);
-      orderSign = direction == Direction.ASCENDING ? 1 : -1;
-    }
-
-    @Override
-    public @Nullable Effect readNext() {
-      Effect record = nextRecord == null ? records.readNext() : nextRecord;
-      Effect body = nextBody == null ? bodies.readNext() : nextBody;
-      boolean isRecordFirst =
-          body == null
-              || (record != null
-                  && orderSign * Integer.signum(record.key().compareTo(body.key())) < 0);
-      nextRecord = isRecordFirst ? null : record;
-      nextBody = isRecordFirst ? body : null;
-      return isRecordFirst ? record : body;
-    }
-
-    @Override
-    public void close() {
-      records.close();
-      bodies.close();
-    }
-  }
-
-  /** Iterates over a range of stored keys. */
-  private final class Cursor implements StateCursor {
-    private final KeyRange range;
-    private final Direction direction;
-    private final @Nullable StoreIterator iterator;
-    private boolean started;
-    private boolean ended;
-
-    Cursor(KeyRange range, Direction direction) {
-      this.range = range;
-      this.direction = direction;
-      iterator = range.isEmpty() ? null : snapshot.openIterator(range.startKey(), range.endKey());
-    }
-
-    @Override
-    public @Nullable Effect readNext() {
-      if (iterator == null || ended) {
-        return null;
-      }
-      if (direction == Direction.ASCENDING) {
-        ended = !(started ? iterator.moveNext() : iterator.seek(range.startKey()));
-      } else {
-        ended = !(started ? iterator.movePrevious() : iterator.seekForPrev(range.endKey()));
-      }
-      started = true;
-      return ended
-          ? null
-          : StoredRecords.decodeRecord(
-              StoredRecords.decodeKey(iterator.getKey()), iterator.getValue());
-    }
-
-    @Override
-    public void close() {
-      if (iterator != null) {
-        iterator.close();
-      }
-    }
   }
 }

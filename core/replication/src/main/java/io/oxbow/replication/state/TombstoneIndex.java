@@ -7,7 +7,9 @@ import io.oxbow.storage.KeyValueReader;
 import io.oxbow.storage.StoreBatch;
 import io.oxbow.storage.StoreIterator;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
@@ -87,14 +89,15 @@ final class TombstoneIndex {
       StoreBatch batch) {
     byte[] endKey = createRowKey(kind, horizon + 1, 0);
     if (Arrays.compareUnsigned(startKey, endKey) >= 0) {
-      return new Sweep(startKey, 0, false);
+      return new Sweep(startKey, 0, List.of(), false);
     }
     long highestVersion = 0;
     int keyCount = 0;
+    List<RecordKey> droppedKeys = new ArrayList<>();
     try (StoreIterator iterator = store.openIterator(startKey, endKey)) {
       for (boolean found = iterator.seek(startKey); found; found = iterator.moveNext()) {
         if (keyCount >= maxKeyCount) {
-          return new Sweep(iterator.getKey(), highestVersion, true);
+          return new Sweep(iterator.getKey(), highestVersion, droppedKeys, true);
         }
         for (ByteReader keys = new ByteReader(iterator.getValue()); keys.hasRemaining(); ) {
           byte[] key = keys.readBytes();
@@ -104,6 +107,7 @@ final class TombstoneIndex {
           // The key may have been written, and deleted again, since this row listed it.
           if (current != null && current.isDeletion() && current.version() <= horizon) {
             batch.delete(key);
+            droppedKeys.add(current.key());
             highestVersion = Math.max(highestVersion, current.version());
           }
           keyCount++;
@@ -111,7 +115,7 @@ final class TombstoneIndex {
         batch.delete(iterator.getKey());
       }
     }
-    return new Sweep(endKey, highestVersion, false);
+    return new Sweep(endKey, highestVersion, droppedKeys, false);
   }
 
   /** The checksum only keeps rows of one version apart. */
@@ -133,5 +137,5 @@ final class TombstoneIndex {
   }
 
   /** Where the next sweep starts, the newest tombstone dropped, and whether due rows remain. */
-  record Sweep(byte[] nextKey, long highestVersion, boolean hasMore) {}
+  record Sweep(byte[] nextKey, long highestVersion, List<RecordKey> droppedKeys, boolean hasMore) {}
 }

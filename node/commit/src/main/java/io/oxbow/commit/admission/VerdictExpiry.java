@@ -1,21 +1,19 @@
 package io.oxbow.commit.admission;
 
-import io.oxbow.commit.log.RunReference;
+import io.oxbow.commit.admission.RunExpiry.Cutoff;
+import io.oxbow.commit.admission.RunExpiry.RunHeader;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.StoreClock;
 import io.oxbow.commit.state.StoreMetadata;
-import io.oxbow.commit.state.StoredVerdicts;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionResolution;
 import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SessionKey;
 import io.oxbow.replication.CopyPredictions;
 import io.oxbow.replication.LaterCopies;
 import io.oxbow.replication.RecoveryNotes;
 import io.oxbow.replication.ScheduledRuns;
 import io.oxbow.replication.SetRecords;
-import io.oxbow.replication.VerdictRun;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
@@ -32,9 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Expires resolved exceptions and verdicts. The leader walks the replica sets in bounded steps,
- * also those whose sites have all been removed, and proposes the runs to drop as a command, so
- * every member drops the same ones at the same CSN. A step reads only the oldest runs of each
- * session. Owned by the main loop; the steps run on a reader.
+ * also those whose sites have all been removed, and proposes what expires as a command, so every
+ * member expires the same runs at the same CSN. A step reads only the oldest runs of each session.
+ * Owned by the main loop; the steps run on a reader.
  *
  * <p>Expiry cannot be undone, so two independent measures must both show a verdict's age: the wall
  * clock against the commit time, and the {@link StoreClock} against the store's samples.
@@ -63,31 +61,6 @@ public final class VerdictExpiry {
 
   /** The replacements that a step found, and where the next one resumes; null in the next set. */
   private record Step(byte[] payload, @Nullable RecordKey lastKey) {}
-
-  /** What expiry needs of a run, which it gets without a read of the write log. */
-  private record RunHeader(
-      long firstSequence, long lastSequence, long commitTimeMillis, boolean isExpired) {
-    static RunHeader decode(Effect record) {
-      RunReference reference = RunReference.find(record);
-      if (reference != null) {
-        return new RunHeader(
-            reference.firstSequence(),
-            SetRecords.getKeyNumber(record.key()),
-            reference.commitTimeMillis(),
-            false);
-      }
-      VerdictRun run = StoredVerdicts.decodeRun(record);
-      return new RunHeader(
-          run.firstSequence(), run.lastSequence(), run.commitTimeMillis(), run.isExpired());
-    }
-  }
-
-  /** The latest commit time and version of a run that has reached some age. */
-  private record Cutoff(long commitTimeMillis, long version) {
-    boolean includes(Effect record, RunHeader run) {
-      return run.commitTimeMillis() <= commitTimeMillis && record.version() <= version;
-    }
-  }
 
   public VerdictExpiry(
       Environment environment,
@@ -228,50 +201,10 @@ public final class VerdictExpiry {
         return new Step(payload.toByteArray(), runs);
       }
     }
-    KeyRange allRuns = KeyRange.ofPrefix(set.getVerdictPrefix());
-    MarkRetention marks =
-        new MarkRetention(view, state.getApplied().catalog(), set.getReplicaSet(), payload);
-    RecordKey position = afterKey;
-    for (int budget = settings.sweepRecordCount(); budget > 0; ) {
-      try (StateCursor cursor =
-          view.openCursor(
-              position == null ? allRuns : allRuns.startAfter(position),
-              StateCursor.Direction.ASCENDING)) {
-        Effect record = cursor.readNextLive();
-        while (true) {
-          if (record == null) {
-            return new Step(payload.toByteArray(), null);
-          }
-          SessionKey session = SetRecords.getKeySession(record.key());
-          Effect next = cursor.readNextLive();
-          boolean isLast = next == null || !SetRecords.getKeySession(next.key()).equals(session);
-          RunHeader run = RunHeader.decode(record);
-          boolean due =
-              anyCutoff.includes(record, run)
-                  || (acknowledgedCutoff.includes(record, run)
-                      && isAcknowledged(view, session, run));
-          if (due
-              && !(isLast
-                  && (run.isExpired()
-                      || !marks.checkExpirable(
-                          StoredVerdicts.readSession(view, session), record.version())))) {
-            // The last run stays as a stub, from which the site knows the session's sequence.
-            payload.writeBytes(record.key().getEncoded());
-            payload.writeBytes(
-                isLast
-                    ? new VerdictRun.Builder(run.firstSequence(), run.commitTimeMillis()).build()
-                    : new byte[0]);
-          }
-          // The session's later runs are younger, so one that stays ends the session's turn.
-          boolean skipSession = !due && !isLast && !run.isExpired();
-          position = skipSession ? set.createVerdictRunKey(session, Long.MAX_VALUE) : record.key();
-          if (--budget == 0 || skipSession) {
-            break;
-          }
-          record = next;
-        }
-      }
-    }
+    RecordKey position =
+        new RunExpiry(
+                view, state.getApplied().catalog(), set, anyCutoff, acknowledgedCutoff, payload)
+            .findExpiredRuns(afterKey, settings.sweepRecordCount());
     return new Step(payload.toByteArray(), position);
   }
 
@@ -304,12 +237,8 @@ public final class VerdictExpiry {
                 StoreMetadata.decode(store.getMetadata())
                     .findCsnOlderThan(storeClock.getMillis(store), ageMillis));
     return new Cutoff(
-        environment.getClock().getWallClockMillis() - ageMillis, Math.min(oldCsn, heldCsn));
-  }
-
-  private static boolean isAcknowledged(StateView view, SessionKey session, RunHeader run) {
-    return run.isExpired()
-        || run.lastSequence()
-            <= StoredVerdicts.readSession(view, session).getAcknowledgedSequence();
+        ageMillis,
+        environment.getClock().getWallClockMillis() - ageMillis,
+        Math.min(oldCsn, heldCsn));
   }
 }

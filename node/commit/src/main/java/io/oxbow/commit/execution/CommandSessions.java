@@ -15,6 +15,7 @@ import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteLink;
 import io.oxbow.replication.Dependencies;
+import io.oxbow.replication.OneWriteSessions;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.service.Refusal;
 import java.util.ArrayList;
@@ -65,7 +66,11 @@ final class CommandSessions {
   SessionRecord getRecord(SessionProgress session) {
     SessionRecord record = session.record;
     if (record == null) {
-      record = SessionRecord.decode(records.read(session.slot));
+      record =
+          SessionRecord.readRecord(
+              session.key,
+              records.read(session.slot),
+              key -> records.read(records.getTable().getRuleSlot(key)));
       session.record = record;
       readSessions.add(session);
     }
@@ -194,6 +199,34 @@ final class CommandSessions {
             records.getTable().getRuleSlot(SessionMarks.createKey(partition, key)), csn, null);
       }
     }
+  }
+
+  /**
+   * Moves the session of the deleted run {@code runKey} into the page of the run's set. If that set
+   * had its only verdict, the session's own record moves into a page too.
+   */
+  void expireOneWriteSession(RecordKey runKey, long csn) {
+    SessionProgress session = getSession(SetRecords.getKeySession(runKey));
+    SessionRecord record = getRecord(session);
+    expireMarks(runKey, csn);
+    addToPage(new OneWriteSessions(runKey.getPartition()), session.key, false, csn);
+    boolean hasOnlyThatVerdict =
+        record.getHighWaterMark() == 1
+            && record.isDecided(1)
+            && record.getReplicaSets().stream()
+                .map(Catalog::getSetPartition)
+                .toList()
+                .equals(List.of(runKey.getPartition()));
+    if (hasOnlyThatVerdict) {
+      addToPage(SessionRecord.EXPIRED_SESSIONS, session.key, record.isRejected(1), csn);
+      records.write(session.slot, csn, null);
+    }
+  }
+
+  private void addToPage(OneWriteSessions pages, SessionKey session, boolean isRejected, long csn) {
+    Slot slot = records.getTable().getRuleSlot(pages.createPageKey(session));
+    records.write(
+        slot, csn, OneWriteSessions.addSession(records.readNow(slot), session, isRejected));
   }
 
   /** Writes the changed records and marks, and prepares for the next pass. */

@@ -360,6 +360,11 @@ final class GenerationFlusher {
             metadata.findCsnOlderThan(nowMillis, retention.tombstoneMillis()),
             retention.sweepRecordCount());
     hasMore |= store.sweepReplacedBodies(feedLog.getStartCsn(), retention.sweepRecordCount());
+    if (clock.getMonotonicMillis() >= compactionDeferredUntilMillis) {
+      hasMore |=
+          store.compactVerdicts(
+              nowMillis, retention.tombstoneMillis(), retention.sweepRecordCount());
+    }
     hasMore |=
         inliner.inlineExpiredRuns(
             state.getWriteLog(),

@@ -11,9 +11,11 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Seal;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.replication.ExceptionRecord;
+import io.oxbow.replication.OneWriteSessions;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.UnpredictedVerdicts;
 import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.VerdictFloor;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -42,10 +44,27 @@ final class MaintenanceSteps {
         records.write(records.getSlot(replacement.key()), csn, seal.withRequest().encode());
         continue;
       }
+      if (VerdictFloor.isFloorKey(replacement.key())) {
+        raiseFloor(records, replacement, csn);
+        continue;
+      }
+      if (Arrays.equals(replacement.value(), OneWriteSessions.encodeExpiryRequest())) {
+        records.write(records.getSlot(replacement.key()), csn, null);
+        sessions.expireOneWriteSession(replacement.key(), csn);
+        continue;
+      }
       records.write(records.getSlot(replacement.key()), csn, replacement.value());
       if (replacement.value() != null) {
         sessions.expireMarks(replacement.key(), csn);
       }
+    }
+  }
+
+  /** A former leader may have proposed a lower floor, whose runs some stores have dropped. */
+  private static void raiseFloor(WorkingSet records, Effect floor, long csn) {
+    Slot slot = records.getSlot(floor.key());
+    if (VerdictFloor.decode(floor.value()).covers(VerdictFloor.decode(records.readNow(slot)))) {
+      records.write(slot, csn, floor.value());
     }
   }
 

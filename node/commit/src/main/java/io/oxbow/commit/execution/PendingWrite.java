@@ -83,6 +83,9 @@ final class PendingWrite {
    */
   boolean wasListedAsLost;
 
+  /** That of a repeated rejection without details, whose first copy had a prediction of its own. */
+  private @Nullable ResultChange withheldChange;
+
   /** The verdict that a recovered write had in the lost history, if known. */
   @Nullable Verdict previousVerdict;
 
@@ -109,6 +112,11 @@ final class PendingWrite {
 
   /** Like {@link ResultChange#compare}, but it reads the write's bytes only if it may have to. */
   @Nullable ResultChange findChange(Execution verdict) {
+    ResultChange own = compareWithPrediction(verdict);
+    return withheldChange == null ? own : ResultChange.selectChanged(own, withheldChange);
+  }
+
+  private @Nullable ResultChange compareWithPrediction(Execution verdict) {
     return WriteFeature.RESULT_CHANGES.isEnabledIn(formatVersion)
             && isPredictedSuccess(verdict.getOutcome(), verdict.getDetail())
         ? ResultChange.NONE
@@ -153,6 +161,9 @@ final class PendingWrite {
     }
     execution = Execution.createConflict(previousVerdict.getRepeatedReason());
     partitions = previousVerdict.partitions();
+    if (isRecovered && Verdict.isWithheld(Outcome.CONFLICT, previousVerdict.detail())) {
+      withheldChange = previousVerdict.change();
+    }
     catalog = null;
     return execution;
   }

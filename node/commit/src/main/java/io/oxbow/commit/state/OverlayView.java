@@ -11,6 +11,7 @@ import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
 import io.oxbow.replication.state.StateCursor.Direction;
 import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.state.VerdictFloor;
 import io.oxbow.replication.wire.Position;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +84,8 @@ final class OverlayView implements StateView {
       }
     }
     long[] sorted = EntrySorter.sortLatest(window, matches.build().toArray());
-    return new MergeCursor(sorted, stored.openCursor(range, direction), direction);
+    return VerdictFloor.hideCoveredRuns(
+        this, range, new MergeCursor(sorted, stored.openCursor(range, direction), direction));
   }
 
   @Override

@@ -2,8 +2,10 @@ package io.oxbow.commit.state;
 
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
+import io.oxbow.replication.OneWriteSessions;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.ArrayList;
@@ -13,16 +15,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the commit group knows of one session. One thread at a time uses an instance.
  *
- * <p>The partition {@code _sessions}, which only commit nodes hold, has two kinds of record:
+ * <p>The partition {@code _sessions}, which only commit nodes hold, has three kinds of record:
  *
  * <ul>
  *   <li>{@code 's' session}: this record.
+ *   <li>{@code 'w' page}: the expired {@link OneWriteSessions}, in place of their records.
  *   <li>{@code 'o' originId}: the origin's last committed timestamp, whatever its replica set, for
  *       the session tokens of roaming clients.
  * </ul>
  */
 public final class SessionRecord {
   public static final String PARTITION = "_sessions";
+  public static final OneWriteSessions EXPIRED_SESSIONS = new OneWriteSessions(PARTITION);
 
   /**
    * Version 2 adds the open sequences and the marked partitions. A record with neither is written
@@ -62,6 +66,21 @@ public final class SessionRecord {
     output.writeRaw(ORIGIN_PREFIX);
     output.writeLong(originId);
     return RecordKey.wrap(output.getBuffer());
+  }
+
+  /**
+   * Like {@link #decode}, but an absent {@code value} may be in a page, which {@code reader} has.
+   */
+  public static SessionRecord readRecord(
+      SessionKey session, byte @Nullable [] value, RecordReader reader) {
+    SessionRecord record = decode(value);
+    if (value == null && OneWriteSessions.hasPage(session)) {
+      byte[] page = reader.read(EXPIRED_SESSIONS.createPageKey(session));
+      if (OneWriteSessions.isUsed(page, session)) {
+        record.recordVerdict(1, 0, OneWriteSessions.isRejected(page, session));
+      }
+    }
+    return record;
   }
 
   /** Returns the stored record, or that of a new session if {@code value} is null. */

@@ -21,8 +21,8 @@ public final class StoredVerdicts {
   private StoredVerdicts() {}
 
   public static SessionRecord readSession(StateView view, SessionKey session) {
-    Effect record = view.get(SessionRecord.createKey(session));
-    return SessionRecord.decode(record == null ? null : record.value());
+    return SessionRecord.readRecord(
+        session, view.readValue(SessionRecord.createKey(session)), view::readValue);
   }
 
   public static VerdictRun decodeRun(Effect record) {

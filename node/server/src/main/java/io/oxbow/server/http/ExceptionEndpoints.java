@@ -106,7 +106,7 @@ final class ExceptionEndpoints {
                 exchange,
                 new WriteSubmission(
                     WriteRequest.createCall(
-                        WriteParser.createOneWriteSession(),
+                        SessionAssigner.assignSession(exchange),
                         1,
                         ExceptionProcedures.RESOLVE,
                         entry == null
@@ -188,7 +188,7 @@ final class ExceptionEndpoints {
         () -> {
           checkDigest(selection, expectedDigest);
           return new RecentChanges.Change(
-              selection, createBatchWrites(selection, isResolving, body), resolution);
+              selection, createBatchWrites(exchange, selection, isResolving, body), resolution);
         };
     runScan(
         exchange,
@@ -232,12 +232,15 @@ final class ExceptionEndpoints {
   }
 
   private static List<WriteSubmission> createBatchWrites(
-      ExceptionSelection selection, boolean isResolving, ExceptionRequests.Body body) {
+      Exchange exchange,
+      ExceptionSelection selection,
+      boolean isResolving,
+      ExceptionRequests.Body body) {
     String procedure = isResolving ? ExceptionProcedures.RESOLVE : ExceptionProcedures.REOPEN;
     // Nodes that select the same entries give their writes the same ids, so those run once.
     String session =
         body.requestId() == null
-            ? WriteParser.createOneWriteSession()
+            ? SessionAssigner.assignSession(exchange)
             : "%s-%s-%x"
                 .formatted(
                     isResolving ? "resolve" : "reopen",

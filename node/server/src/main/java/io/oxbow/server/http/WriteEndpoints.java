@@ -58,12 +58,14 @@ final class WriteEndpoints {
   }
 
   void submitWrite(Exchange exchange) {
-    submitSingleWrite(exchange, RequestJson.readBody(exchange, WriteParser::readWrite));
+    submitSingleWrite(
+        exchange, RequestJson.readBody(exchange, json -> WriteParser.readWrite(json, exchange)));
   }
 
   void dryRunWrite(Exchange exchange) {
     exchange.getForkGuard().requireReadGuarantees(ForkGuard.Requirement.BEFORE_AND_AFTER_SERVING);
-    ParsedWrite write = RequestJson.readBody(exchange, WriteParser::readWrite);
+    ParsedWrite write =
+        RequestJson.readBody(exchange, json -> WriteParser.readWrite(json, exchange));
     if (needsCompilation(write)) {
       boolean isAdmin = exchange.getCaller().isAdmin();
       runOnWorker(
@@ -78,7 +80,10 @@ final class WriteEndpoints {
 
   void submitBatch(Exchange exchange) {
     if (exchange.getRequest().bodyLength() < MIN_WORKER_BODY_BYTES) {
-      submitParsedBatch(exchange, RequestJson.readBody(exchange, WriteParser::readBatch), () -> {});
+      submitParsedBatch(
+          exchange,
+          RequestJson.readBody(exchange, json -> WriteParser.readBatch(json, exchange)),
+          () -> {});
     } else {
       batchGate.addBatch(
           exchange.getCaller().principal(),
@@ -86,7 +91,8 @@ final class WriteEndpoints {
               runOnWorker(
                   exchange,
                   parser,
-                  () -> RequestJson.readBody(exchange, WriteParser::readBatch),
+                  () ->
+                      RequestJson.readBody(exchange, json -> WriteParser.readBatch(json, exchange)),
                   writes -> submitParsedBatch(exchange, writes, permit::release)));
     }
   }

@@ -30,7 +30,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +48,7 @@ final class WriteParser {
   }
 
   private final JsonParser parser;
+  private final Exchange exchange;
   private final UnaryOperator<String> interner;
   private final Set<Field> seenFields = EnumSet.noneOf(Field.class);
   private @Nullable Refusal refusal;
@@ -114,32 +114,29 @@ final class WriteParser {
     }
   }
 
-  private WriteParser(JsonParser parser, UnaryOperator<String> interner) {
+  private WriteParser(JsonParser parser, Exchange exchange, UnaryOperator<String> interner) {
+    this.exchange = exchange;
     this.parser = parser;
     this.interner = interner;
   }
 
-  static String createOneWriteSession() {
-    return "once-" + UUID.randomUUID();
-  }
-
   /** Reads the value at the parser's current token as a write. */
-  static ParsedWrite readWrite(JsonParser parser) throws IOException {
-    return readWrite(parser, UnaryOperator.identity());
+  static ParsedWrite readWrite(JsonParser parser, Exchange exchange) throws IOException {
+    return readWrite(parser, exchange, UnaryOperator.identity());
   }
 
-  private static ParsedWrite readWrite(JsonParser parser, UnaryOperator<String> interner)
-      throws IOException {
+  private static ParsedWrite readWrite(
+      JsonParser parser, Exchange exchange, UnaryOperator<String> interner) throws IOException {
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       parser.skipChildren();
       return new ParsedWrite(
           null, 0, null, new Refusal(ErrorCode.INVALID, "a write must be a JSON object"));
     }
-    return new WriteParser(parser, interner).readFields();
+    return new WriteParser(parser, exchange, interner).readFields();
   }
 
   /** Reads {@code {"writes": [...]}}. */
-  static List<ParsedWrite> readBatch(JsonParser parser) throws IOException {
+  static List<ParsedWrite> readBatch(JsonParser parser, Exchange exchange) throws IOException {
     String errorMessage = "the body must be {\"writes\": [...]}";
     if (!"writes".equals(parser.nextFieldName()) || parser.nextToken() != JsonToken.START_ARRAY) {
       throw createInvalid("writes", errorMessage);
@@ -153,7 +150,7 @@ final class WriteParser {
         throw new ProblemException(
             ErrorCode.TOO_LARGE, "writes", "a batch holds at most " + writes.size() + " writes");
       }
-      writes.add(readWrite(parser, interner));
+      writes.add(readWrite(parser, exchange, interner));
     }
     if (parser.nextToken() != JsonToken.END_OBJECT) {
       throw createInvalid(parser.currentName(), errorMessage);
@@ -297,7 +294,7 @@ final class WriteParser {
     }
     return new WriteSubmission(
         new WriteRequest(
-            session == null ? createOneWriteSession() : session,
+            session == null ? SessionAssigner.assignSession(exchange) : session,
             session == null ? 1 : sequence,
             procedure,
             version,

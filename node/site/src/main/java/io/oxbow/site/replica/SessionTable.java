@@ -7,6 +7,7 @@ import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Stamp;
 import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.PageCache;
+import io.oxbow.replication.OneWriteSessions;
 import io.oxbow.replication.SetReader;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -70,7 +71,9 @@ public final class SessionTable {
   boolean hasSessions(String principal) {
     SetReader reader = published.getSetReader();
     RecordKey prefix = SessionKey.appendPrincipal(reader.records().getVerdictPrefix(), principal);
+    RecordKey pages = new OneWriteSessions(prefix.getPartition()).createPrincipalPrefix(principal);
     return !reader.state().scan(prefix, null, 1).isEmpty()
+        || !reader.state().scan(pages, null, 1).isEmpty()
         || cachedSessions.keySet().stream().anyMatch(key -> key.getPrincipal().equals(principal));
   }
 

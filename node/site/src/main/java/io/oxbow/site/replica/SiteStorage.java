@@ -35,6 +35,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** A site node's files, and the upkeep that bounds their size. Owned by the main loop. */
@@ -77,7 +78,7 @@ public final class SiteStorage implements AutoCloseable {
 
   private volatile long freeBytes;
   private volatile VersionVector discardedVector;
-  private long maintenanceCount;
+  private final AtomicLong maintenanceCount = new AtomicLong();
 
   public SiteStorage(Disk disk, SiteSettings settings) {
     this.disk = disk;
@@ -247,7 +248,7 @@ public final class SiteStorage implements AutoCloseable {
 
   /** Returns how many tasks {@link #maintain} has given to the store's loop. */
   long getMaintenanceCount() {
-    return maintenanceCount;
+    return maintenanceCount.get();
   }
 
   boolean isMaintenanceRunning() {
@@ -266,7 +267,7 @@ public final class SiteStorage implements AutoCloseable {
     if (!maintaining.compareAndSet(false, true)) {
       return;
     }
-    maintenanceCount++;
+    maintenanceCount.incrementAndGet();
     CommitLog commitLog = replica.getCommitLog();
     long expiredCsn =
         Math.min(replica.getCsn(), retention.findExpiredCsn(commitLog, peerCsns, freeBytes));
@@ -300,6 +301,11 @@ public final class SiteStorage implements AutoCloseable {
   private void sweepStore(long maxVersion, long logStartCsn, int stepCount, EventLoop storeLoop) {
     boolean hasMore = maxVersion > 0 && store.sweepTombstones(maxVersion, SWEEP_KEYS_PER_CALL);
     hasMore |= store.sweepReplacedBodies(logStartCsn, SWEEP_KEYS_PER_CALL);
+    hasMore |=
+        store.compactVerdicts(
+            1000 * maintenanceCount.get(),
+            settings.retentionTombstoneMillis(),
+            SWEEP_KEYS_PER_CALL);
     if (hasMore && stepCount > 1) {
       storeLoop.execute(() -> sweepStore(maxVersion, logStartCsn, stepCount - 1, storeLoop));
     } else {

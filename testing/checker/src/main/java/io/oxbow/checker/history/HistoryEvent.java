@@ -132,7 +132,8 @@ public sealed interface HistoryEvent {
 
     /**
      * Returns whether this verdict may rightly hide {@code fullDetail}: it is marked as unreadable,
-     * or is a rejection that shows no record and was withheld together with its prediction.
+     * says that a restore lost its details, or is a rejection that shows no record and was withheld
+     * together with its prediction.
      */
     public boolean mayHideDetail(Map<String, Object> fullDetail) {
       boolean hidesOnlyPrediction =
@@ -141,7 +142,10 @@ public sealed interface HistoryEvent {
               && change.predictedResult().containsKey("withheld")
               && (Map.of().equals(fullDetail.get("details"))
                   || "dependency_rejected".equals(fullDetail.get("code")));
-      return (detail.containsKey(UNREADABLE) || hidesOnlyPrediction)
+      boolean hasLostDetails =
+          isWithheld()
+              && String.valueOf(detail.get("message")).startsWith("a restore lost the details");
+      return (detail.containsKey(UNREADABLE) || hidesOnlyPrediction || hasLostDetails)
           && (isCommitted || Objects.equals(detail.get("code"), fullDetail.get("code")));
     }
   }

@@ -73,6 +73,7 @@ final class ViewOracle {
     // The writes of which a successor has run.
     Set<WriteId> succeededIds = new HashSet<>();
     Set<WriteId> runnableIds = findRunnableIds(published);
+    Map<WriteId, Write> firstCopies = new HashMap<>();
     long unexecutedCount = 0;
     for (Entry entry : published.entries()) {
       List<Write> writes = entry.decodeWrites();
@@ -82,7 +83,7 @@ final class ViewOracle {
         Prediction prediction = published.view().getPrediction(entry.getStamp(index));
         WriteId predecessor = write.getPredecessor();
         boolean mayWaitForPredecessor =
-            isLoggedAgain(write)
+            isLoggedAgain(write, firstCopies.putIfAbsent(id, write))
                 && viewIds.contains(predecessor)
                 && !executedIds.contains(predecessor);
         if (mustRun(write, sighting)
@@ -200,11 +201,16 @@ final class ViewOracle {
   }
 
   /**
-   * Returns whether {@code copy} was accepted before the CSN that it awaits. A prediction in it is
-   * then that of a retry, which logged it again at a CSN that the copy does not name.
+   * Returns whether {@code copy} was accepted before the CSN that it awaits, or has the acceptance
+   * of a deferred {@code firstCopy}. A prediction in it is then that of a retry, which logged it
+   * again at a CSN that the copy does not name.
    */
-  private static boolean isLoggedAgain(Write copy) {
-    return copy.getAwaitedCsn() > copy.getAcceptedCsn();
+  private static boolean isLoggedAgain(Write copy, @Nullable Write firstCopy) {
+    return copy.getAwaitedCsn() > copy.getAcceptedCsn()
+        || (firstCopy != null
+            && firstCopy.getPredictedOutcome() == Outcome.DEFERRED
+            && firstCopy.getAcceptedCsn() == copy.getAcceptedCsn()
+            && firstCopy.getAcceptTimeMillis() == copy.getAcceptTimeMillis());
   }
 
   /** Returns whether the view lacks what {@code copy} needs, or must not show its conflict. */

@@ -12,6 +12,7 @@ import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.engine.Histories;
 import io.oxbow.service.ReadView;
+import io.oxbow.service.WriteStatus;
 import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.testkit.SimulatedDisk;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,16 +93,11 @@ final class RestartRuleOverrideTest {
 
   @Test
   void wrongOverrideReusesNoCsnAndTheSiteResubmits() {
-    fleet.killNodes(WITNESSES);
-    fleet.killNodes(SURVIVORS.subList(0, 2));
-    fleet.simulation.runFor(5000);
-    SimulatedDisk oldDisk = fleet.getDisk("hq-3").copy();
+    SimulatedDisk oldDisk = startLostBranch();
     fleet.cutSite(OTHER_SITE);
     fleet.cutSite(RestoreRunbook.THIRD_SITE);
     long lostCsn = steps.addStock(NODE_A, 50).csn();
-    fleet.simulation.runFor(10_000);
-    fleet.killNodes(COMMIT_NODES);
-    fleet.getDisk("hq-3").restoreFrom(oldDisk);
+    loseBranch(oldDisk);
     fleet.simulation.getNetwork().healAll();
     fleet.cutSite(SITE);
 
@@ -126,6 +123,52 @@ final class RestartRuleOverrideTest {
       fleet.startNodes(List.of(name));
       assertThat(fleet.readStock(name, ReadView.LATEST)).isEqualTo(151);
     }
+  }
+
+  @Test
+  void sitesResubmitInTheirFormerOrder() {
+    SimulatedDisk oldDisk = startLostBranch();
+    List<Long> lostCsns = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      lostCsns.add(
+          fleet
+              .commitWrite(
+                  index % 2 == 0 ? NODE_A : OTHER_NODE,
+                  RecoveryCluster.createReceipt("ordered-" + index, 1, 1))
+              .csn());
+    }
+    loseBranch(oldDisk);
+    overrideSurvivors();
+    fleet.simulation.runFor(20_000);
+
+    new RestoreRunbook(fleet, backup).submitConfirmation(120);
+
+    assertThat(steps.waitForCommonStock()).isEqualTo(106);
+    assertThat(IntStream.range(0, 6).mapToObj(index -> readVerdictCsn("ordered-" + index)))
+        .isSorted()
+        .doesNotContainAnyElementsOf(lostCsns);
+  }
+
+  private long readVerdictCsn(String session) {
+    return fleet
+        .<WriteStatus>sendRequest(
+            "hq-1",
+            (service, responder) -> service.getWrite(NodePair.CONTEXT, session, 1, 0, responder))
+        .csn();
+  }
+
+  /** Leaves a bare majority without witnesses, and returns the disk of its one survivor. */
+  private SimulatedDisk startLostBranch() {
+    fleet.killNodes(WITNESSES);
+    fleet.killNodes(SURVIVORS.subList(0, 2));
+    fleet.simulation.runFor(5000);
+    return fleet.getDisk("hq-3").copy();
+  }
+
+  private void loseBranch(SimulatedDisk oldDisk) {
+    fleet.simulation.runFor(10_000);
+    fleet.killNodes(COMMIT_NODES);
+    fleet.getDisk("hq-3").restoreFrom(oldDisk);
   }
 
   private void overrideSurvivors() {

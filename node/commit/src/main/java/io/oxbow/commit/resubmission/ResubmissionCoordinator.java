@@ -43,8 +43,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The nodes of a <em>group</em> begin together, and their chunks are merged by the lost CSNs.
  * Until the history is authorized, the whole fleet is one group, which waits for missing nodes as
- * long as the admin has said. Afterwards each replica set is its own. The merge only orders:
- * nothing is staged, each step is idempotent, and with a new leader the nodes just offer again.
+ * long as the admin has said. So it is while nodes resubmit that were known as forked when the
+ * admin confirmed. Otherwise each replica set is its own. The merge only orders: nothing is staged,
+ * each step is idempotent, and with a new leader the nodes just offer again.
  */
 final class ResubmissionCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(ResubmissionCoordinator.class);
@@ -142,7 +143,9 @@ final class ResubmissionCoordinator {
             && !records.hasBlockingChange()
             // The sites must not see one CSN in two histories.
             && links.stream().allMatch(link -> link.selectRestores(restores) != null);
-    mergesFleet = !latest.authorized() && confirmation.waitSeconds() > 0;
+    mergesFleet =
+        confirmation.waitSeconds() > 0
+            && (!latest.authorized() || hasConfirmedMerge(records, waitingLinks));
     Set<String> groups = new TreeSet<>();
     Stream.concat(waitingLinks.stream(), links.stream().filter(NodeLink::isMerging))
         .forEach(link -> groups.add(getGroup(link)));
@@ -157,7 +160,7 @@ final class ResubmissionCoordinator {
     }
     Set<String> busyGroups = new HashSet<>();
     for (NodeLink link : links) {
-      if (link.isMerging() || link.getState() == State.FINISHING) {
+      if (isBusy(link)) {
         busyGroups.add(getGroup(link));
       }
     }
@@ -177,6 +180,21 @@ final class ResubmissionCoordinator {
     }
     sendRequests();
     mergeChunks();
+  }
+
+  /**
+   * Returns whether nodes that waited for the confirmation have yet to finish, or others that have
+   * joined their merge. A history that looked exact was authorized before any of them appeared.
+   */
+  private boolean hasConfirmedMerge(GapRecords records, List<NodeLink> waitingLinks) {
+    return Stream.concat(
+            waitingLinks.stream(), links.stream().filter(ResubmissionCoordinator::isBusy))
+        .filter(link -> !link.getOffer().getSubmitsOpenStamps())
+        .anyMatch(link -> mergesFleet || records.wasForkedAtConfirmation(link.getNodeName()));
+  }
+
+  private static boolean isBusy(NodeLink link) {
+    return link.isMerging() || link.getState() == State.FINISHING;
   }
 
   /** Returns whether the node may begin its resubmission once its group is ready. */

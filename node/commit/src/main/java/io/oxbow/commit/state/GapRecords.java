@@ -109,6 +109,14 @@ public record GapRecords(
         && stored.progress().getState() == NodeProgress.State.RESUBMITTED;
   }
 
+  /** Returns whether the node was recorded as forked before the last confirmation, and still is. */
+  public boolean wasForkedAtConfirmation(String nodeName) {
+    StoredProgress stored = progressByNode.get(nodeName);
+    return stored != null
+        && stored.version() < confirmation.csn()
+        && stored.progress().getState() == NodeProgress.State.FORKED;
+  }
+
   /** Returns the forked nodes that can resubmit only after an admin has acted. */
   public List<String> listUnconfirmedNodes() {
     return progressByNode.values().stream()

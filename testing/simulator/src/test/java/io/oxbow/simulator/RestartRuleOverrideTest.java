@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.WriteLogSettings;
+import io.oxbow.consensus.ConsensusSettings;
 import io.oxbow.engine.Histories;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.WriteStatus;
@@ -34,6 +35,9 @@ final class RestartRuleOverrideTest {
   private static final List<String> SURVIVORS = COMMIT_NODES.subList(0, 3);
   private static final List<String> ABSENT_MEMBERS = COMMIT_NODES.subList(3, 5);
 
+  /** A member that lacks four times as many entries takes an incremental checkpoint. */
+  private static final int MAX_PENDING_ENTRY_COUNT = 16;
+
   private WitnessedFleet steps;
   private RecoveryCluster fleet;
   private Path backup;
@@ -46,6 +50,10 @@ final class RestartRuleOverrideTest {
         SettingsRecords.replaceComponents(
             SettingsRecords.SMALL_CACHE,
             Map.of(
+                "consensus",
+                SettingsRecords.replaceComponents(
+                    ConsensusSettings.DEFAULTS,
+                    Map.of("maxPendingEntries", MAX_PENDING_ENTRY_COUNT)),
                 "writeLog",
                 SettingsRecords.replaceComponents(
                     WriteLogSettings.DEFAULTS, Map.of("archiveDirectory", archive.toString()))));
@@ -76,6 +84,22 @@ final class RestartRuleOverrideTest {
     assertThat(Histories.getGeneration(steps.addStock(NODE_A, 8).csn())).isEqualTo(2);
     assertThat(steps.destroyAndRestoreGroup(laterBackup).isExact()).isTrue();
     assertThat(steps.waitForCommonStock()).isEqualTo(115);
+  }
+
+  @Test
+  void absentMembersCatchUpAcrossTheStartRecord() {
+    fleet.simulation.runFor(70_000);
+    fleet.killNodes(COMMIT_NODES);
+    overrideSurvivors();
+    for (int count = 0; count < 5 * MAX_PENDING_ENTRY_COUNT; count++) {
+      steps.addStock("hq-1", 1);
+    }
+
+    fleet.startNodes(ABSENT_MEMBERS);
+
+    assertThat(fleet.simulation.getCounterTotal("commit_imported_generations")).isPositive();
+    assertThat(fleet.readStock("hq-5", ReadView.LATEST))
+        .isEqualTo(100 + 5 * MAX_PENDING_ENTRY_COUNT);
   }
 
   @Test

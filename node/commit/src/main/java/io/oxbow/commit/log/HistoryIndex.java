@@ -87,23 +87,28 @@ public final class HistoryIndex {
               return null;
             });
     long[] hashes = new long[pages.stream().mapToInt(Postings::getMaxCount).sum()];
-    // Each is a CSN's distance from fromCsn, followed by an index of hashes.
-    long[] sortKeys = new long[hashes.length];
+    long[] csns = new long[hashes.length];
     int[] count = {0};
     for (Postings page : pages) {
       page.forEach(
           (hash, csn) -> {
             if (fromCsn < csn && csn <= toCsn) {
               hashes[count[0]] = hash;
-              sortKeys[count[0]] = ((long) Math.toIntExact(csn - fromCsn) << 32) | count[0];
+              csns[count[0]] = csn;
               count[0]++;
             }
           });
     }
-    Arrays.sort(sortKeys, 0, count[0]);
+    long[] sortedCsns = Arrays.copyOf(csns, count[0]);
+    Arrays.sort(sortedCsns);
+    // Each is a CSN's rank and an index of hashes. A distance would not fit across a start record.
+    long[] sortKeys = new long[count[0]];
+    Arrays.setAll(
+        sortKeys, index -> ((long) Arrays.binarySearch(sortedCsns, csns[index]) << 32) | index);
+    Arrays.sort(sortKeys);
     Postings.Builder sorted = new Postings.Builder(0, LEAF_POSTING_BYTES * count[0]);
     for (int index = 0; index < count[0]; index++) {
-      sorted.addPosting(hashes[(int) sortKeys[index]], fromCsn + (sortKeys[index] >>> 32));
+      sorted.addPosting(hashes[(int) sortKeys[index]], sortedCsns[index]);
     }
     return sorted.takePostings().encoded();
   }

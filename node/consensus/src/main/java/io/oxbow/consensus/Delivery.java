@@ -57,18 +57,20 @@ final class Delivery {
   }
 
   /**
-   * Throws {@link DamagedDataException} if the state includes another entry at {@code index} than
-   * the group's, which has {@code term}. Only a wrong override of the restart rule causes that.
+   * Throws {@link DamagedDataException} if this member has committed another entry at {@code index}
+   * than the group's, which has {@code term}. Only a wrong override of the restart rule causes
+   * that.
    */
-  void checkDeliveredTerm(long index, int term) {
+  void checkCommittedTerm(long index, int term) {
+    long committedIndex = Math.max(deliveredIndex, log.getRecoveredCommitIndex());
     if (index >= log.getBaseIndex()
-        && index <= Math.min(deliveredIndex, log.getLastIndex())
+        && index <= Math.min(committedIndex, log.getLastIndex())
         && log.getTerm(index) != term) {
       // The log marks the entry as committed. Without metadata, the repair sets it aside too.
       context.disk().delete(DiskLayout.METADATA_FILE);
       context.disk().syncDirectory(DiskLayout.DIRECTORY);
       throw new DamagedDataException(
-          "the state includes entry %d of term %d, which the group has replaced by one of term %d"
+          "this member has committed entry %d of term %d, which the group has replaced by one of term %d"
               .formatted(index, log.getTerm(index), term));
     }
   }

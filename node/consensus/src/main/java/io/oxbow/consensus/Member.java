@@ -288,7 +288,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   @Override
   public void onCheckpointFetched(LogBase base) {
     long index = base.getIndex();
-    delivery.checkDeliveredTerm(index, base.getTerm());
+    delivery.checkCommittedTerm(index, base.getTerm());
     // A log that reaches the checkpoint must stay: its later entries may have been acknowledged.
     boolean resetsLog =
         index > log.getBaseIndex()
@@ -396,8 +396,8 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     }
     List<LogRecord> records = WireFormat.decodeRecords(request);
     if (request.getTerm() >= core.getTerm() && restartRule.getOverride().getId() != 0) {
-      delivery.checkDeliveredTerm(request.getPreviousIndex(), request.getPreviousTerm());
-      records.forEach(record -> delivery.checkDeliveredTerm(record.index(), record.term()));
+      delivery.checkCommittedTerm(request.getPreviousIndex(), request.getPreviousTerm());
+      records.forEach(record -> delivery.checkCommittedTerm(record.index(), record.term()));
     }
     AppendResponse.Builder response = core.handleAppendRequest(sender, request, records);
     receiver.respond(sender, request, response);

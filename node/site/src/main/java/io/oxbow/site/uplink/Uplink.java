@@ -62,7 +62,7 @@ public final class Uplink {
   private static final long MAX_CLAIM_MILLIS = 1500;
   private static final int CLAIM_ROUND_TRIPS = 4;
 
-  /** A node that has had no link for this long may claim again. */
+  /** A node whose attempts have failed for this long may claim again. */
   private static final long CLAIM_RENEWAL_MILLIS = 2000;
 
   /** More than one tick, since the first may come right after the claim. */
@@ -240,7 +240,7 @@ public final class Uplink {
   public void handleTick(long elapsedMillis) {
     boolean vacant = peers.stream().noneMatch(this::hasUsableUplink);
     vacantMillis = vacant ? vacantMillis + elapsedMillis : 0;
-    unlinkedMillis = isLinked() ? 0 : unlinkedMillis + elapsedMillis;
+    unlinkedMillis = isLinked() || !shouldConnect() ? 0 : unlinkedMillis + elapsedMillis;
     if (!vacant || isConnected() || unlinkedMillis >= CLAIM_RENEWAL_MILLIS) {
       claimedMillis = 0;
     } else if (isLinked() && (isFeedMessageArriving() || hasSlowTransfer())) {

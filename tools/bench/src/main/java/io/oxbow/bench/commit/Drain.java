@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
@@ -83,6 +84,7 @@ final class Drain {
     try (ResourceSampler resources = new ResourceSampler(() -> roles)) {
       resources.resetCpuTime();
       var _ = fleet.takeMaxPauseNanos();
+      long[] loopNanosBefore = fleet.listLoopCpuNanos();
       long startCsn = fleet.findHighestCsn();
       long startNanos = System.nanoTime();
       DrainTimeline timeline =
@@ -107,6 +109,12 @@ final class Drain {
       report.putFigure(Figure.WIRE_BYTES_PER_WRITE, traffic.sentBytes() / writeCount);
       report.putFigure(Figure.DOWNLOAD_BYTES_PER_WRITE, traffic.receivedBytes() / writeCount);
       report.putField("driver_max_pause_ms", fleet.takeMaxPauseNanos() / 1e6);
+      long[] loopNanos = fleet.listLoopCpuNanos();
+      report.putField(
+          "driver_loop_busy_ratio",
+          IntStream.range(0, loopNanos.length)
+              .mapToObj(index -> (loopNanos[index] - loopNanosBefore[index]) / 1e9 / seconds)
+              .toList());
       reportResources(resources.measureUse());
       ParallelTasks.awaitResult(restart);
       countersAfter = MemberCounters.fetchCounters(group);

@@ -25,12 +25,14 @@ import io.oxbow.server.security.TlsContexts;
 import io.oxbow.server.transport.SocketNetwork;
 import io.oxbow.site.SiteIdentity;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -48,8 +50,6 @@ import org.jspecify.annotations.Nullable;
  * identities of site nodes that are not running.
  */
 final class StandInFleet implements AutoCloseable {
-  private static final int LOOP_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
   private static final long STOP_TIMEOUT_MILLIS = 10_000;
   private static final long STALL_TIMEOUT_SECONDS = 120;
 
@@ -88,7 +88,13 @@ final class StandInFleet implements AutoCloseable {
     this.store = store;
     this.group = group;
     this.chunkDirectory = chunkDirectory;
-    for (int index = 0; index < LOOP_COUNT; index++) {
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    // On their own machine, the loops leave only a quarter to the kernel and the collector.
+    int loopCount =
+        group.localCluster() == null
+            ? Math.clamp(processorCount * 3L / 4, 1, 12)
+            : Math.clamp(processorCount / 2, 1, 4);
+    for (int index = 0; index < loopCount; index++) {
       SharedLoop loop =
           new SharedLoop(
               new NodeThreads(cause -> failure.compareAndSet(null, cause)),
@@ -126,6 +132,18 @@ final class StandInFleet implements AutoCloseable {
   /** Returns the longest time for which a loop delivered no message since the previous call. */
   long takeMaxPauseNanos() {
     return maxPauseNanos.getAndSet(0);
+  }
+
+  /** Returns the CPU time that each loop has used. */
+  long[] listLoopCpuNanos() {
+    return loops.stream()
+        .mapToLong(
+            loop ->
+                CompletableFuture.supplyAsync(
+                        ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
+                        loop.threads().getMainLoop())
+                    .join())
+        .toArray();
   }
 
   long findHighestCsn() {
@@ -187,7 +205,7 @@ final class StandInFleet implements AutoCloseable {
       int index, SiteRecord record, Catalog catalog, WriteSources sources) throws IOException {
     String name = record.name();
     Topology.Node node = group.topology().listReplicaSetNodes(name).getFirst();
-    SharedLoop loop = loops.get(index % LOOP_COUNT);
+    SharedLoop loop = loops.get(index % loops.size());
     ShapedNetwork network = new ShapedNetwork(createNetwork(node, loop.threads()));
     loop.networks().add(network);
     Environment environment = new ProcessEnvironment(loop.threads(), network, metrics);

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The verdicts of consecutive writes of one session, stored as one record. The record's key holds
  * the session and {@code lastSequence}. The runs of one session in one partition never overlap. A
- * store's {@code VerdictPack} parses a run up to the CSN of its first verdict.
+ * store's {@code VerdictPack} parses this format too, and must follow a change of it.
  *
  * @param commitTimeMillis when the run was stored, by the leader's clock, for retention
  * @param verdicts one for each sequence of the run; empty once they have expired

@@ -25,10 +25,13 @@ final class VerdictCompactor {
   /** A run is packed after one or two of these, so within an hour. */
   private static final long MAX_INTERVAL_MILLIS = 15 * 60_000;
 
-  /** The seeks for one session, and the rewriting of one pack, take as long as this many runs. */
-  private static final int SESSION_COST = 32;
+  /** The seeks for one session take as long as packing this many runs. */
+  private static final int SESSION_COST = 8;
 
-  private static final int MAX_PACK_BYTES = 32 << 10;
+  /** The same for decoding a pack. */
+  private static final int PACK_COST = 128;
+
+  private static final int MAX_PACK_BYTES = 256 << 10;
 
   private final KeyValueStore store;
 
@@ -150,7 +153,7 @@ final class VerdictCompactor {
       while (hasPack) {
         RecordKey lastKey = RecordKey.wrap(VerdictPack.getLastRunKey(packs.getKey()));
         filterPack(packs, run -> !floor.covers(run), batch);
-        budget -= SESSION_COST;
+        budget -= PACK_COST;
         if (budget <= 0) {
           examined = range.endAt(lastKey);
         }
@@ -182,6 +185,7 @@ final class VerdictCompactor {
         range = range.startAfter(runs.getLast().key());
       }
     }
+    boolean hasPack = !runs.isEmpty();
     if (isFull(runs.size(), runs.stream().mapToInt(Effect::getSizeBytes).sum())) {
       runs.clear();
     }
@@ -205,6 +209,7 @@ final class VerdictCompactor {
       }
     }
     writeBatch(batch);
+    budget -= hasPack ? 2 * PACK_COST : 0;
     return isComplete;
   }
 

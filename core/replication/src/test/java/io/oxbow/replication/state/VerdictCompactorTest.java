@@ -75,7 +75,7 @@ final class VerdictCompactorTest {
         case 4 -> deleteRange();
         case 5, 6, 7 -> store.compactVerdicts(csn, 0, random.nextInt(1, 1000));
         case 8 -> applyEffect(set.createOriginKey(step % 3), new byte[] {1});
-        default -> appendRuns(set, session, random.nextInt(random.nextBoolean() ? 5 : 200));
+        default -> appendRuns(set, session, random.nextInt(random.nextBoolean() ? 5 : 400));
       }
       checkRange(step % 50 == 0 ? KeyRange.ALL_RECORDS : drawRange());
       maxPackCount = Math.max(maxPackCount, measureRows(VerdictPack.ALL_PACKS).count());
@@ -183,13 +183,26 @@ final class VerdictCompactorTest {
               run.getNextSequence(),
               ++csn,
               Outcome.APPLIED,
-              random.nextBoolean() ? null : Values.fromJava(Map.of("quantity", random.nextInt(10))),
+              drawResult(),
               random.nextLong(),
               List.of("site-001"),
-              ResultChange.NONE));
+              random.nextInt(200) == 0
+                  ? new ResultChange(Outcome.MERGED, drawResult())
+                  : ResultChange.NONE));
     }
     csn -= Math.min(1, verdictCount);
     return run.build();
+  }
+
+  /** Like the results of the standard workload's moves and reservations. */
+  private byte[] drawResult() {
+    return Values.fromJava(
+        random.nextBoolean()
+            ? Map.of("quantity", random.nextInt(1, 6))
+            : Map.of(
+                "location",
+                "%c%02d-%d"
+                    .formatted('A' + random.nextInt(20), random.nextInt(64), random.nextInt(4))));
   }
 
   private void raiseFloor(SetRecords set, SessionKey session) {

@@ -51,7 +51,7 @@ Keep placements out of `_system`, since a catalog change replays every site's ta
 
 ## The model
 
-[`testing/model/storage_tier.py`](../testing/model/storage_tier.py) runs those rules with five members and two sets, under crashes, old disks, cuts and restores. Every read must equal a single copy's, and every member must reach the same outcomes.
+`testing/model/storage_tier.py` runs those rules with five members and two sets, under crashes, old disks, cuts and restores. Every read must equal a single copy's, and every member must reach the same outcomes.
 
 ```sh
 testing/model/storage_tier.py check 1000   # the rules hold

@@ -205,7 +205,7 @@ A site now moves a slow link only to a member that has proved faster ([resumable
 
 | Check | Change | Reason |
 | --- | --- | --- |
-| The checker's comparison of one write's verdicts | A rejection that says that a restore lost its details equals a complete one with its code and CSN | [The details return](bug-gap-loses-rejection-details.md) when their site resubmits |
+| The checker's comparison of one write's verdicts | A rejection that says that a restore lost its details equals a complete one with its code and CSN, also in the serial model. Its CSN must follow a restore, but the report need not list it | [The details return](bug-gap-loses-rejection-details.md) when their site resubmits |
 | The commit tests' `ScriptedSite` | It hides the runs that a floor covers | A real site's store does. Expiry no longer sends a deletion for each run |
 | `ViewOracle` | It also knows a copy that a retry logged again by its deferred first copy, whose time and CSN it has | In seed 40 both named CSN 435 and awaited 1. The retry's node was at 862, and a view at 449 rightly deferred the copy behind a predecessor that needed 862 |
 

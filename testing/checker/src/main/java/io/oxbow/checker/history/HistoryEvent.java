@@ -104,6 +104,7 @@ public sealed interface HistoryEvent {
       @Nullable Change change)
       implements HistoryEvent {
     private static final String UNREADABLE = "unreadable";
+    private static final long FIRST_RESTORED_CSN = 1L << 45;
 
     public Verdict(
         String session,
@@ -144,6 +145,7 @@ public sealed interface HistoryEvent {
                   || "dependency_rejected".equals(fullDetail.get("code")));
       boolean hasLostDetails =
           isWithheld()
+              && csn >= FIRST_RESTORED_CSN
               && String.valueOf(detail.get("message")).startsWith("a restore lost the details");
       return (detail.containsKey(UNREADABLE) || hidesOnlyPrediction || hasLostDetails)
           && (isCommitted || Objects.equals(detail.get("code"), fullDetail.get("code")));

@@ -74,14 +74,16 @@ final class RetireSiteCommand implements Runnable {
         throw new CommandException(String.join("; ", blockers));
       }
       RestoreRecord restore = catalog.getRestores().findLatest();
-      if (restore != null && !restore.authorized()) {
-        // This repeats the lost change that `confirm-gap` may be waiting for.
+      boolean hasOpenGap = restore != null && !restore.authorized();
+      if (hasOpenGap && hasLostSiteChange(client)) {
+        // This repeats the lost change that `confirm-gap` is waiting for.
         var _ = makeReadOnly(admin, catalog, site, nodeNames);
-        throw new CommandException(
-            "%s is now read-only, but its nodes must first resubmit their writes; run `oxbow admin confirm-gap`, and repeat this command"
-                .formatted(siteName));
+        throw createOpenGapError(siteName + " is now read-only, but its nodes");
       }
       nodeNames.forEach(this::checkDrained);
+      if (hasOpenGap) {
+        throw createOpenGapError("the nodes of " + siteName);
+      }
       // Once its set is sealed past this change, the site holds no write and can acknowledge none.
       waitForSeal(client, makeReadOnly(admin, catalog, site, nodeNames));
     }
@@ -105,6 +107,23 @@ final class RetireSiteCommand implements Runnable {
             .path("missing_nodes")
             .valueStream()
             .noneMatch(node -> site.nodes().contains(node.asText()));
+  }
+
+  private boolean hasLostSiteChange(OxbowClient client) {
+    return client
+        .runAdminCommand("gap-status", Map.of())
+        .path("catalog_changes")
+        .valueStream()
+        .anyMatch(
+            change ->
+                change.path("key").asText().equals("site/" + siteName)
+                    && change.path("blocking").asBoolean());
+  }
+
+  private static CommandException createOpenGapError(String subject) {
+    return new CommandException(
+        subject
+            + " must first resubmit their writes; run `oxbow admin confirm-gap`, and repeat this command");
   }
 
   private StatusReply readStatus(String nodeName) {

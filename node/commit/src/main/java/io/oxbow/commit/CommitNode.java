@@ -201,7 +201,9 @@ public final class CommitNode implements NodeService {
                 log,
                 settings.consensus().maxPendingEntries() / 2,
                 () -> pipeline.isStorageLagging() || log.getProtection().isCatchingUp(),
-                pipeline::getExecutionDelayMicros));
+                pipeline::isFlushLagging,
+                pipeline::getExecutionDelayMicros,
+                feed::redirectSites));
     forwarder = new WriteForwarder(environment, settings.requests(), admission.getLeaderLink());
     ViewReads viewReads =
         new ViewReads(environment, readers, settings.requests(), state, log, readiness);

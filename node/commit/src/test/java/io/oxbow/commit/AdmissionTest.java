@@ -74,6 +74,26 @@ final class AdmissionTest {
   }
 
   @Test
+  void liveSiteLeavesSlowFollowersWhichStayReady() {
+    settings.maxPreparedBlockBytes = 1;
+    startStorm(15 * BACKLOG_WRITE_COUNT);
+    String leader = group.getLeader();
+    List<String> slow =
+        TestGroup.MEMBERS.stream().filter(name -> !name.equals(leader)).limit(2).toList();
+    liveSite.moveUpload(slow.getFirst());
+    liveSite.moveFeed(slow.getLast());
+    slow.forEach(name -> group.simulation.getNode(name).setBackgroundDelayMillis(6));
+
+    group.waitUntil(() -> group.simulation.getCounterTotal("commit_demoted_members") == 2);
+    group.simulation.runFor(300);
+
+    assertThat(List.of(liveSite.getUploadMember(), liveSite.getFeedMember()))
+        .noneMatch(slow::contains);
+    backlogSites.forEach(ScriptedSite::waitUntilDrained);
+    assertThat(slow).allMatch(name -> group.getMember(name).getStatus().ready());
+  }
+
+  @Test
   void backlogWaitsOnlyBrieflyForOneStalledFollower() {
     group = new TestGroup(7, settings);
     ScriptedSite site = group.addSite("site-1");

@@ -59,6 +59,7 @@ final class ScriptedSite {
   private MessageLink uploadLink;
   private MessageLink feedLink;
   private String nextMember = "";
+  private String nextFeedMember = "";
   private int sentEntryCount = -1;
   private long sentBytes;
   private long limitBytes;
@@ -129,6 +130,15 @@ final class ScriptedSite {
   /** Returns the member that has granted this site credit, or null. */
   String getUploadMember() {
     return sentEntryCount < 0 ? null : uploadLink.getPeerName();
+  }
+
+  String getFeedMember() {
+    return feedLink.getPeerName();
+  }
+
+  void moveFeed(String member) {
+    nextFeedMember = member;
+    feedLink.close();
   }
 
   void moveUpload(String member) {
@@ -235,7 +245,12 @@ final class ScriptedSite {
   }
 
   private void connectFeed() {
-    feedLink = connect(pickMember(), Channel.FEED, new FeedHandler());
+    feedLink =
+        connect(
+            nextFeedMember.isEmpty() ? pickMember() : nextFeedMember,
+            Channel.FEED,
+            new FeedHandler());
+    nextFeedMember = "";
   }
 
   private void applyFrame(Frame frame) {
@@ -298,6 +313,9 @@ final class ScriptedSite {
     public void onMessage(MessageLink link, Envelope message) {
       if (message.hasSnapshotRequired()) {
         snapshotTarget = message.getSnapshotRequired().getTarget();
+      } else if (message.hasFeedRedirect()) {
+        nextFeedMember = message.getFeedRedirect();
+        link.close();
       } else if (message.hasHistoryUnauthorized()) {
         // Like a site node, it asks again on a new link.
         link.close();

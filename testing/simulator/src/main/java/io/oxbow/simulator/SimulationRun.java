@@ -86,6 +86,7 @@ public final class SimulationRun {
           "commit_duplicates",
           "commit_resent_blocks",
           "commit_moved_uploads",
+          "commit_demoted_members",
           "commit_witness_timeouts",
           "witness_repairs",
           "commit_skipped_blocks");

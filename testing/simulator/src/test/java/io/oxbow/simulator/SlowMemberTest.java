@@ -4,8 +4,11 @@ import static io.oxbow.simulator.SimulatedCluster.COMMIT_NODES;
 import static io.oxbow.simulator.SimulatedCluster.SITES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.replication.wire.Envelope;
+import io.oxbow.runtime.Channel;
 import io.oxbow.service.NodeStatus;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
@@ -132,6 +135,35 @@ final class SlowMemberTest {
     assertThat(measureVerdictMillis(5_000)).isLessThan(3_500);
     assertThat(measureVerdictMillis(10_000)).isLessThan(500);
     assertThat(cluster.isReady(member)).isFalse();
+  }
+
+  @Test
+  void siteFollowsTheRedirectOfADemotedMember() {
+    while (isFeedingSite(getLeader())) {
+      moveFeed();
+    }
+    String target = getLeader();
+    simulation
+        .getNetwork()
+        .interceptMessages(
+            Channel.UPLOAD,
+            (message, send) ->
+                send.accept(isFeedingSite(target) ? message : addFeedTarget(message, target)));
+
+    assertThat(measureVerdictMillis(2_000)).isLessThan(500);
+    assertThat(getFeedingMember()).isEqualTo(target);
+  }
+
+  private static byte[] addFeedTarget(byte[] message, String target) {
+    try {
+      Envelope.Builder envelope = Envelope.parseFrom(message).toBuilder();
+      if (envelope.hasLeaderReply()) {
+        envelope.getLeaderReplyBuilder().addFeedTargets(target);
+      }
+      return envelope.build().toByteArray();
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError(e);
+    }
   }
 
   @Test

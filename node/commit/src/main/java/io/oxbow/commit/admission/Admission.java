@@ -14,9 +14,11 @@ import io.oxbow.replication.wire.FeedReport;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +41,9 @@ public final class Admission {
       ReplicatedLog log,
       int maxCommandCount,
       BooleanSupplier isStorageLagging,
-      IntSupplier executionDelayMicros) {}
+      BooleanSupplier isFlushLagging,
+      IntSupplier executionDelayMicros,
+      Consumer<List<String>> redirectFeeds) {}
 
   private final Environment environment;
   private final AdmissionSettings settings;

@@ -24,7 +24,7 @@ final class AdmissionTerm {
   private static final int LIVE_BLOCKS_PER_SECOND = 15_000;
 
   /** The same limit while a backlog drains, which needs the processors more. */
-  private static final int DRAINING_LIVE_BLOCKS_PER_SECOND = 5_000;
+  private static final int DRAINING_LIVE_BLOCKS_PER_SECOND = 9_000;
 
   /** A block and its frame also take processors from the sites, which are then busy too. */
   private static final int MIN_DRAINING_BLOCK_INTERVAL_MILLIS = 15;
@@ -46,6 +46,7 @@ final class AdmissionTerm {
   private final SiteReports reports;
   private final FollowerProgress followers;
   private final UploadBalancer balancer;
+  private final SlowMembers slowMembers;
   private final List<MemberSession> sessions = new ArrayList<>();
   private final SubmissionQueue memberQueue = new SubmissionQueue(_ -> {});
   private boolean hasPendingExpiry;
@@ -78,11 +79,13 @@ final class AdmissionTerm {
         new Proposer(
             environment.getClock(),
             environment.getMainLoop(),
+            environment.getMetrics(),
             settings,
             components.maxCommandCount(),
-            components.isStorageLagging(),
+            () -> components.isStorageLagging().getAsBoolean() || followers.isAnyFlushLagging(),
             commands -> components.log().propose(term, commands));
-    balancer = new UploadBalancer(settings, environment.getMetrics());
+    slowMembers = new SlowMembers(environment.getMetrics());
+    balancer = new UploadBalancer(settings, slowMembers, environment.getMetrics());
     environment.getMainLoop().schedule(TICK_MILLIS, this::runTick);
   }
 
@@ -91,9 +94,13 @@ final class AdmissionTerm {
   }
 
   /** Records that {@code memberName}, which may be the leader, has executed through {@code csn}. */
-  void recordProgress(String memberName, long csn) {
-    followers.recordReport(memberName, csn);
-    proposer.releaseThrough(followers.findProgress());
+  void recordProgress(String memberName, long csn, boolean isFlushLagging) {
+    followers.recordReport(memberName, csn, isFlushLagging);
+    proposer.releaseThrough(followers.findProgress(slowMembers.getNames()));
+  }
+
+  boolean isFarBehind(long csn) {
+    return followers.isFarBehind(csn);
   }
 
   Proposer getProposer() {
@@ -220,9 +227,11 @@ final class AdmissionTerm {
   private void runTick() {
     if (!hasEnded) {
       proposer.setBlockIntervalMillis(getBlockIntervalMillis());
-      proposer.releaseThrough(followers.findProgress());
-      balancer.moveUpload(
-          sessions.stream().filter(session -> followers.isReady(session.getMemberName())).toList());
+      proposer.releaseThrough(followers.findProgress(slowMembers.getNames()));
+      List<MemberSession> readySessions =
+          sessions.stream().filter(session -> followers.isReady(session.getMemberName())).toList();
+      slowMembers.handleTick(readySessions, backlogLinkCount > 0);
+      balancer.moveUpload(readySessions);
       environment.getMainLoop().schedule(TICK_MILLIS, this::runTick);
     }
   }

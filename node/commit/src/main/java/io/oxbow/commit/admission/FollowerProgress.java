@@ -4,12 +4,15 @@ import io.oxbow.runtime.Clock;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far the members have executed. Each serves feeds, so a backlog that outran one would delay
  * its sites' live verdicts. Silent members do not count, nor does a single one that is far behind
- * although backlog has waited for it. Owned by the main loop.
+ * although backlog has waited for it, provided that three others remain. Owned by the main loop.
  */
 final class FollowerProgress {
   private static final long MAX_REPORT_AGE_MILLIS = 1_000;
@@ -17,10 +20,18 @@ final class FollowerProgress {
   /** The lag at which backlog stops waiting for a single member. */
   private static final long MAX_LAG_MILLIS = 500;
 
-  /** The CSNs that all members, and all but one, have executed. */
-  record Progress(long slowestCsn, long secondSlowestCsn) {}
+  /** A flush that lags for longer may never end, and its member is left to fall behind. */
+  private static final long MAX_FLUSH_WAIT_MILLIS = 5_000;
 
-  private record Report(long csn, long timeMillis) {}
+  /**
+   * @param slowestCsn all members have executed it
+   * @param pacingCsn all but one have, or all but the {@link SlowMembers}
+   * @param hasSlowMember whether one of those counts
+   */
+  record Progress(long slowestCsn, long pacingCsn, boolean hasSlowMember) {}
+
+  /** {@code flushLagEndMillis} ends the wait for a lagging flush, and is null without one. */
+  private record Report(long csn, long timeMillis, @Nullable Long flushLagEndMillis) {}
 
   private final Clock clock;
   private final NavigableMap<Long, Long> ownCsnByMillis = new TreeMap<>();
@@ -39,8 +50,28 @@ final class FollowerProgress {
     }
   }
 
-  void recordReport(String member, long csn) {
-    reportsByMember.put(member, new Report(csn, clock.getMonotonicMillis()));
+  void recordReport(String member, long csn, boolean isFlushLagging) {
+    long nowMillis = clock.getMonotonicMillis();
+    Report previous = reportsByMember.get(member);
+    Long flushLagEndMillis =
+        Objects.requireNonNullElse(
+            previous == null ? null : previous.flushLagEndMillis(),
+            nowMillis + MAX_FLUSH_WAIT_MILLIS);
+    reportsByMember.put(
+        member, new Report(csn, nowMillis, isFlushLagging ? flushLagEndMillis : null));
+  }
+
+  /** Returns whether more backlog would soon stop a member's execution, of live writes too. */
+  boolean isAnyFlushLagging() {
+    long nowMillis = clock.getMonotonicMillis();
+    for (Report report : reportsByMember.values()) {
+      if (report.flushLagEndMillis() != null
+          && nowMillis < report.flushLagEndMillis()
+          && isRecent(report)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void removeMember(String member) {
@@ -54,24 +85,31 @@ final class FollowerProgress {
   }
 
   /** Returns the progress of the members that count; the maximum if there is none. */
-  Progress findProgress() {
+  Progress findProgress(Set<String> slowNames) {
     long[] csns =
         reportsByMember.values().stream()
             .filter(this::isRecent)
             .mapToLong(Report::csn)
             .sorted()
             .toArray();
-    int index = csns.length > 0 && isFarBehind(csns[0]) ? 1 : 0;
-    return index < csns.length
-        ? new Progress(csns[index], csns[Math.min(1, csns.length - 1)])
-        : new Progress(Long.MAX_VALUE, Long.MAX_VALUE);
+    if (csns.length == 0) {
+      return new Progress(Long.MAX_VALUE, Long.MAX_VALUE, false);
+    }
+    int maxIgnoredCount = Math.max(0, csns.length - SlowMembers.MIN_FAST_MEMBER_COUNT);
+    int slowCount =
+        Math.min(maxIgnoredCount, (int) slowNames.stream().filter(this::isReady).count());
+    return new Progress(
+        csns[maxIgnoredCount > 0 && isFarBehind(csns[0]) ? 1 : 0],
+        csns[Math.min(Math.max(1, slowCount), csns.length - 1)],
+        slowCount > 0);
   }
 
   private boolean isRecent(Report report) {
     return clock.getMonotonicMillis() - report.timeMillis() <= MAX_REPORT_AGE_MILLIS;
   }
 
-  private boolean isFarBehind(long csn) {
+  /** Returns whether the leader had executed more than {@code csn} {@link #MAX_LAG_MILLIS} ago. */
+  boolean isFarBehind(long csn) {
     Map.Entry<Long, Long> expected =
         ownCsnByMillis.floorEntry(clock.getMonotonicMillis() - MAX_LAG_MILLIS);
     return expected != null && csn < expected.getValue();

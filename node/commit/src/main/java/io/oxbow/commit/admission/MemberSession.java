@@ -25,11 +25,14 @@ import java.util.function.Consumer;
  * uploads, and reports their execution. A batch of clients' writes arrives as a {@code Query} whose
  * id is the submitter id, and is answered only if it is not queued. Owned by the main loop.
  */
-final class MemberSession {
+final class MemberSession implements SlowMembers.Member {
   /** A reply only renews credit, of which a window covers far more than this. */
   private static final long REPLY_DELAY_MILLIS = 10;
 
   private static final long SUMMARY_INTERVAL_MILLIS = 1_000;
+
+  /** A member that is behind with less of a delay waits for the network, as all may. */
+  private static final int MIN_BEHIND_DELAY_MICROS = 150_000;
 
   private final Environment environment;
   private final String memberName;
@@ -170,12 +173,31 @@ final class MemberSession {
     environment.getMainLoop().execute(this::sendReply);
   }
 
-  String getMemberName() {
+  @Override
+  public String getMemberName() {
     return memberName;
   }
 
-  int getExecutionDelayMicros() {
+  @Override
+  public int getExecutionDelayMicros() {
     return executionDelayMicros;
+  }
+
+  @Override
+  public boolean isFarBehind() {
+    return leadership.isFarBehind(memberCsn) && executionDelayMicros >= MIN_BEHIND_DELAY_MICROS;
+  }
+
+  @Override
+  public void moveSites(List<String> memberNames) {
+    reply.addAllFeedTargets(memberNames);
+    scheduleReply();
+    int movedCount = 0;
+    for (Upload upload : listUploads()) {
+      if (upload.backlogWriteCount == 0) {
+        upload.closeLink(memberNames.get(movedCount++ % memberNames.size()));
+      }
+    }
   }
 
   int getUploadCount() {
@@ -216,7 +238,7 @@ final class MemberSession {
     executionDelayMicros = batch.getExecutionDelayMicros();
     if (batch.hasCsn()) {
       memberCsn = batch.getCsn();
-      leadership.recordProgress(memberName, memberCsn);
+      leadership.recordProgress(memberName, memberCsn, batch.getIsFlushLagging());
     }
     batch.getEventsList().forEach(this::receiveEvent);
     batch.getFeedReportsList().forEach(leadership.getReports()::recordFeedReport);

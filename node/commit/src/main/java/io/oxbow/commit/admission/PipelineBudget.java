@@ -37,6 +37,12 @@ final class PipelineBudget {
   private static final double THROUGHPUT_WINDOW_NANOS = 1e9;
 
   /**
+   * {@link SlowMembers} may lag by this share of what they execute in that window. The hints of a
+   * longer lag would not fit their stores, and without those they would fall further behind.
+   */
+  private static final double MAX_SLOW_LAG_SHARE = 0.2;
+
+  /**
    * The state of the pipeline when a round began.
    *
    * @param isProbe backlog was held back for this round, so its latency does not reflect the budget
@@ -49,11 +55,14 @@ final class PipelineBudget {
   private double budgetBytes;
   private long backlogBytes;
 
-  /** Backlog that only the slowest member has yet to execute. */
+  /** Backlog that only members behind the pacing one have yet to execute. */
   private long laggingBytes;
 
   /** The executed backlog, decayed exponentially by {@link #THROUGHPUT_WINDOW_NANOS}. */
   private double recentBacklogBytes;
+
+  /** The same for the slowest member. */
+  private double recentSlowestBytes;
 
   private long lastRoundNanos;
   private long roundBacklogBytes;
@@ -61,6 +70,7 @@ final class PipelineBudget {
   private long liveBytes;
   private long lastBaseRoundNanos;
   private boolean isProbing;
+  private boolean hasSlowMember;
 
   /** Whether backlog has reached its budget since the last latency sample. */
   private boolean wasBudgetReached;
@@ -85,7 +95,10 @@ final class PipelineBudget {
   }
 
   boolean hasBacklogCapacity() {
-    return !isProbing && Math.max(backlogBytes, laggingBytes) < getBudgetBytes();
+    long maxLaggingBytes =
+        Math.max(
+            getBudgetBytes(), hasSlowMember ? (long) (MAX_SLOW_LAG_SHARE * recentSlowestBytes) : 0);
+    return !isProbing && backlogBytes < getBudgetBytes() && laggingBytes < maxLaggingBytes;
   }
 
   boolean hasBacklogCapacityInRound() {
@@ -99,8 +112,10 @@ final class PipelineBudget {
   /** Call it before a round's proposals. */
   Round startRound(long nowNanos) {
     Round round = new Round(nowNanos, backlogBytes > 0, isProbing);
-    recentBacklogBytes *=
+    double decay =
         StrictMath.exp(-Math.max(0, nowNanos - lastRoundNanos) / THROUGHPUT_WINDOW_NANOS);
+    recentBacklogBytes *= decay;
+    recentSlowestBytes *= decay;
     lastRoundNanos = nowNanos;
     if (backlogBytes == 0) {
       lastBaseRoundNanos = nowNanos;
@@ -123,8 +138,17 @@ final class PipelineBudget {
     recentBacklogBytes += isLive ? 0 : bytes;
   }
 
+  void setHasSlowMember(boolean hasSlowMember) {
+    this.hasSlowMember = hasSlowMember;
+  }
+
   void addLaggingBytes(long bytes) {
     laggingBytes += bytes;
+  }
+
+  void releaseLaggingBytes(long bytes) {
+    laggingBytes -= bytes;
+    recentSlowestBytes += bytes;
   }
 
   /** Adjusts the budget when the first command of {@code round} has been executed. */
@@ -136,7 +160,12 @@ final class PipelineBudget {
       return;
     }
     latencyNanos.addSample(nowNanos - round.startNanos());
-    double targetNanos = baseNanos.getMinimum() + settings.targetLatencyMillis() * 1e6;
+    // A drain's own contention raises the base, and so takes up to half of the allowance.
+    double allowanceNanos = settings.targetLatencyMillis() * 1e6;
+    double targetNanos =
+        baseNanos.getMinimum()
+            + Math.clamp(
+                1.5 * allowanceNanos - baseNanos.getMinimum(), allowanceNanos / 2, allowanceNanos);
     double error = Math.max(-1, 1 - latencyNanos.getMinimum() / targetNanos);
     // Low latency says nothing about a budget that is not used.
     if (error < 0 || wasBudgetReached) {

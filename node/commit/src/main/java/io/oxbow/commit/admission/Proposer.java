@@ -9,6 +9,7 @@ import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Invariants;
+import io.oxbow.runtime.Metrics;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,7 +36,7 @@ final class Proposer {
    * shares one exchange of Raft messages and one sync. At a fixed interval, a large fleet would
    * produce rounds faster than they execute, and their queue would use up the backlog's budget.
    */
-  private static final int ROUNDS_IN_FLIGHT = 5;
+  private static final int ROUNDS_IN_FLIGHT = 7;
 
   /**
    * A follower's sites wait for the costly commands that it lacks. With a limit of one, the lane
@@ -81,6 +82,7 @@ final class Proposer {
   private final BooleanSupplier isStorageLagging;
   private final Consumer<List<byte[]>> propose;
   private final PipelineBudget budget;
+  private final Metrics.Histogram roundLatency;
   private final Queue<SubmissionQueue> liveLane = new ArrayDeque<>();
   private final Queue<SubmissionQueue> backlogLane =
       new PriorityQueue<>(Comparator.comparingLong(queue -> queue.virtualTime));
@@ -115,12 +117,17 @@ final class Proposer {
   Proposer(
       Clock clock,
       EventLoop loop,
+      Metrics metrics,
       AdmissionSettings settings,
       int maxCommandCount,
       BooleanSupplier isStorageLagging,
       Consumer<List<byte[]>> propose) {
     this.clock = clock;
     this.loop = loop;
+    roundLatency =
+        metrics.getHistogram(
+            "commit_round_latency",
+            "From a round's proposal to its first command's execution at the pacing member");
     this.settings = settings;
     this.maxCommandCount = maxCommandCount;
     this.isStorageLagging = isStorageLagging;
@@ -207,30 +214,41 @@ final class Proposer {
 
   /**
    * Releases the backlog and the costly commands that the members have executed. The delay that the
-   * budget controls is the one at the second slowest member, and the slowest bounds the pace. Live
-   * writes do not wait.
+   * budget controls is the one at the pacing member, and the slowest bounds the pace. Live writes
+   * do not wait.
    */
   void releaseThrough(FollowerProgress.Progress progress) {
     boolean hasReleased = false;
+    budget.setHasSlowMember(progress.hasSlowMember());
     while (!awaitingFollowers.isEmpty()
-        && awaitingFollowers.element().csn() <= progress.secondSlowestCsn()) {
+        && awaitingFollowers.element().csn() <= progress.pacingCsn()) {
       ExecutedProposal executed = awaitingFollowers.remove();
       Proposal proposal = executed.proposal();
       if (proposal.startsRound()) {
-        budget.recordLatency(proposal.round(), clock.getMonotonicNanos());
+        long nowNanos = clock.getMonotonicNanos();
+        budget.recordLatency(proposal.round(), nowNanos);
+        roundLatency.recordNanos(nowNanos - proposal.round().startNanos());
       }
       if (proposal.lane() == Lane.BACKLOG) {
         budget.recordExecution(/* isLive= */ false, proposal.costBytes());
         budget.addLaggingBytes(proposal.costBytes());
         awaitingSlowest.add(executed);
         hasReleased = true;
+      } else if (proposal.lane() == Lane.COSTLY && progress.hasSlowMember()) {
+        // The lag of the slow members is bounded in bytes, which say nothing of these commands.
+        awaitingSlowest.add(executed);
       } else if (proposal.lane() == Lane.COSTLY) {
         unreleasedCostlyCount--;
         hasReleased = true;
       }
     }
     while (!awaitingSlowest.isEmpty() && awaitingSlowest.element().csn() <= progress.slowestCsn()) {
-      budget.addLaggingBytes(-awaitingSlowest.remove().proposal().costBytes());
+      Proposal proposal = awaitingSlowest.remove().proposal();
+      if (proposal.lane() == Lane.COSTLY) {
+        unreleasedCostlyCount--;
+      } else {
+        budget.releaseLaggingBytes(proposal.costBytes());
+      }
       hasReleased = true;
     }
     if (hasReleased && !(backlogLane.isEmpty() && costlyLane.isEmpty())) {

@@ -23,15 +23,19 @@ final class UploadBalancer {
 
   private static final int MAX_DELAY_MICROS = 4 * MIN_DELAY_MICROS;
 
+  /** The delay of one of the {@link SlowMembers} is no fluctuation, so more of it counts. */
+  private static final int MAX_SLOW_DELAY_MICROS = 40 * MIN_DELAY_MICROS;
+
   /** Delays fluctuate, so a member keeps one upload in this many beyond its share. */
   private static final int UPLOADS_PER_TOLERATED_UPLOAD = 5;
 
   /** A member's backlog uploads, and the time that each of them stands for. */
-  record Load(long uploadCount, int delayMicros) {
+  record Load(long uploadCount, int delayMicros, boolean isSlow) {
     /** Returns the cost with {@code extraCount} more uploads. */
     long computeCost(long extraCount) {
       return (uploadCount + extraCount)
-          * Math.clamp(delayMicros, MIN_DELAY_MICROS, MAX_DELAY_MICROS);
+          * Math.clamp(
+              delayMicros, MIN_DELAY_MICROS, isSlow ? MAX_SLOW_DELAY_MICROS : MAX_DELAY_MICROS);
     }
 
     long computeCostAfterLoss() {
@@ -44,12 +48,14 @@ final class UploadBalancer {
   }
 
   private final long minBacklogWriteCount;
+  private final SlowMembers slowMembers;
   private final Metrics.Counter movedUploads;
 
   /** A node that has not arrived at its target stays where it is, since it may be unable to. */
   private final Map<String, String> targetsByNodeName = new HashMap<>();
 
-  UploadBalancer(AdmissionSettings settings, Metrics metrics) {
+  UploadBalancer(AdmissionSettings settings, SlowMembers slowMembers, Metrics metrics) {
+    this.slowMembers = slowMembers;
     minBacklogWriteCount = MIN_BACKLOG_FACTOR * settings.liveMaxUnsentWrites();
     movedUploads =
         metrics.getCounter("commit_moved_uploads", "Backlog uploads redirected to another member");
@@ -82,7 +88,10 @@ final class UploadBalancer {
     }
   }
 
-  private static Load getLoad(MemberSession session) {
-    return new Load(session.countBacklogUploads(), session.getExecutionDelayMicros());
+  private Load getLoad(MemberSession session) {
+    return new Load(
+        session.countBacklogUploads(),
+        session.getExecutionDelayMicros(),
+        slowMembers.getNames().contains(session.getMemberName()));
   }
 }

@@ -154,6 +154,9 @@ final class UploadForwarder implements LeaderLink.Listener {
     }
     LeaderReply reply = message.getLeaderReply();
     pacing = reply.getPacing();
+    if (reply.getFeedTargetsCount() > 0) {
+      components.redirectFeeds().accept(reply.getFeedTargetsList());
+    }
     echoedTick = Math.max(echoedTick, reply.getEchoedTick());
     for (long uploadId : reply.getExecutedUploadIdsList()) {
       UploadLink upload = uploadsById.get(uploadId);
@@ -216,6 +219,7 @@ final class UploadForwarder implements LeaderLink.Listener {
     if (components.readiness().isReady()) {
       batch.setCsn(components.state().getApplied().csn());
     }
+    batch.setIsFlushLagging(components.isFlushLagging().getAsBoolean());
     batch.setExecutionDelayMicros(components.executionDelayMicros().getAsInt());
     leader.sendMessage(Envelope.newBuilder().setMemberBatch(batch));
     clearBatch();

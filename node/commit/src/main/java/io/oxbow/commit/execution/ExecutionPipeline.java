@@ -5,6 +5,7 @@ import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.execution.SpeculationQueue.QueuedCommand;
 import io.oxbow.commit.feed.Epoch;
 import io.oxbow.commit.feed.FeedLog;
+import io.oxbow.commit.log.Command;
 import io.oxbow.commit.log.VerdictDigest;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.RetentionSettings;
@@ -52,11 +53,6 @@ public final class ExecutionPipeline {
   /** A generation with this many large blocks belongs to a drain, even if it did not fill up. */
   private static final int MIN_BACKLOG_BLOCK_COUNT = 256;
 
-  /** The execution delay is an average over about this many commands, or a second of a storm. */
-  private static final int DELAY_SAMPLE_COUNT = 512;
-
-  private static final int MAX_DELAY_SAMPLE_MICROS = 100_000;
-
   private final Clock clock;
   private final PipelineSettings settings;
   private final Components components;
@@ -69,6 +65,8 @@ public final class ExecutionPipeline {
   private final HintLoader hints;
   private final ExecutionMetrics metrics;
   private final Metrics nodeMetrics;
+  private final Metrics.Histogram liveDelay;
+  private final ExecutionDelay executionDelay = new ExecutionDelay();
   private SpeculationQueue queue;
 
   /** The log counts deliveries by the batch, so only a batch's end is worth waking its loop. */
@@ -84,9 +82,9 @@ public final class ExecutionPipeline {
   private long epochStartAddress;
   private long epochStartMillis;
   private boolean epochTimerSet;
+  private boolean hasLiveChanges;
   private boolean installing;
   private volatile long unflushedBytes;
-  private volatile int executionDelayMicros;
 
   public ExecutionPipeline(
       Environment environment,
@@ -105,6 +103,10 @@ public final class ExecutionPipeline {
             environment, settings, retention, state, components.feedLog(), components.host());
     nodeMetrics = environment.getMetrics();
     metrics = new ExecutionMetrics(nodeMetrics);
+    liveDelay =
+        nodeMetrics.getHistogram(
+            "commit_live_delay",
+            "From the commit of a command without backlog to its execution here");
     hints =
         new HintLoader(
             state,
@@ -127,8 +129,12 @@ public final class ExecutionPipeline {
 
   /** Returns whether flushing or compaction lags, so that backlog should wait. Any thread. */
   public boolean isStorageLagging() {
-    return unflushedBytes >= getMaxUnflushedBytes() - settings.getGenerationLimitBytes() / 4
-        || flusher.isCompactionLagging();
+    return isFlushLagging() || flusher.isCompactionLagging();
+  }
+
+  /** Returns whether execution is close to waiting for a flush. Any thread may call this. */
+  public boolean isFlushLagging() {
+    return unflushedBytes >= getMaxUnflushedBytes() - settings.getGenerationLimitBytes() / 4;
   }
 
   /** Any thread may call this. */
@@ -142,10 +148,11 @@ public final class ExecutionPipeline {
   }
 
   /**
-   * Returns how long backlog has recently waited here after its commit. Any thread may call this.
+   * Returns how long commands have recently waited here after their commit. Any thread may call
+   * this.
    */
   public int getExecutionDelayMicros() {
-    return executionDelayMicros;
+    return executionDelay.getMicros();
   }
 
   /** Returns the stage that uploads pass before they are ordered. Any thread may call this. */
@@ -286,16 +293,15 @@ public final class ExecutionPipeline {
         .forEach(section -> generation.addCleanBytes(section.payload().length));
     publishState(queued.index, outcome.csn(), outcome.catalog());
     queue.removeApplied();
+    if (!isBacklog(queued)) {
+      hasLiveChanges = true;
+      liveDelay.recordNanos(clock.getMonotonicNanos() - queued.deliveryNanos);
+    }
     preparer.reportApplied(queued.blockDigests);
     while (!batchEndIndexes.isEmpty() && batchEndIndexes.peek() <= queued.index) {
       components.host().acknowledgeDelivery(batchEndIndexes.remove());
     }
-    if (!queued.blockDigests.isEmpty()) {
-      long delayMicros = (clock.getMonotonicNanos() - queued.deliveryNanos) / 1_000;
-      int sample = Math.clamp(delayMicros, 0, MAX_DELAY_SAMPLE_MICROS);
-      int average = executionDelayMicros;
-      executionDelayMicros = average + (sample - average) / DELAY_SAMPLE_COUNT;
-    }
+    executionDelay.addSample(queued.deliveryNanos, clock.getMonotonicNanos());
     generationLargeBlockCount += queued.blockDigests.size();
     metrics.storeReads().add(outcome.storeReadCount());
     metrics.verdicts().add(outcome.verdictCount());
@@ -340,7 +346,10 @@ public final class ExecutionPipeline {
       return;
     }
     long ageMillis = clock.getMonotonicMillis() - epochStartMillis;
-    if (ageMillis >= (queue.isEmpty() ? settings.minEpochMillis() : settings.maxEpochMillis())) {
+    // A round's live commands precede its backlog, for which their verdicts need not wait.
+    QueuedCommand next = queue.peek();
+    boolean isUrgent = next == null || (hasLiveChanges && isBacklog(next));
+    if (ageMillis >= (isUrgent ? settings.minEpochMillis() : settings.maxEpochMillis())) {
       closeEpoch();
     } else if (!epochTimerSet) {
       epochTimerSet = true;
@@ -353,7 +362,14 @@ public final class ExecutionPipeline {
     }
   }
 
+  private boolean isBacklog(QueuedCommand queued) {
+    List<Command.Section> sections = queued.command.sections();
+    return !sections.isEmpty()
+        && sections.getLast().payload().length >= settings.preparedBlockBytes();
+  }
+
   private void closeEpoch() {
+    hasLiveChanges = false;
     AppliedState applied = state.getApplied();
     if (applied.csn() > epochStartCsn) {
       components

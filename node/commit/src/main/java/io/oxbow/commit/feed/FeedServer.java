@@ -178,6 +178,26 @@ public final class FeedServer {
         });
   }
 
+  /** Asks the subscribers, except those that receive a snapshot, to move to {@code memberNames}. */
+  public void redirectSites(List<String> memberNames) {
+    loop.execute(
+        () -> {
+          int redirectCount = 0;
+          for (FeedLink feed : links) {
+            MessageLink link = feed.link;
+            if (link != null
+                && link.hasCurrentProtocol()
+                && feed.subscription != null
+                && !feed.subscription.isEnded()
+                && feed.snapshotCsn == 0) {
+              link.send(
+                  Envelope.newBuilder()
+                      .setFeedRedirect(memberNames.get(redirectCount++ % memberNames.size())));
+            }
+          }
+        });
+  }
+
   /** Closes all links, and calls back once nothing here uses the store. */
   public void suspend(Runnable onSuspended) {
     loop.execute(

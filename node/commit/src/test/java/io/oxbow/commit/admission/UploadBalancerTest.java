@@ -18,8 +18,8 @@ final class UploadBalancerTest {
   })
   void anUploadMovesOnlyToAMemberWithClearlyLessLoad(
       long sourceCount, int sourceMicros, long targetCount, int targetMicros, boolean expected) {
-    Load source = new Load(sourceCount, sourceMicros);
-    Load target = new Load(targetCount, targetMicros);
+    Load source = new Load(sourceCount, sourceMicros, /* isSlow= */ false);
+    Load target = new Load(targetCount, targetMicros, /* isSlow= */ false);
 
     assertThat(source.shouldMoveTo(target)).isEqualTo(expected);
     assertThat(target.shouldMoveTo(source)).isFalse();

@@ -215,6 +215,10 @@ final class FeedSubscriber implements MessageLink.Handler {
       onEvent.run();
       return;
     }
+    if (message.hasFeedRedirect()) {
+      connection.switchTarget(message.getFeedRedirect());
+      return;
+    }
     if (message.hasGenerationClaim()) {
       answerClaim(link, message.getGenerationClaim());
       return;

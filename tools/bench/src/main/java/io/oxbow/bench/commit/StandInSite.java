@@ -165,6 +165,7 @@ final class StandInSite implements MessageLink.Handler, SnapshotReceiver.Listene
       case FRAME -> receiveFrame(message.getFrame());
       case SNAPSHOT_REQUIRED ->
           handleSnapshotRequired(link, message.getSnapshotRequired().getTarget());
+      case FEED_REDIRECT -> feed.switchTarget(message.getFeedRedirect());
       case SNAPSHOT_CHUNK -> receiveSnapshotChunk(message.getSnapshotChunk());
       default -> throw new LoadException("a stand-in's feed link got " + message.getBodyCase());
     }

@@ -74,6 +74,7 @@ final class AdmissionTerm {
     this.settings = settings;
 
     this.reports = reports;
+    slowMembers = new SlowMembers(environment.getMetrics());
     followers = new FollowerProgress(environment.getClock());
     proposer =
         new Proposer(
@@ -82,9 +83,10 @@ final class AdmissionTerm {
             environment.getMetrics(),
             settings,
             components.maxCommandCount(),
-            () -> components.isStorageLagging().getAsBoolean() || followers.isAnyFlushLagging(),
+            () ->
+                components.isStorageLagging().getAsBoolean()
+                    || followers.isAnyFlushLagging(slowMembers.getReleasedNames()),
             commands -> components.log().propose(term, commands));
-    slowMembers = new SlowMembers(environment.getMetrics());
     balancer = new UploadBalancer(settings, slowMembers, environment.getMetrics());
     environment.getMainLoop().schedule(TICK_MILLIS, this::runTick);
   }
@@ -96,7 +98,8 @@ final class AdmissionTerm {
   /** Records that {@code memberName}, which may be the leader, has executed through {@code csn}. */
   void recordProgress(String memberName, long csn, boolean isFlushLagging) {
     followers.recordReport(memberName, csn, isFlushLagging);
-    proposer.releaseThrough(followers.findProgress(slowMembers.getNames()));
+    proposer.releaseThrough(
+        followers.findProgress(slowMembers.getNames(), slowMembers.getReleasedNames()));
   }
 
   boolean isFarBehind(long csn) {
@@ -227,7 +230,8 @@ final class AdmissionTerm {
   private void runTick() {
     if (!hasEnded) {
       proposer.setBlockIntervalMillis(getBlockIntervalMillis());
-      proposer.releaseThrough(followers.findProgress(slowMembers.getNames()));
+      proposer.releaseThrough(
+          followers.findProgress(slowMembers.getNames(), slowMembers.getReleasedNames()));
       List<MemberSession> readySessions =
           sessions.stream().filter(session -> followers.isReady(session.getMemberName())).toList();
       slowMembers.handleTick(readySessions, backlogLinkCount > 0);

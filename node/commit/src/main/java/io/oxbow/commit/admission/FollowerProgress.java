@@ -24,7 +24,7 @@ final class FollowerProgress {
   private static final long MAX_FLUSH_WAIT_MILLIS = 5_000;
 
   /**
-   * @param slowestCsn all members have executed it
+   * @param slowestCsn all members that hold the backlog back have executed it
    * @param pacingCsn all but one have, or all but the {@link SlowMembers}
    * @param hasSlowMember whether one of those counts
    */
@@ -62,10 +62,12 @@ final class FollowerProgress {
   }
 
   /** Returns whether more backlog would soon stop a member's execution, of live writes too. */
-  boolean isAnyFlushLagging() {
+  boolean isAnyFlushLagging(Set<String> releasedNames) {
     long nowMillis = clock.getMonotonicMillis();
-    for (Report report : reportsByMember.values()) {
-      if (report.flushLagEndMillis() != null
+    for (Map.Entry<String, Report> entry : reportsByMember.entrySet()) {
+      Report report = entry.getValue();
+      if (!releasedNames.contains(entry.getKey())
+          && report.flushLagEndMillis() != null
           && nowMillis < report.flushLagEndMillis()
           && isRecent(report)) {
         return true;
@@ -85,7 +87,7 @@ final class FollowerProgress {
   }
 
   /** Returns the progress of the members that count; the maximum if there is none. */
-  Progress findProgress(Set<String> slowNames) {
+  Progress findProgress(Set<String> slowNames, Set<String> releasedNames) {
     long[] csns =
         reportsByMember.values().stream()
             .filter(this::isRecent)
@@ -98,8 +100,9 @@ final class FollowerProgress {
     int maxIgnoredCount = Math.max(0, csns.length - SlowMembers.MIN_FAST_MEMBER_COUNT);
     int slowCount =
         Math.min(maxIgnoredCount, (int) slowNames.stream().filter(this::isReady).count());
+    int releasedCount = (int) releasedNames.stream().filter(this::isReady).count();
     return new Progress(
-        csns[maxIgnoredCount > 0 && isFarBehind(csns[0]) ? 1 : 0],
+        csns[Math.min(maxIgnoredCount, Math.max(releasedCount, isFarBehind(csns[0]) ? 1 : 0))],
         csns[Math.min(Math.max(1, slowCount), csns.length - 1)],
         slowCount > 0);
   }

@@ -26,6 +26,12 @@ final class SlowMembers {
 
   static final int MIN_FAST_MEMBER_COUNT = 3;
 
+  /** With this delay a demoted member is near the limit of its lag, and has few backlog uploads. */
+  private static final int MIN_LIMITING_DELAY_MICROS = 150_000;
+
+  /** The balancer needs about this long to move a member's backlog uploads. */
+  static final int MIN_LIMITING_TICK_COUNT = 30;
+
   /** What the leader knows of a ready member. */
   interface Member {
     String getMemberName();
@@ -44,6 +50,11 @@ final class SlowMembers {
   private final Map<String, Integer> differingTickCounts = new HashMap<>();
 
   private final Set<String> slowNames = new HashSet<>();
+
+  /** The consecutive ticks in which each demoted member has held the backlog back. */
+  private final Map<String, Integer> limitingTickCounts = new HashMap<>();
+
+  private final Set<String> releasedNames = new HashSet<>();
   private long tickCount;
 
   SlowMembers(Metrics metrics) {
@@ -53,6 +64,14 @@ final class SlowMembers {
 
   Set<String> getNames() {
     return slowNames;
+  }
+
+  /**
+   * Returns the demoted members that could not keep up even without sites. The backlog does not
+   * wait for them, and they execute it afterwards.
+   */
+  Set<String> getReleasedNames() {
+    return releasedNames;
   }
 
   void handleTick(List<? extends Member> readyMembers, boolean hasBacklog) {
@@ -85,6 +104,19 @@ final class SlowMembers {
           member.moveSites(targetNames);
         }
       }
+      updateRelease(member);
+    }
+  }
+
+  private void updateRelease(Member member) {
+    String name = member.getMemberName();
+    if (!slowNames.contains(name)) {
+      limitingTickCounts.remove(name);
+      releasedNames.remove(name);
+    } else if (member.getExecutionDelayMicros() < MIN_LIMITING_DELAY_MICROS) {
+      limitingTickCounts.remove(name);
+    } else if (limitingTickCounts.merge(name, 1, Integer::sum) >= MIN_LIMITING_TICK_COUNT) {
+      releasedNames.add(name);
     }
   }
 

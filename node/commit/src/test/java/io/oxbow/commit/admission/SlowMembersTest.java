@@ -35,6 +35,23 @@ final class SlowMembersTest {
   }
 
   @Test
+  void aDemotedMemberThatStillCannotKeepUpIsReleasedUntilItDoes() {
+    runTicks(
+        SlowMembers.MIN_SLOW_TICK_COUNT + SlowMembers.MIN_LIMITING_TICK_COUNT - 2,
+        10,
+        10,
+        10,
+        90,
+        200);
+    assertThat(slowMembers.getReleasedNames()).isEmpty();
+    runTicks(1, 10, 10, 10, 90, 200);
+    assertThat(slowMembers.getReleasedNames()).containsExactly("4");
+
+    runTicks(SlowMembers.MIN_SLOW_TICK_COUNT, 10, 10, 10, 90, 10);
+    assertThat(slowMembers.getReleasedNames()).isEmpty();
+  }
+
+  @Test
   void briefSmallAndCommonDelaysDemoteNobody() {
     runTicks(SlowMembers.MIN_SLOW_TICK_COUNT - 1, 10, 10, 10, 10, 200);
     runTicks(100, 1, 1, 2, 8, 9);
@@ -62,10 +79,10 @@ final class SlowMembersTest {
     followers.recordReport("hq-1", 100, false);
     followers.recordReport("hq-2", 100, false);
     followers.recordReport("hq-3", 5, false);
-    assertThat(followers.findProgress(Set.of("hq-3")).slowestCsn()).isEqualTo(5);
+    assertThat(followers.findProgress(Set.of("hq-3"), Set.of()).slowestCsn()).isEqualTo(5);
 
     followers.recordReport("hq-4", 100, false);
-    assertThat(followers.findProgress(Set.of("hq-3")).slowestCsn()).isEqualTo(100);
+    assertThat(followers.findProgress(Set.of("hq-3"), Set.of()).slowestCsn()).isEqualTo(100);
   }
 
   @Test
@@ -74,10 +91,15 @@ final class SlowMembersTest {
         new FollowerProgress(new Simulation(1).addNode("hq-1", "hq").start().getClock());
     IntStream.range(0, 5).forEach(index -> followers.recordReport("hq-" + index, index, false));
 
-    assertThat(followers.findProgress(Set.of()))
+    assertThat(followers.findProgress(Set.of(), Set.of()))
         .isEqualTo(new FollowerProgress.Progress(0, 1, false));
-    assertThat(followers.findProgress(Set.of("hq-0", "hq-1")))
+    assertThat(followers.findProgress(Set.of("hq-0", "hq-1"), Set.of()))
         .isEqualTo(new FollowerProgress.Progress(0, 2, true));
+    assertThat(followers.findProgress(Set.of("hq-0", "hq-1"), Set.of("hq-0", "hq-1")))
+        .isEqualTo(new FollowerProgress.Progress(2, 2, true));
+    followers.removeMember("hq-4");
+    assertThat(followers.findProgress(Set.of("hq-0", "hq-1"), Set.of("hq-0", "hq-1")))
+        .isEqualTo(new FollowerProgress.Progress(1, 1, true));
   }
 
   @Test
@@ -88,12 +110,12 @@ final class SlowMembersTest {
     List<Boolean> waits = new ArrayList<>();
     for (boolean isLagging : List.of(true, true, true, false, true)) {
       followers.recordReport("hq-2", 1, isLagging);
-      waits.add(followers.isAnyFlushLagging());
+      waits.add(followers.isAnyFlushLagging(Set.of()));
       simulation.runFor(3_000);
     }
 
     assertThat(waits).containsExactly(true, true, false, false, true);
-    assertThat(followers.isAnyFlushLagging()).as("a silent member").isFalse();
+    assertThat(followers.isAnyFlushLagging(Set.of())).as("a silent member").isFalse();
   }
 
   private void runTicks(int tickCount, int... delaysMillis) {

@@ -35,3 +35,10 @@ Internal keys are left out, since some are stored under an earlier version than 
 | Live verdict p50 and p99 in the drain, ms | 199, 652 | 144, 350 |
 
 At 6,400 live writes a second a batch has about four writes, so the messages cost far more than in a fleet.
+
+On five 8-core machines with the full-size store and reads through io_uring, about a fifth of the cold records came too late, and were read at every member. The search took 16% of a member's CPU time without a drain.
+
+## What was wrong at first
+
+- **The search sent the keys of paths that no write takes.** A run that takes a cold pallet for absent goes on to read its marker. A member got two records for each live write and used 0.9, and the rest stayed on the heap until they were evicted. Only the keys of a write's last run are sent now. Its gain was not measured.
+- **The group's id does not name a history** ([bug-values-of-lost-commits.md](bug-values-of-lost-commits.md)).

@@ -10,9 +10,12 @@ import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteExecutor;
 import io.oxbow.replication.state.Effect;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,9 @@ final class ColdKeySearch implements RecordReader {
     private final RecordKey key;
     private @Nullable Effect record;
 
+    /** False while only runs that took a present record for absent have read it. */
+    private boolean isNeeded;
+
     private ColdKey(RecordKey key) {
       this.key = key;
     }
@@ -48,9 +54,8 @@ final class ColdKeySearch implements RecordReader {
   private final AppliedState start;
   private final RecordCache cache;
   private final long endCostSteps;
-  private final Map<RecordKey, ColdKey> coldKeys = new HashMap<>();
+  private final Map<RecordKey, ColdKey> coldKeys = new LinkedHashMap<>();
   private final List<ColdKey> requestedKeys = new ArrayList<>();
-  private final List<Effect> records = new ArrayList<>();
   private final List<Miss> misses = new ArrayList<>();
   private @Nullable Write runningWrite;
   private long remainingBytes = MAX_RECORD_BYTES;
@@ -106,6 +111,7 @@ final class ColdKeySearch implements RecordReader {
       requestedKeys.add(cold);
     }
     if (cold.record != null) {
+      cold.isNeeded = true;
       return cold.record.value();
     }
     if (runningWrite != null) {
@@ -115,25 +121,21 @@ final class ColdKeySearch implements RecordReader {
   }
 
   /** Returns the writes that the records of this round may lead to further keys. */
-  @SuppressWarnings("ReferenceEquality") // The misses of one write are adjacent.
   private List<Write> finishRound() {
     for (ColdKey cold : requestedKeys) {
-      if (cold.record != null) {
-        records.add(cold.record);
-        remainingBytes -= cold.record.getSizeBytes();
-      }
+      remainingBytes -= cold.record == null ? 0 : cold.record.getSizeBytes();
     }
     List<Write> writes = new ArrayList<>();
+    Set<Write> repeatedWrites = Collections.newSetFromMap(new IdentityHashMap<>());
     if (++roundCount < MAX_ROUND_COUNT && remainingBytes > 0) {
       for (Miss miss : misses) {
         Effect record = miss.key().record;
-        if (record != null
-            && !record.isDeletion()
-            && (writes.isEmpty() || writes.getLast() != miss.write())) {
+        if (record != null && !record.isDeletion() && repeatedWrites.add(miss.write())) {
           writes.add(miss.write());
         }
       }
     }
+    misses.forEach(miss -> miss.key().isNeeded |= !repeatedWrites.contains(miss.write()));
     requestedKeys.clear();
     misses.clear();
     return writes;
@@ -141,7 +143,12 @@ final class ColdKeySearch implements RecordReader {
 
   /** A key that the cache lacks has not changed since the last version that the cache evicted. */
   private ValueBatch createBatch() {
-    records.removeIf(record -> cache.findRecord(record.key()) != null);
+    List<Effect> records = new ArrayList<>();
+    for (ColdKey cold : coldKeys.values()) {
+      if (cold.isNeeded && cold.record != null && cache.findRecord(cold.key) == null) {
+        records.add(cold.record);
+      }
+    }
     long fromCsn = cache.getEvictedCsn();
     boolean isValid = fromCsn <= start.csn() && state.hasCache(cache);
     return new ValueBatch(start.getBranchId(), fromCsn, start.csn(), isValid ? records : List.of());

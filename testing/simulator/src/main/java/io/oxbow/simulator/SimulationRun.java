@@ -297,6 +297,9 @@ public final class SimulationRun {
         participants.add(
             new GroupLosses(run, faults.getDiskFaults(), witnessFaults, directory, isSynchronous));
       }
+      if (simulation.getSeed() % 4 == 3) {
+        participants.add(new RestartRuleOverrides(run, faults.getDiskFaults()));
+      }
     }
     OperationAudit audit = new OperationAudit(run);
     participants.add(audit);

@@ -148,6 +148,7 @@ class SimulationTest {
             "commit_witness_timeouts",
             "unprotected_observations",
             "exact_restores",
+            "restart_rule_overrides",
             "interrupted_restores",
             "restores_with_verdict_digests",
             "gap_verdict_changed",

@@ -33,3 +33,42 @@ The figures are a member's µs a write, as the mean of the five, from one run ea
 | Table files through io_uring, without the key filter | 17.9 | 8.9 | 0.3 |
 
 The flush loop had loaded the key filter, and read replaced bodies one by one.
+
+### One read
+
+A standalone program, which is not in this repository, on 61,000,000 heads of ten sites (3 GB) with 22 files in level 0, direct reads, one thread, and a busy machine. Each batch has uniform keys of one site. The figures are µs of CPU time a key.
+
+| Keys | RocksDB's `get` | Table files | Disk reads a key |
+| --- | --- | --- | --- |
+| Existing, 1,000 in a batch | 130 | 11.4 | 1.00 |
+| Existing, 13 in a batch | 146 | 30 | 1.00 |
+| Existing, alone | 197 | 95 | 1.00 |
+| New ids, 1,000 in a batch | 20 | 1.1 | 0.005 |
+| New ids, alone | 40 | 14 | 0.005 |
+
+The 11.4 µs are about 5 in the kernel, 1.5 for LZ4, 1 for the checksum, and misses of the processor's cache. Filters and indexes took 44 MB. With a limit of 16 MB an existing key cost 1.4 reads.
+With 4 MB the filters of level 0 no longer fitted, and a single key cost 20 reads. The limit is therefore at least 128 MiB. The first 200,000 new ids after a start cost 0.07 reads each, since they load the filters.
+
+### Later changes, each by itself
+
+| Change | Effect |
+| --- | --- |
+| Probing a group of filters in separate short loops | A single new id: 12.3 to 8.7 µs |
+| A speculative pass defers every miss | Single reads had been 43% of the read time under live load. Not measured alone |
+| A ring of data blocks, with three quarters of RocksDB's block cache | Disk reads in the benchmark above: 227 to 31 bytes a write. The preparers: 3.9 to 3.1 µs, of which a third may be noise. Its sites are small; one of 5,800,000 pallets has 255 MB of heads, and gains little when many return |
+| One filter for consecutive ingested files | With 60 files in level 0: a single new id 20 to 2.6 µs and 0.012 to 0.002 reads, one in a batch 3.0 to 1.0 µs, an existing key 14.5 to 12.0 µs. It costs 0.1 µs for each flushed key. On five machines, probes had taken 6.6% of a member's CPU time in a storm |
+| A limit on RocksDB's open files | A start read 18 MB in place of 152 MB, and took 45 ms in place of 160. Without a limit, RocksDB reads each file's whole index and filter. Its count of keys is now a sample: 44,000,000 for 68,000,000 just after a start |
+| All batches share a depth of 128 | Not measured. Eight preparers with 64 each would exceed the device's queue of 256 |
+| Compaction waits for every drain, up to 256 files | Not measured: the small benchmark ends with 85 files |
+
+A wrong guess: 1.2 µs a write in unnamed threads looked like compaction during the drain, and was the JIT compiler.
+
+### What a storm leaves to compaction
+
+Merging 12,300,000 changed heads into that store took 48 s of CPU time and wrote 3.1 GB, since it rewrites every head. That is 3.2 µs and 210 bytes for each of the 15,000,000 writes that such changes stand for, at the lowest priority and mostly after the drain.
+
+## What is left
+
+- A member whose kernel forbids io_uring splits each batch over blocking threads. That path is not measured.
+- Scans, range reads and reads of a view still go through RocksDB, at one blocking read for each file in their range.
+- Uncompressed heads would save 1.5 µs a read and the compression in each flush, for more bytes on disk.

@@ -1,42 +1,36 @@
 package io.oxbow.storage;
 
 import java.lang.foreign.MemorySegment;
-import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Bloom filter of the keys that were written through the memtable since the last flush. One
- * thread at a time adds keys, and any may probe them.
+ * The keys that were written through the memtable since the last flush. One thread at a time adds
+ * keys, and any may probe them.
  */
 final class MemtableKeys implements StoreBatch.Visitor {
-  private static final int PROBE_BIT_COUNT = 4;
-  private static final int BIT_INDEX_BITS = 6;
-
-  private final int wordCount;
-  private volatile @Nullable AtomicLongArray words;
+  private final long sizeBytes;
+  private volatile @Nullable HashFilter filter;
   private volatile boolean hasRangeDeletion;
 
   MemtableKeys(long sizeBytes) {
-    wordCount = Integer.highestOneBit(Math.clamp(sizeBytes / Long.BYTES, 1, 1 << 24));
+    this.sizeBytes = sizeBytes;
   }
 
   /** {@code hash} is from {@link TableBlocks#hashKey}. */
   boolean mayContain(long hash) {
-    AtomicLongArray current = words;
-    return hasRangeDeletion
-        || (current != null && (~current.get(getWordIndex(hash)) & getBits(hash)) == 0);
+    HashFilter current = filter;
+    return hasRangeDeletion || (current != null && current.mayContain(hash));
   }
 
   @Override
   public void put(byte[] buffer, int keyOffset, int keyLength, int valueOffset, int valueLength) {
-    AtomicLongArray current = words;
+    HashFilter current = filter;
     if (current == null) {
-      current = new AtomicLongArray(wordCount);
-      words = current;
+      current = new HashFilter(sizeBytes);
+      filter = current;
     }
-    long hash = TableBlocks.hashKey(MemorySegment.ofArray(buffer).asSlice(keyOffset, keyLength));
-    int index = getWordIndex(hash);
-    current.setRelease(index, current.getPlain(index) | getBits(hash));
+    current.addHash(
+        TableBlocks.hashKey(MemorySegment.ofArray(buffer).asSlice(keyOffset, keyLength)));
   }
 
   @Override
@@ -47,17 +41,5 @@ final class MemtableKeys implements StoreBatch.Visitor {
   @Override
   public void deleteRange(byte[] startKey, byte[] endKey) {
     hasRangeDeletion = true;
-  }
-
-  private int getWordIndex(long hash) {
-    return (int) hash & (wordCount - 1);
-  }
-
-  private static long getBits(long hash) {
-    long bits = 0;
-    for (int probe = 1; probe <= PROBE_BIT_COUNT; probe++) {
-      bits |= 1L << (hash >>> (Long.SIZE - probe * BIT_INDEX_BITS));
-    }
-    return bits;
   }
 }

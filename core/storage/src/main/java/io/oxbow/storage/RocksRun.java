@@ -10,7 +10,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
 /** A table file that awaits ingestion. */
-record RocksRun(Path path) implements KeyValueStore.PreparedRun {
+record RocksRun(Path path, RunKeys keys) implements KeyValueStore.PreparedRun {
 
   @Override
   public void close() {
@@ -27,8 +27,8 @@ record RocksRun(Path path) implements KeyValueStore.PreparedRun {
     private final SstFileWriter writer;
     private boolean closed;
 
-    Writer(Path path, Options options) {
-      run = new RocksRun(path);
+    Writer(Path path, RunKeys keys, Options options) {
+      run = new RocksRun(path, keys);
       try (EnvOptions fileOptions = new EnvOptions()) {
         writer = new SstFileWriter(fileOptions, options);
       }
@@ -44,6 +44,7 @@ record RocksRun(Path path) implements KeyValueStore.PreparedRun {
     public void append(StoreBatch sortedBatch) {
       checkOpen();
       NativeTableWriter.appendBatch(writer, sortedBatch);
+      run.keys().addBatch(sortedBatch);
     }
 
     @Override

@@ -173,7 +173,11 @@ final class RocksStore implements KeyValueStore {
   @Override
   public RunWriter openRun() {
     return callNative(
-        () -> new RocksRun.Writer(disk.createScratchPath(".sst"), configuration.getRunOptions()));
+        () ->
+            new RocksRun.Writer(
+                disk.createScratchPath(".sst"),
+                tables == null ? new RunKeys(0) : tables.createRunKeys(),
+                configuration.getRunOptions()));
   }
 
   @Override
@@ -183,17 +187,27 @@ final class RocksStore implements KeyValueStore {
     if (runs.isEmpty()) {
       return;
     }
-    List<String> paths = runs.stream().map(run -> ((RocksRun) run).path().toString()).toList();
+    List<RocksRun> files = runs.stream().map(RocksRun.class::cast).toList();
+    if (tables == null) {
+      ingestFiles(files);
+    } else {
+      synchronized (changeLock) {
+        runNative(() -> tables.ingestRuns(files, () -> ingestFiles(files)));
+      }
+    }
+    runs.forEach(PreparedRun::close);
+    // A store that only ingests can miss its compactions. Setting an option schedules them.
+    applyCompactionPause();
+  }
+
+  private void ingestFiles(List<RocksRun> runs) {
+    List<String> paths = runs.stream().map(run -> run.path().toString()).toList();
     runNative(
         () -> {
           try (IngestExternalFileOptions options = new IngestExternalFileOptions()) {
             database.ingestExternalFile(paths, options.setMoveFiles(true));
           }
         });
-    releaseObsoleteFiles();
-    runs.forEach(PreparedRun::close);
-    // A store that only ingests can miss its compactions. Setting an option schedules them.
-    applyCompactionPause();
   }
 
   @Override

@@ -9,11 +9,16 @@ import org.rocksdb.SstFileMetaData;
  * may use it.
  */
 final class TableFile {
+  final Path path;
   final byte[] smallestKey;
   final byte[] largestKey;
   final ReferenceCount references = new ReferenceCount("table file", this::closeSource);
 
-  private final Path path;
+  /**
+   * From {@link IngestionFilters}, while the file is in level 0. Only changes of the store use it.
+   */
+  @Nullable HashFilter sharedFilter;
+
   private final long sizeBytes;
   private final boolean usesDirectReads;
   private final MetadataCache.FileScope cache;

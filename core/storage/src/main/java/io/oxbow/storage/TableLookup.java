@@ -31,6 +31,13 @@ final class TableLookup {
     UNKNOWN
   }
 
+  /**
+   * A file of level 0, or another level's files in key order.
+   *
+   * @param sharedFilter has all of their keys, and those of other runs
+   */
+  record Run(List<TableFile> files, @Nullable HashFilter sharedFilter) {}
+
   /** One key, and its result. */
   static final class Key {
     final byte[] bytes;
@@ -61,8 +68,9 @@ final class TableLookup {
     }
   }
 
-  /** One partition of a file's filter, and the keys [start, end) in its range. */
-  private record Probe(int runIndex, TableLayout layout, int partition, int start, int end) {}
+  /** One partition of a file's filter, and the keys [start, end) of {@code batch} in its range. */
+  private record Probe(
+      int runIndex, TableLayout layout, int partition, List<Key> batch, int start, int end) {}
 
   /** A block to read, for some adjacent keys. */
   private record BlockRead(
@@ -77,7 +85,7 @@ final class TableLookup {
     }
   }
 
-  private final List<List<TableFile>> runs;
+  private final List<Run> runs;
   private final DataBlockCache blockCache;
   private final List<Probe> probes = new ArrayList<>(PROBE_GROUP_SIZE);
   private final List<BlockRead> queuedReads = new ArrayList<>();
@@ -95,10 +103,9 @@ final class TableLookup {
   /**
    * Starts a look-up of {@code keys}, an array that it reorders.
    *
-   * @param runs each file of level 0 and each other level, newest first, with its files in key
-   *     order
+   * @param runs newest first
    */
-  TableLookup(List<List<TableFile>> runs, DataBlockCache blockCache, Key[] keys) {
+  TableLookup(List<Run> runs, DataBlockCache blockCache, Key[] keys) {
     this.blockCache = blockCache;
     this.runs = runs;
     this.keys = keys;
@@ -110,27 +117,45 @@ final class TableLookup {
     return readCount;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private void probeFilters() {
+    List<Key> allKeys = Arrays.asList(keys);
+    List<Key> passedKeys = allKeys;
+    HashFilter probedFilter = null;
     for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
-      List<TableFile> files = runs.get(runIndex);
-      for (int start = 0; start < keys.length; ) {
-        int fileIndex = findFile(files, keys[start].bytes);
-        if (fileIndex == files.size()) {
-          break;
+      HashFilter shared = runs.get(runIndex).sharedFilter();
+      if (shared != null && shared != probedFilter) {
+        probedFilter = shared;
+        passedKeys = new ArrayList<>();
+        for (Key key : keys) {
+          if (shared.mayContain(key.hash)) {
+            passedKeys.add(key);
+          }
         }
-        TableFile file = files.get(fileIndex);
-        start =
-            findEnd(start, keys.length, key -> Arrays.compareUnsigned(key, file.smallestKey) < 0);
-        int end =
-            findEnd(start, keys.length, key -> Arrays.compareUnsigned(key, file.largestKey) <= 0);
-        if (start < end) {
-          addProbes(runIndex, file, start, end);
-        }
-        start = end;
       }
+      probeRun(runIndex, shared == null ? allKeys : passedKeys);
     }
     runProbes();
     runQueuedReads();
+  }
+
+  private void probeRun(int runIndex, List<Key> batch) {
+    for (int start = 0; start < batch.size(); ) {
+      TableFile file = findFile(runs.get(runIndex).files(), batch.get(start).bytes);
+      if (file == null) {
+        return;
+      }
+      start =
+          findEnd(
+              batch, start, batch.size(), key -> Arrays.compareUnsigned(key, file.smallestKey) < 0);
+      int end =
+          findEnd(
+              batch, start, batch.size(), key -> Arrays.compareUnsigned(key, file.largestKey) <= 0);
+      if (start < end) {
+        addProbes(runIndex, file, batch, start, end);
+      }
+      start = end;
+    }
   }
 
   /** Gives each key its state. Keys that it finds beyond {@code maxBytes} stay unknown. */
@@ -158,20 +183,17 @@ final class TableLookup {
     }
   }
 
-  private void addProbes(int runIndex, TableFile file, int firstKey, int endKey) {
+  private void addProbes(int runIndex, TableFile file, List<Key> batch, int firstKey, int endKey) {
     TableLayout layout = file.findLayout();
     if (layout == null) {
-      addCandidates(runIndex, null, 0, null, firstKey, endKey);
+      addUnreadableCandidates(runIndex, batch.subList(firstKey, endKey));
       return;
     }
+    BlockIndex partitions = layout.filterPartitions();
     for (int start = firstKey, end; start < endKey; start = end) {
-      int partition = layout.filterPartitions().findBlock(keys[start].bytes);
-      end =
-          start + 1 == endKey
-              ? endKey
-              : findEnd(
-                  start + 1, endKey, key -> layout.filterPartitions().includesKey(partition, key));
-      probes.add(new Probe(runIndex, layout, partition, start, end));
+      int partition = partitions.findBlock(batch.get(start).bytes);
+      end = findEnd(batch, start + 1, endKey, key -> partitions.includesKey(partition, key));
+      probes.add(new Probe(runIndex, layout, partition, batch, start, end));
       if (probes.size() == PROBE_GROUP_SIZE) {
         runProbes();
       }
@@ -186,9 +208,10 @@ final class TableLookup {
           probes.get(index).layout().filters().findValue(probes.get(index).partition());
     }
     for (int index = 0; index < filters.length; index++) {
+      Probe probe = probes.get(index);
       if (filters[index] != null) {
         prefetchSum +=
-            TableBlocks.prefetchFilter(filters[index], keys[probes.get(index).start()].hash);
+            TableBlocks.prefetchFilter(filters[index], probe.batch().get(probe.start()).hash);
       }
     }
     for (int index = 0; index < filters.length; index++) {
@@ -197,50 +220,44 @@ final class TableLookup {
       if (filters[index] == null
           && (probe.runIndex() < runs.size() - 1
               || probe.layout().hasMissedKeys()[probe.partition()])) {
-        readFilter(probe.runIndex(), probe.layout(), probe.partition(), probe.start(), probe.end());
+        readFilter(probe);
       } else {
-        addCandidates(
-            probe.runIndex(),
-            probe.layout(),
-            probe.partition(),
-            filters[index],
-            probe.start(),
-            probe.end());
+        addCandidates(probe, filters[index]);
       }
     }
     probes.clear();
   }
 
-  private void readFilter(int runIndex, TableLayout layout, int partition, int start, int end) {
-    long position = layout.filterPartitions().getPosition(partition);
+  private void readFilter(Probe probe) {
+    TableLayout layout = probe.layout();
+    long position = layout.filterPartitions().getPosition(probe.partition());
     queueRead(
         layout,
         layout.filterPartitions(),
-        partition,
+        probe.partition(),
         stored -> {
           byte[] filter = TableBlocks.decodeBlock(stored, position, layout.checksumSeed());
           if (filter != null && TableBlocks.isSupportedFilter(filter)) {
-            layout.filters().putValue(partition, filter, filter.length);
-            addCandidates(runIndex, layout, partition, filter, start, end);
+            layout.filters().putValue(probe.partition(), filter, filter.length);
+            addCandidates(probe, filter);
           } else {
-            addCandidates(runIndex, null, 0, null, start, end);
+            addUnreadableCandidates(
+                probe.runIndex(), probe.batch().subList(probe.start(), probe.end()));
           }
         });
   }
 
-  private void addCandidates(
-      int runIndex,
-      @Nullable TableLayout layout,
-      int partition,
-      byte @Nullable [] filter,
-      int start,
-      int end) {
-    for (int index = start; index < end; index++) {
-      Key key = keys[index];
+  private static void addCandidates(Probe probe, byte @Nullable [] filter) {
+    for (int index = probe.start(); index < probe.end(); index++) {
+      Key key = probe.batch().get(index);
       if (filter == null || TableBlocks.mayMatchFilter(filter, key.hash)) {
-        insertCandidate(key, new Candidate(runIndex, layout, partition));
+        insertCandidate(key, new Candidate(probe.runIndex(), probe.layout(), probe.partition()));
       }
     }
+  }
+
+  private static void addUnreadableCandidates(int runIndex, List<Key> batch) {
+    batch.forEach(key -> insertCandidate(key, new Candidate(runIndex, null, 0)));
   }
 
   /** Filters that had to be read answer out of order. */
@@ -400,8 +417,8 @@ final class TableLookup {
     return Objects.requireNonNull(key.candidates);
   }
 
-  /** Returns the index of the first file that does not end before {@code key}. */
-  private static int findFile(List<TableFile> files, byte[] key) {
+  /** Returns the first file that does not end before {@code key}, or null. */
+  private static @Nullable TableFile findFile(List<TableFile> files, byte[] key) {
     int low = 0;
     for (int high = files.size(); low < high; ) {
       int middle = (low + high) >>> 1;
@@ -411,15 +428,15 @@ final class TableLookup {
         high = middle;
       }
     }
-    return low;
+    return low == files.size() ? null : files.get(low);
   }
 
   /** Returns the end of the leading keys in [start, end) that satisfy {@code condition}. */
-  private int findEnd(int start, int end, Predicate<byte[]> condition) {
+  private static int findEnd(List<Key> batch, int start, int end, Predicate<byte[]> condition) {
     int low = start;
     for (int high = end; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (condition.test(keys[middle].bytes)) {
+      if (condition.test(batch.get(middle).bytes)) {
         low = middle + 1;
       } else {
         high = middle;

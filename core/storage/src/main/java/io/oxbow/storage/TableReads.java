@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.LevelMetaData;
@@ -26,13 +27,14 @@ final class TableReads {
 
   /** The table files at one time, and the keys that have been written since. */
   private record Version(
-      List<List<TableFile>> runs, MemtableKeys memtableKeys, ReferenceCount references) {}
+      List<TableLookup.Run> runs, MemtableKeys memtableKeys, ReferenceCount references) {}
 
   private final RocksDB database;
   private final KeyValueReader fallback;
   private final StoreOptions options;
   private final MetadataCache cache;
   private final DataBlockCache blockCache;
+  private final IngestionFilters ingestionFilters;
   private final LongAdder blockReadCount = new LongAdder();
   private final LongAdder fallbackCount = new LongAdder();
   private Map<String, TableFile> filesByName = Map.of();
@@ -44,7 +46,9 @@ final class TableReads {
     this.database = database;
     this.fallback = fallback;
     this.options = options;
-    cache = new MetadataCache(options.metadataCacheBytes());
+    long ingestionFilterBytes = options.metadataCacheBytes() / 4;
+    ingestionFilters = new IngestionFilters(ingestionFilterBytes);
+    cache = new MetadataCache(options.metadataCacheBytes() - ingestionFilterBytes);
     blockCache = new DataBlockCache(options.getTableBlockCacheBytes());
     version = createVersion(createMemtableKeys());
   }
@@ -57,6 +61,27 @@ final class TableReads {
   /** Precedes the write of {@code batch}. */
   void recordWrite(StoreBatch batch) {
     batch.visitOperations(version.memtableKeys());
+  }
+
+  RunKeys createRunKeys() {
+    return ingestionFilters.createRunKeys();
+  }
+
+  /** {@code ingestion} adds {@code runs} to the database. */
+  void ingestRuns(List<RocksRun> runs, Runnable ingestion) throws RocksDBException {
+    try {
+      ingestionFilters.startIngestion(
+          runs,
+          version.runs().stream()
+              .map(TableLookup.Run::sharedFilter)
+              .filter(Objects::nonNull)
+              .distinct()
+              .count());
+      ingestion.run();
+      refreshFiles(/* isFlushed= */ false);
+    } finally {
+      ingestionFilters.endIngestion();
+    }
   }
 
   /** Lists the files if they changed. {@code isFlushed} says that they hold every earlier write. */
@@ -137,23 +162,27 @@ final class TableReads {
   /** RocksDB lists level 0 newest first, and each other level in key order. */
   private Version createVersion(MemtableKeys memtableKeys) {
     Map<String, TableFile> files = new HashMap<>();
-    List<List<TableFile>> runs = new ArrayList<>();
+    List<TableLookup.Run> runs = new ArrayList<>();
     for (LevelMetaData level : database.getColumnFamilyMetaData().levels()) {
       List<TableFile> levelFiles = new ArrayList<>();
       for (SstFileMetaData metadata : level.files()) {
         TableFile file = filesByName.get(metadata.fileName());
         if (file == null) {
           file = new TableFile(metadata, options.usesDirectReads(), cache);
+          file.sharedFilter = ingestionFilters.findFilter(file.path);
         } else {
           file.references.retain();
+        }
+        if (level.level() > 0) {
+          file.sharedFilter = null;
         }
         files.put(metadata.fileName(), file);
         levelFiles.add(file);
       }
       if (level.level() == 0) {
-        levelFiles.forEach(file -> runs.add(List.of(file)));
+        levelFiles.forEach(file -> runs.add(new TableLookup.Run(List.of(file), file.sharedFilter)));
       } else if (!levelFiles.isEmpty()) {
-        runs.add(List.copyOf(levelFiles));
+        runs.add(new TableLookup.Run(List.copyOf(levelFiles), null));
       }
     }
     filesByName = files;

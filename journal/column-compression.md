@@ -30,3 +30,26 @@ The decoder only follows operations, and restores the old payload byte for byte.
 | Decoding at a member, ns | 170 | 280 |
 
 In return, the Raft log, the witnesses and the write log store 19 bytes less for each write. Level 1 gave 1% fewer bytes than level 3. Below about 30 writes a block is smaller as rows (8 writes: 105 bytes each against 115), so columns start at 48.
+
+## Options for the download
+
+The figures are from the frames of one heal at a site with 100,000 pallets, of which a tenth had bodies, encoded again offline. A head with a body has 10 more bytes that do not compress, so the full workload starts at 57.
+
+| Writes in a merged frame | Bytes a write, as rows | As columns | Of those, verdicts | Columns' cost at the member, ns a write |
+| --- | --- | --- | --- | --- |
+| About 1,200, as they were received | 42.1 | 36.1 | 13.8 | Not warm |
+| 5,000 | 35.3 | 28.8 | 12.4 | 860 |
+| 10,000 | 32.6 | 26.8 | 12.4 | 590 |
+| 20,000 | 30.7 | 25.2 | 12.3 | 600 |
+| 60,000 | 28.3 | 23.2 | 12.2 | 490 |
+
+Merging gains 23% by itself at 10,000 writes, and columns 18% on top. Both are functions of the frame alone, so they need no fallback, and the site stores and relays what it gets.
+They run only for a link that limits its feed. In a storm of many sites the members are the limit, and do neither.
+
+| Not built | Would gain | Why not |
+| --- | --- | --- |
+| Verdict runs without what the site predicted | 12 more bytes, of which the content hash is 8 | The member does not know what the site holds: a deferred write, a rejection's reason and another site's copy all differ. Each run needs a digest and a round trip to fall back. The site's loop must read each write again, and encode the chunk for its log and its peers |
+| Effects as predicted | Up to 14 more | The same, and replays replace some effects. The upload's 23 bytes would then be the limit |
+| Columns in every chunk | 14% for all sites | Every member would pay for it in each flush |
+
+My first trigger was a message that waits for the link's window. It never fired: at 20 Mbit/s the feed's own window of 512 KiB is the smaller one.

@@ -127,12 +127,17 @@ public final class EffectChunks {
    * Returns whether another chunk may continue the epoch or generation of a valid {@code chunk}.
    */
   public static boolean isFull(byte[] chunk) {
+    return readRawBytes(chunk) >= FULL_RAW_BYTES;
+  }
+
+  /** Returns the size of the effects of a valid {@code chunk} before compression. */
+  public static long readRawBytes(byte[] chunk) {
     ByteReader input = new ByteReader(chunk);
     var _ = input.readVersion(COLUMNS_VERSION, "effect chunk");
     input.skip(input.readLength());
     long rawBytes = input.readVarint();
     int storedBytes = chunk.length - input.getPosition() - Integer.BYTES;
-    return (rawBytes == UNCOMPRESSED ? storedBytes : rawBytes) >= FULL_RAW_BYTES;
+    return rawBytes == UNCOMPRESSED ? storedBytes : rawBytes;
   }
 
   private static List<Effect> decodeBody(byte[] partition, ByteReader input) {

@@ -14,8 +14,8 @@ import java.util.TreeMap;
  * Merges several epochs or generations into what amounts to one generation, with only the newest
  * version of each key. The result depends only on its two CSNs. One thread at a time uses it.
  *
- * <p>The chunks of internal partitions stay as they are, since a site follows the whole sequence of
- * its catalog and its verdicts.
+ * <p>All effects on internal partitions stay, in their order, since a site follows the whole
+ * sequence of its catalog and its verdicts.
  */
 final class ChangeMerger {
   /** Half of a generation's default size, which also bounds a page of a site's change feed. */
@@ -29,7 +29,7 @@ final class ChangeMerger {
 
   private final long afterCsn;
   private final Map<String, Map<RecordKey, Effect>> rowsByPartition = new TreeMap<>();
-  private final List<byte[]> internalChunks = new ArrayList<>();
+  private final Map<String, List<Effect>> internalRowsByPartition = new TreeMap<>();
   private long inputBytes;
   private long mergedBytes;
 
@@ -59,21 +59,39 @@ final class ChangeMerger {
     return mergeCsn;
   }
 
+  /** Returns whether all of {@code range} can be merged, whatever that saves. */
+  static boolean canMerge(ChangeRange range) {
+    return range.getBoundaries().size() > 1
+        && range.getChunks().stream().mapToLong(EffectChunks::readRawBytes).sum()
+            <= MAX_MERGED_BYTES;
+  }
+
   /** Returns the changes of {@code range} after {@code afterCsn}, merged. */
   static ChangeRange mergeChanges(ChangeRange range, long afterCsn) {
     ChangeMerger merger = new ChangeMerger(afterCsn);
     range.getChunks().forEach(merger::addChunk);
     ChangeRange merged = new ChangeRange(afterCsn);
-    merger.internalChunks.forEach(merged::addChunk);
-    merger.rowsByPartition.forEach((partition, rows) -> encodeRows(partition, rows, merged));
+    merger.internalRowsByPartition.forEach(
+        (partition, rows) -> encodeRows(partition, rows, merged));
+    merger.rowsByPartition.forEach(
+        (partition, rows) ->
+            encodeRows(
+                partition,
+                rows.values().stream().sorted(Comparator.comparing(Effect::key)).toList(),
+                merged));
     merged.extendTo(range.getToCsn());
     return merged;
   }
 
   private void addChunk(byte[] chunk) {
     List<Effect> rows = EffectChunks.decode(chunk);
-    if (rows.isEmpty() || rows.getFirst().key().isInternal()) {
-      internalChunks.add(chunk);
+    if (rows.isEmpty()) {
+      return;
+    }
+    if (rows.getFirst().key().isInternal()) {
+      internalRowsByPartition
+          .computeIfAbsent(rows.getFirst().key().getPartition(), _ -> new ArrayList<>())
+          .addAll(rows);
       inputBytes += chunk.length;
       mergedBytes += chunk.length;
       return;
@@ -90,11 +108,10 @@ final class ChangeMerger {
     }
   }
 
-  /** As in a generation, the rows are in key order, and each chunk but the last is full. */
-  private static void encodeRows(
-      String partition, Map<RecordKey, Effect> rows, ChangeRange output) {
+  /** As in a generation, each chunk but the last is full. */
+  private static void encodeRows(String partition, List<Effect> rows, ChangeRange output) {
     EffectChunks.Builder builder = new EffectChunks.Builder(partition);
-    for (Effect row : rows.values().stream().sorted(Comparator.comparing(Effect::key)).toList()) {
+    for (Effect row : rows) {
       builder.add(row);
       if (builder.getRawBytes() >= EffectChunks.FULL_RAW_BYTES) {
         output.addChunk(builder.build());

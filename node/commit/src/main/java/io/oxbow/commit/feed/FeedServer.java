@@ -120,8 +120,10 @@ public final class FeedServer {
             environment
                 .getMetrics()
                 .getCounter(
-                    "commit_merged_frames",
-                    "Frames with only the newest versions, for slow links"));
+                    "commit_merged_frames", "Frames with only the newest versions, for slow links"),
+            environment
+                .getMetrics()
+                .getCounter("commit_column_chunks", "Chunks compressed again, for slow links"));
     snapshotViews =
         new SnapshotViews(
             loop,

@@ -1,5 +1,6 @@
 package io.oxbow.commit.feed;
 
+import io.oxbow.replication.ChunkColumns;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Subscribe;
 import java.util.ArrayDeque;
@@ -12,12 +13,25 @@ import org.jspecify.annotations.Nullable;
  * Chooses and reads the CSN range of each frame of one subscription. Owned by the feed loop.
  *
  * <p>A frame holds about a second of its link, or one generation. While a slow link falls behind,
- * it holds all that there is, merged. A site that lost its link in a long frame gets the same range
- * again, so that the link can skip the bytes that have arrived.
+ * it holds all that there is, merged. While a faster one does, it holds a bounded part, merged.
+ * Both get their chunks compressed by columns. A site that lost its link in a long frame gets the
+ * same range again, so that the link can skip the bytes that have arrived.
  */
 final class FrameReader {
-  /** A faster link costs its member more CPU time to merge for than it is worth. */
-  private static final long MAX_MERGED_BYTES_PER_SECOND = 1 << 20;
+  /** A faster link would wait for a merge of all that there is. */
+  private static final long MAX_SLOW_BYTES_PER_SECOND = 1 << 20;
+
+  /** One reader thread merges and compresses about this much, so a faster link gains nothing. */
+  private static final long MAX_LIMITING_BYTES_PER_SECOND = 8 << 20;
+
+  /** Compression empties a link's queue, so it goes on for this long after the link had one. */
+  private static final long LIMITED_MILLIS = 3000;
+
+  /** The frames that a faster link gets as one. The result must fit the feed's window. */
+  private static final int MERGED_FRAME_COUNT = 2;
+
+  /** A smaller chunk gains nothing from columns. */
+  private static final int MIN_COLUMN_CHUNK_BYTES = 2 << 10;
 
   private static final int MAX_MERGE_INPUT_BYTES = 8 << 20;
 
@@ -30,9 +44,13 @@ final class FrameReader {
   private static final int MAX_PLAN_COUNT = 8;
 
   /** The range of a frame that was sent. */
-  record Plan(long afterCsn, long toCsn, boolean isMerged) {}
+  record Plan(long afterCsn, long toCsn, boolean isMerged, boolean hasColumns) {}
 
-  private record Result(ChangeRange range, boolean isMerged) {}
+  private record Result(ChangeRange range, boolean isMerged, boolean hasColumns) {
+    Result(ChangeRange range, boolean isMerged) {
+      this(range, isMerged, /* hasColumns= */ false);
+    }
+  }
 
   private final Subscription.Context context;
   private final MessageLink link;
@@ -46,6 +64,7 @@ final class FrameReader {
 
   private boolean isFirstFrame = true;
   private long nextMergeMillis = Long.MIN_VALUE;
+  private long limitedUntilMillis = Long.MIN_VALUE;
 
   FrameReader(Subscription.Context context, MessageLink link, Subscribe request) {
     this.context = context;
@@ -64,9 +83,13 @@ final class FrameReader {
   void readFrame(long afterCsn, boolean hasWaited, Consumer<@Nullable ChangeRange> onRead) {
     int maxBytes = link.getMessageBytes(context.settings().frameBytes());
     Plan plan = isFirstFrame ? findPlan(afterCsn) : null;
-    boolean isSlow =
-        isResuming
-            || (hasWaited && link.getSaturatedBytesPerSecond() < MAX_MERGED_BYTES_PER_SECOND);
+    long bytesPerSecond = hasWaited ? link.getSaturatedBytesPerSecond() : Long.MAX_VALUE;
+    long nowMillis = context.clock().getMonotonicMillis();
+    if (bytesPerSecond < MAX_LIMITING_BYTES_PER_SECOND) {
+      limitedUntilMillis = nowMillis + LIMITED_MILLIS;
+    }
+    boolean isSlow = isResuming || bytesPerSecond < MAX_SLOW_BYTES_PER_SECOND;
+    boolean usesColumns = context.source().getState().catalog().isUpgradeFinalized();
     isFirstFrame = false;
     isResuming = false;
     Consumer<@Nullable Result> onResult =
@@ -83,16 +106,29 @@ final class FrameReader {
           afterCsn,
           plan.toCsn(),
           MAX_MERGE_INPUT_BYTES,
-          range -> repeatPlan(plan, range),
+          range -> compressColumns(repeatPlan(plan, range), plan.hasColumns()),
           onResult);
-    } else if (isSlow && context.clock().getMonotonicMillis() >= nextMergeMillis) {
-      nextMergeMillis = context.clock().getMonotonicMillis() + MERGE_BACKOFF_MILLIS;
+    } else if (isSlow && nowMillis >= nextMergeMillis) {
+      nextMergeMillis = nowMillis + MERGE_BACKOFF_MILLIS;
       source.transformChanges(
           partitions,
           afterCsn,
           Long.MAX_VALUE,
           MAX_MERGE_INPUT_BYTES,
-          range -> mergeIfWorthwhile(range, afterCsn, maxBytes),
+          range -> compressColumns(mergeIfWorthwhile(range, afterCsn, maxBytes), usesColumns),
+          onResult);
+    } else if (isSlow || nowMillis < limitedUntilMillis) {
+      source.transformChanges(
+          partitions,
+          afterCsn,
+          Long.MAX_VALUE,
+          isSlow ? maxBytes : MERGED_FRAME_COUNT * maxBytes,
+          range ->
+              compressColumns(
+                  !isSlow && ChangeMerger.canMerge(range)
+                      ? new Result(ChangeMerger.mergeChanges(range, afterCsn), true)
+                      : new Result(range, false),
+                  usesColumns),
           onResult);
     } else {
       source.readChanges(
@@ -116,7 +152,8 @@ final class FrameReader {
       context.mergedFrames().increment();
     }
     if (result.range().getSizeBytes() >= MIN_RESUMED_BYTES) {
-      plans.add(new Plan(afterCsn, result.range().getToCsn(), result.isMerged()));
+      plans.add(
+          new Plan(afterCsn, result.range().getToCsn(), result.isMerged(), result.hasColumns()));
       if (plans.size() > MAX_PLAN_COUNT) {
         plans.remove();
       }
@@ -130,6 +167,21 @@ final class FrameReader {
     return plan.isMerged()
         ? mergeIfWorthwhile(range, plan.afterCsn(), MIN_RESUMED_BYTES)
         : new Result(range, false);
+  }
+
+  /** Runs on a reader thread. */
+  private Result compressColumns(Result plain, boolean usesColumns) {
+    if (!usesColumns) {
+      return plain;
+    }
+    ChangeRange compressed = new ChangeRange(plain.range().getFromCsn());
+    for (byte[] chunk : plain.range().getChunks()) {
+      boolean isLarge = chunk.length >= MIN_COLUMN_CHUNK_BYTES;
+      compressed.addChunk(isLarge ? ChunkColumns.compressChunk(chunk) : chunk);
+      context.columnChunks().add(isLarge ? 1 : 0);
+    }
+    compressed.extendTo(plain.range().getToCsn());
+    return new Result(compressed, plain.isMerged(), /* hasColumns= */ true);
   }
 
   private static Result mergeIfWorthwhile(ChangeRange range, long afterCsn, int maxBytes) {

@@ -38,7 +38,8 @@ final class Subscription {
       UnprotectedCsns unprotectedCsns,
       Map<String, Deque<FrameReader.Plan>> plansBySite,
       Metrics.Counter bytes,
-      Metrics.Counter mergedFrames) {}
+      Metrics.Counter mergedFrames,
+      Metrics.Counter columnChunks) {}
 
   private record SentFrame(long toCsn, long sizeBytes) {}
 
@@ -114,11 +115,11 @@ final class Subscription {
 
   private void sendFrames() {
     // The later a frame is read, the more it can merge.
-    hasWaited |= link.isBacklogged();
-    if (ended
-        || reading
-        || link.isBacklogged()
-        || unacknowledgedBytes >= context.settings().windowBytes() + link.getExtraWindowBytes()) {
+    boolean isWaiting =
+        link.isBacklogged()
+            || unacknowledgedBytes >= context.settings().windowBytes() + link.getExtraWindowBytes();
+    hasWaited |= isWaiting;
+    if (ended || reading || isWaiting) {
       return;
     }
     boolean sameHistory = isInSameHistory();

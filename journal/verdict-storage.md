@@ -35,6 +35,23 @@ A *floor* for each session replaces the deletions. Views hide what it covers, an
 | A swept tombstone deletes its packed run | The run would return |
 | A cursor reads the rows between two packs with an iterator of their own | One iterator would skip every packed row's deletion until compaction drops it. Range deletions were the alternative, but RocksDB keeps them in memory. Neither was measured |
 
+```
+oxbow bench commit --workload standard --no-witnesses --sites 1 --writes 1000 --live-sites 300 --live-rate 133 --outage 64s --keep \
+    --set retention.acknowledged_verdict_millis=20000 --set retention.tombstone_millis=80000 --set pipeline.durable_millis=3000
+```
+
+That is 39,400 writes/s for 64 s, on one machine with 32 cores. A follower's store then had:
+
+| | Deletions, one run | Floors and packs, three runs |
+| --- | --- | --- |
+| Verdicts left | 2,608,477 | 1,301,097; 1,294,162; 1,281,258 |
+| Age of the oldest 1%, with a retention of 20 s | 64 s | 37 s in each |
+| Tombstones of runs | 19,869 | 0 |
+| Live verdict p99, with 50 ms of round trip | 369 ms, on a busier host | 104, 98, 101 ms |
+
+The 17 s beyond the retention fit one rotation over 300 sets, with one command for each. Such a step passed about 2,200 runs, and can pass 32,000.
+On an overloaded machine, with a verdict p99 of 5 s, expiry fell behind, since a step waits for the previous one's command. No run lasted an hour.
+
 ## Writes without a session
 
 | Option | Why, or why not |

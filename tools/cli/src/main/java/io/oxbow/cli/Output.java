@@ -1,6 +1,10 @@
 package io.oxbow.cli;
 
 import java.io.PrintWriter;
+import java.util.logging.ConsoleHandler;
+import java.util.logging.LogManager;
+import java.util.logging.LogRecord;
+import java.util.logging.Logger;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -37,5 +41,18 @@ public final class Output {
 
   public PrintWriter getWriter() {
     return command.commandLine().getOut();
+  }
+
+  /** Prints the log of the task that the command runs as its progress. */
+  public void redirectLog() {
+    LogManager.getLogManager().reset();
+    Logger.getLogger("")
+        .addHandler(
+            new ConsoleHandler() {
+              @Override
+              public void publish(LogRecord record) {
+                printProgress(record.getMessage());
+              }
+            });
   }
 }

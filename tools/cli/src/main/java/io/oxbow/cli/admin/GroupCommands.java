@@ -111,6 +111,9 @@ final class GroupCommands {
     public Integer call() throws IOException {
       long historyId = GroupFounder.generateHistoryId();
       Topology topology = founder.readTopology();
+      if (loadedBackup != null) {
+        output.redirectLog();
+      }
       GroupFounder.createMember(
           topology,
           loadedBackup != null && Backups.holdsIncompleteRestore(founder.getDataDirectory())

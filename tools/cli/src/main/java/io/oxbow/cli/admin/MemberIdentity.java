@@ -1,7 +1,6 @@
 package io.oxbow.cli.admin;
 
 import io.oxbow.cli.CommandException;
-import io.oxbow.cli.Output;
 import io.oxbow.fleet.KeyDirectory;
 import io.oxbow.fleet.NodeDirectory;
 import io.oxbow.server.config.NodeConfiguration;
@@ -11,10 +10,6 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.logging.ConsoleHandler;
-import java.util.logging.LogManager;
-import java.util.logging.LogRecord;
-import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -69,18 +64,5 @@ final class MemberIdentity {
         last == null ? null : last.listenHost(),
         last == null ? null : last.linkProxy(),
         allSettings);
-  }
-
-  /** Prints the log of the task that the command runs as its progress. */
-  static void redirectLog(Output output) {
-    LogManager.getLogManager().reset();
-    Logger.getLogger("")
-        .addHandler(
-            new ConsoleHandler() {
-              @Override
-              public void publish(LogRecord record) {
-                output.printProgress(record.getMessage());
-              }
-            });
   }
 }

@@ -91,7 +91,7 @@ final class RestoreCommand implements Callable<Integer> {
     try (Disk disk = LocalDisk.open(dataDirectory)) {
       Backups.markRestoreIncomplete(disk);
     }
-    MemberIdentity.redirectLog(output);
+    output.redirectLog();
     printReport(
         topology.listWitnesses().isEmpty()
             ? restoreWithoutWitnesses(topology, dataDirectory)

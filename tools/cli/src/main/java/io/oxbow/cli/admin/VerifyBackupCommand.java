@@ -58,7 +58,7 @@ final class VerifyBackupCommand implements Callable<Integer> {
     RestoreCommand.checkDirectory(backupDirectory);
     RestoreCommand.checkDirectory(archiveDirectory);
     NodeDirectory node = selectNode();
-    MemberIdentity.redirectLog(output);
+    output.redirectLog();
     Path scratch = Files.createTempDirectory(scratchParent, "oxbow-drill-");
     BackupDrill.Report report;
     try {

@@ -86,6 +86,7 @@ final class BulkImport {
     try (OfflineLoader loader = new OfflineLoader(backup, storedCatalog, catalog, inputIds)) {
       loadPartitions(loader, partitions);
       output.printProgress("Writing the backup");
+      output.redirectLog();
       loader.finishBackup();
     }
     long count = recordCount.sum() + earlierCount.sum();

@@ -126,7 +126,10 @@ final class PeerSender {
     }
     boolean isOnlySource = (hasFeed || !peer.isSameSite()) && !peer.hasUplink();
     long targetCsn = isOnlySource ? own.getCsn() : overdueCsn;
-    while (sentCsn < targetCsn
+    // An unapplied frame may finalize the upgrade, and an old peer cannot read what follows that.
+    long sendableCsn =
+        link.hasCurrentProtocol() ? targetCsn : Math.min(targetCsn, replica.getAppliedCsn());
+    while (sentCsn < sendableCsn
         && commitLog.countBytesAfter(other.getCsn()) - commitLog.countBytesAfter(sentCsn)
             < settings.sitePeerWindowBytes()
         && commitLog.countBytesAfter(peer.getDurableCsn()) - commitLog.countBytesAfter(sentCsn)

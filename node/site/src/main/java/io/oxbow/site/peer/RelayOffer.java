@@ -59,7 +59,9 @@ final class RelayOffer {
     if (peer.isSameSite()) {
       sitePeersByLink.put(link, peer);
     }
+    // An old peer may be unable to read the snapshot, which only its installation shows.
     if (relay != null
+        && link.hasCurrentProtocol()
         && canTakeChunks(peer, base)
         && (offer.getPrefetch() || peer.getPosition().getCsn() == base.getCsn())
         && offeredLinks.add(link)) {

@@ -212,6 +212,11 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     return prefix.getCsn();
   }
 
+  /** Returns the CSN of the store, which may be ahead of the published one. */
+  public long getAppliedCsn() {
+    return applier.getLatestPrefix().getCsn();
+  }
+
   /** Returns the committed vector of the recent origins. */
   public VersionVector getCommittedVector() {
     return prefix.getVector();

@@ -41,6 +41,9 @@ final class ViewDriver {
   /** The time that the running rebase has spent on replays, less its pauses. */
   private long unpausedReplayNanos;
 
+  /** The time of the slices since the last pause. */
+  private long busyNanos;
+
   /** The time of the slices with any replay, since the last publication. */
   private long replayNanos;
 
@@ -123,6 +126,7 @@ final class ViewDriver {
     replayNanos += replayCount > 0 ? sliceNanos : 0;
     // Removing committed writes is never paced.
     unpausedReplayNanos += replayCount >= stepBudget ? sliceNanos : 0;
+    busyNanos = busy ? busyNanos + sliceNanos : 0;
     if (busy) {
       sliceQueued = true;
       long pauseMillis =
@@ -131,6 +135,10 @@ final class ViewDriver {
               TimeUnit.NANOSECONDS.toMillis(unpausedReplayNanos),
               replica.getTotalCostSteps() - startCostSteps);
       unpausedReplayNanos -= TimeUnit.MILLISECONDS.toNanos(pauseMillis);
+      if (!demand.getDemand().forbidsDelay()) {
+        pauseMillis = Math.max(pauseMillis, PacingPolicy.computeBusyPauseMillis(busyNanos));
+      }
+      busyNanos = pauseMillis > 0 ? 0 : busyNanos;
       mainLoop.schedule(pauseMillis, this::runSlice);
     }
   }

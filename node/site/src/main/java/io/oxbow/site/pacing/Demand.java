@@ -13,7 +13,7 @@ public enum Demand {
   /** The node refuses requests, so its background work delays none. */
   NOT_READY;
 
-  boolean forbidsDelay() {
+  public boolean forbidsDelay() {
     return this == BLOCKED || this == NOT_READY;
   }
 }

@@ -51,6 +51,9 @@ public record PacingPolicy(long hedgeDelayMillis, long maxRebaseDelayMillis) {
   /** A rebase replays without pauses for this long, and then takes half of the loop's time. */
   private static final long UNPACED_REPLAY_MILLIS = 500;
 
+  /** With pauses of 1 ms, a drain of 80,000 writes a second still gets enough of the loop. */
+  private static final long MAX_BUSY_NANOS = 800_000;
+
   /** The replays of one rebase, and the time of the slices that ran them. */
   public record ReplayCost(long count, long millis) {}
 
@@ -159,6 +162,15 @@ public record PacingPolicy(long hedgeDelayMillis, long maxRebaseDelayMillis) {
     return demand == Demand.NOT_READY
         ? 0
         : (replayMillis > UNPACED_REPLAY_MILLIS ? 1 : 0) + computeCostPauseMillis(costSteps);
+  }
+
+  /**
+   * Returns the pause after {@code busyNanos} of uninterrupted background work on the loop. The
+   * kernel takes a shared core from a thread that never sleeps for several ticks in a row, while a
+   * thread that wakes gets it at once. See journal/heal-latency.md.
+   */
+  public static long computeBusyPauseMillis(long busyNanos) {
+    return busyNanos >= MAX_BUSY_NANOS ? 1 : 0;
   }
 
   /**

@@ -13,6 +13,7 @@ import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.site.SiteIdentity;
+import io.oxbow.site.pacing.PacingPolicy;
 import io.oxbow.site.peer.ReconnectingLink;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +108,7 @@ public final class Uploader implements MessageLink.Handler {
       pause(MIN_BLOCK_INTERVAL_MILLIS);
       return;
     }
+    long startNanos = environment.getClock().getMonotonicNanos();
     Upload upload = source.buildUpload(link.getMessageBytes(Integer.MAX_VALUE));
     Block block = upload.getBlock();
     unsentWriteCount = upload.getUnsentWriteCount();
@@ -118,7 +120,11 @@ public final class Uploader implements MessageLink.Handler {
     uploadedWrites.add(block.getWriteCount());
     uploadedBytes.add(block.getSerializedSize());
     columnBlocks.add(block.getHasColumns() ? 1 : 0);
-    pause(unsentWriteCount > 0 ? 0 : blockIntervalMillis);
+    long busyNanos = environment.getClock().getMonotonicNanos() - startNanos;
+    pause(
+        unsentWriteCount > 0
+            ? PacingPolicy.computeBusyPauseMillis(busyNanos)
+            : blockIntervalMillis);
   }
 
   public void sendReport() {

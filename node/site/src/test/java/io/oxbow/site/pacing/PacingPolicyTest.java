@@ -93,4 +93,10 @@ class PacingPolicyTest {
     assertThat(policy.computeSlicePauseMillis(Demand.BLOCKED, 501, 1_000_000)).isEqualTo(3);
     assertThat(policy.computeSlicePauseMillis(Demand.NOT_READY, 501, 1_000_000)).isZero();
   }
+
+  @Test
+  void loopPausesAfterABurstOfBackgroundWork() {
+    assertThat(PacingPolicy.computeBusyPauseMillis(200_000)).isZero();
+    assertThat(PacingPolicy.computeBusyPauseMillis(1_000_000)).isOne();
+  }
 }

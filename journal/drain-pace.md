@@ -37,6 +37,8 @@ The p99 of seconds had other causes:
 | Then stop waiting for it | Chosen. One member could already be left behind. Now two can |
 | Let it catch up from an incremental checkpoint | Not built, and the next step. It now executes the backlog without hints |
 
+On five machines, two members then left the group of ready ones, and all their uploads gathered at the next member while two others prepared nothing. The balancer never moved a node that was not at its last target, which it took for one that cannot reach it. It now forgets a target once the node has arrived.
+
 ## Measurements
 
 `bench commit --workload warehouse --direct-reads --live-rate 750 --writes 4000000 --outage 10s`, with 6, 6, 6, 2 and 2 cores for the members, on an otherwise idle 32-core virtual machine. The runs alternated, and the host delayed the first pair most. None had a violation.

@@ -94,6 +94,19 @@ final class AdmissionTest {
   }
 
   @Test
+  void movedUploadsAreSpreadAgainAfterTheyHaveGatheredAtOneMember() {
+    startStorm(5 * BACKLOG_WRITE_COUNT, 5 * BACKLOG_WRITE_COUNT);
+    for (String member : List.of("hq-1", "hq-5", "hq-3")) {
+      backlogSites.forEach(site -> site.moveUpload(member));
+      group.simulation.runFor(700);
+
+      assertThat(backlogSites).noneMatch(ScriptedSite::isDrained);
+      assertThat(backlogSites.stream().map(ScriptedSite::getUploadMember).distinct())
+          .hasSizeGreaterThanOrEqualTo(3);
+    }
+  }
+
+  @Test
   void backlogWaitsOnlyBrieflyForOneStalledFollower() {
     group = new TestGroup(7, settings);
     ScriptedSite site = group.addSite("site-1");
@@ -206,6 +219,10 @@ final class AdmissionTest {
   }
 
   private void startStorm(int firstSiteWriteCount) {
+    startStorm(firstSiteWriteCount, BACKLOG_WRITE_COUNT);
+  }
+
+  private void startStorm(int firstSiteWriteCount, int otherSiteWriteCount) {
     group = new TestGroup(7, settings);
     liveSite = group.addSite("live");
     for (int index = 0; index < BACKLOG_SITE_COUNT; index++) {
@@ -215,7 +232,7 @@ final class AdmissionTest {
     group.simulation.runFor(1_000);
     for (ScriptedSite site : backlogSites) {
       site.addBacklog(
-          site.equals(backlogSites.getFirst()) ? firstSiteWriteCount : BACKLOG_WRITE_COUNT);
+          site.equals(backlogSites.getFirst()) ? firstSiteWriteCount : otherSiteWriteCount);
     }
     group.simulation.runFor(30);
   }

@@ -1,5 +1,7 @@
 package io.oxbow.commit.admission;
 
+import java.util.ArrayList;
+import java.util.Objects;
 import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.runtime.Metrics;
 import java.util.Collections;
@@ -28,6 +30,12 @@ final class UploadBalancer {
 
   /** Delays fluctuate, so a member keeps one upload in this many beyond its share. */
   private static final int UPLOADS_PER_TOLERATED_UPLOAD = 5;
+
+  /** Beyond this multiple of the mean, a member's live uploads count as load. */
+  private static final double TOLERATED_LIVE_FACTOR = 1.25;
+
+  /** A live site at 200 writes a second costs its member about half as much as a draining one. */
+  private static final double LIVE_UPLOAD_WEIGHT = 0.5;
 
   /** A member's backlog uploads, and the time that each of them stands for. */
   record Load(long uploadCount, int delayMicros, boolean isSlow) {
@@ -67,31 +75,77 @@ final class UploadBalancer {
       targetsByNodeName.clear();
       return;
     }
-    MemberSession source =
-        Collections.max(
-            readySessions, Comparator.comparingLong(each -> getLoad(each).computeCostAfterLoss()));
+    removeSettledTargets(readySessions);
+    Map<MemberSession, Load> loads = computeLoads(readySessions);
     MemberSession target =
-        Collections.min(
-            readySessions, Comparator.comparingLong(each -> getLoad(each).computeCost(1)));
-    if (!getLoad(source).shouldMoveTo(getLoad(target))) {
-      return;
-    }
-    String sourceName = source.getMemberName();
-    for (MemberSession.Upload upload : source.listUploads()) {
-      if (upload.getBacklogWriteCount() > minBacklogWriteCount
-          && targetsByNodeName.getOrDefault(upload.getNodeName(), sourceName).equals(sourceName)) {
-        targetsByNodeName.put(upload.getNodeName(), target.getMemberName());
-        upload.closeLink(target.getMemberName());
-        movedUploads.increment();
+        readySessions.stream()
+            .filter(each -> !slowMembers.getReleasedNames().contains(each.getMemberName()))
+            .min(Comparator.comparingLong(each -> getLoad(loads, each).computeCost(1)))
+            .orElse(null);
+    List<MemberSession> sources = new ArrayList<>(readySessions);
+    sources.sort(Comparator.comparingLong(each -> -getLoad(loads, each).computeCostAfterLoss()));
+    for (MemberSession source : sources) {
+      if (target == null
+          || !getLoad(loads, source).shouldMoveTo(getLoad(loads, target))
+          || tryMoveUpload(source, target.getMemberName())) {
         return;
       }
     }
   }
 
-  private Load getLoad(MemberSession session) {
-    return new Load(
-        session.countBacklogUploads(),
-        session.getExecutionDelayMicros(),
-        slowMembers.getNames().contains(session.getMemberName()));
+  private boolean tryMoveUpload(MemberSession source, String targetName) {
+    for (MemberSession.Upload upload : source.listUploads()) {
+      if (upload.getBacklogWriteCount() > minBacklogWriteCount
+          && targetsByNodeName.putIfAbsent(upload.getNodeName(), targetName) == null) {
+        upload.closeLink(targetName);
+        movedUploads.increment();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A node may move again once it has arrived, or its target has failed. */
+  private void removeSettledTargets(List<MemberSession> readySessions) {
+    targetsByNodeName
+        .values()
+        .retainAll(readySessions.stream().map(MemberSession::getMemberName).toList());
+    for (MemberSession session : readySessions) {
+      session
+          .listUploads()
+          .forEach(upload -> targetsByNodeName.remove(upload.getNodeName(), session.getMemberName()));
+    }
+  }
+
+  /**
+   * The sites of a failed member all go to the next one. Their work precedes its preparers', which
+   * its execution delay does not show.
+   */
+  private Map<MemberSession, Load> computeLoads(List<MemberSession> readySessions) {
+    double meanLiveCount =
+        readySessions.stream()
+            .filter(session -> !slowMembers.getNames().contains(session.getMemberName()))
+            .mapToLong(UploadBalancer::countLiveUploads)
+            .average()
+            .orElse(0);
+    Map<MemberSession, Load> loads = new HashMap<>();
+    for (MemberSession session : readySessions) {
+      double excessCount = Math.max(0, countLiveUploads(session) - TOLERATED_LIVE_FACTOR * meanLiveCount);
+      loads.put(
+          session,
+          new Load(
+              session.countBacklogUploads() + (long) (LIVE_UPLOAD_WEIGHT * excessCount),
+              session.getExecutionDelayMicros(),
+              slowMembers.getNames().contains(session.getMemberName())));
+    }
+    return loads;
+  }
+
+  private static Load getLoad(Map<MemberSession, Load> loads, MemberSession session) {
+    return Objects.requireNonNull(loads.get(session));
+  }
+
+  private static long countLiveUploads(MemberSession session) {
+    return session.getUploadCount() - session.countBacklogUploads();
   }
 }

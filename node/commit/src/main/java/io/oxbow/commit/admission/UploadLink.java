@@ -49,6 +49,7 @@ final class UploadLink {
   private long heldBytes;
 
   private boolean isBacklogged;
+  private boolean hadUnsentWrites;
 
   UploadLink(
       long id,
@@ -144,10 +145,13 @@ final class UploadLink {
             .setUnsentWriteCount(Math.clamp(upload.getUnsentWriteCount(), 0, Integer.MAX_VALUE))
             .setTotalWriteCount(upload.getTotalWriteCount())
             .build();
+    // The last blocks of a backlog take the live lane, but are too large to go without hints.
+    boolean isLive = !isBacklogged && !hadUnsentWrites && upload.getUnsentWriteCount() == 0;
+    hadUnsentWrites = upload.getUnsentWriteCount() != 0;
     receivedBytes += rawBytes;
     heldBytes += getHeldBytes(block);
     if (settings.enabled()) {
-      stream.addBlock(payload, !isBacklogged, () -> forwardBlock(block));
+      stream.addBlock(payload, isLive, () -> forwardBlock(block));
     } else {
       forwardBlock(block);
     }

@@ -214,3 +214,8 @@ A site now moves a slow link only to a member that has proved faster ([resumable
 - `PartitionModel.getDigest` covers the records that differ from the initial ones, deletions included. Without initial records, it is the digest that it was.
 - `Commands.runForError` also skips a bulk load's progress lines, which depend on the machine's speed.
 - `BulkImportTest` compares the loaded state with the imported one apart from one stock record, which the expiry of a reservation that only the load has must create.
+
+## Reverts keep holding ids
+
+- `RevertTest.revertingEveryLaterWriteRestoresTheRecords` now compares `holding_id` too, which it had removed from both sides.
+- `HintFaults` also loses, delays, repeats and damages supplied values, and `SimulationTest` requires that some are used and audited.

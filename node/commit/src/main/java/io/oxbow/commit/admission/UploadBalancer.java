@@ -1,14 +1,13 @@
 package io.oxbow.commit.admission;
 
-import java.util.ArrayList;
-import java.util.Objects;
 import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.runtime.Metrics;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Spreads backlog uploads over the members, since the member that terminates an upload also
@@ -113,7 +112,8 @@ final class UploadBalancer {
     for (MemberSession session : readySessions) {
       session
           .listUploads()
-          .forEach(upload -> targetsByNodeName.remove(upload.getNodeName(), session.getMemberName()));
+          .forEach(
+              upload -> targetsByNodeName.remove(upload.getNodeName(), session.getMemberName()));
     }
   }
 
@@ -130,7 +130,8 @@ final class UploadBalancer {
             .orElse(0);
     Map<MemberSession, Load> loads = new HashMap<>();
     for (MemberSession session : readySessions) {
-      double excessCount = Math.max(0, countLiveUploads(session) - TOLERATED_LIVE_FACTOR * meanLiveCount);
+      double excessCount =
+          Math.max(0, countLiveUploads(session) - TOLERATED_LIVE_FACTOR * meanLiveCount);
       loads.put(
           session,
           new Load(

@@ -84,7 +84,8 @@ final class RetryChangeTest extends SessionTestBase {
     blockUploads();
     healNetwork();
     assertChangedAt(OTHER_SITE_NODES);
-    unblockUploads();
+    unblockUploads(OTHER_SITE_NODES);
+    assertThat(cluster.findService(OTHER_SITE_NODE).getStatus().tentativeCount()).isZero();
     assertChangedAt(OTHER_SITE_NODES);
     expectedChange = new ResultChange(Outcome.MERGED, Verdict.encodeWithheld());
     assertChangedAt(List.of(NODE_A, findLeader()));

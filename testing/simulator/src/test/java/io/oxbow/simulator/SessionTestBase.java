@@ -51,9 +51,14 @@ abstract class SessionTestBase {
   }
 
   void unblockUploads() {
+    unblockUploads(SITE_NODES);
+  }
+
+  /** Also resets the links of {@code nodes}, whose dropped messages no reliable link repeats. */
+  void unblockUploads(List<String> nodes) {
     SimulatedNetwork network = cluster.getSimulation().getNetwork();
     network.interceptMessages(Channel.UPLOAD, (message, send) -> send.accept(message));
-    for (String node : SITE_NODES) {
+    for (String node : nodes) {
       SimulatedCluster.COMMIT_NODES.forEach(member -> network.resetLinks(node, member));
     }
     cluster.getSimulation().runFor(8000);

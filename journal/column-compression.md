@@ -53,3 +53,19 @@ They run only for a link that limits its feed. In a storm of many sites the memb
 | Columns in every chunk | 14% for all sites | Every member would pay for it in each flush |
 
 My first trigger was a message that waits for the link's window. It never fired: at 20 Mbit/s the feed's own window of 512 KiB is the smaller one.
+
+## Heals
+
+One site with 40,000 pallets and 400,000 writes, at 20 Mbit/s and one core a node, on an otherwise idle machine of 32 cores. The runs alternated. A second fleet shared the disk in the new version's runs.
+
+| | Before, at `2e248727` | With columns, merged frames, frames in parts and short slices |
+| --- | --- | --- |
+| Heal time, s | 8.9; 9.4; 9.0 | 7.6; 8.1; 6.8 |
+| Upload, bytes a write | 41.9; 41.9; 41.8 | 22.8; 22.9; 22.7 |
+| Download, bytes a write | 51.9; 54.8; 52.8 | 36.0; 37.3; 36.1 |
+| Members' CPU time, s | 31; 35; 34 | 41; 45; 42 |
+| Peak memory of a site node, MiB | 413; 415; 409 | 373; 396; 368 |
+
+The upload's columns alone changed no heal time, since the download was the limit. The members' figure includes compilation and other changes between the two commits, so it is no measure of the columns.
+`admission.backlog_window_bytes` at 6 MiB in place of 2 gave 7.4, 8.4 and 7.1 s, so it stays. The first second carries only 30,000 writes, while the member compiles its executor; then the download is the limit, at 75,000 writes a second.
+On a busy machine the member's one preparing thread is the limit, at 30,000 to 50,000 writes a second. The link then has no queue, and the download stays at 55 bytes.

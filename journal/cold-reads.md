@@ -58,6 +58,7 @@ With 4 MB the filters of level 0 no longer fitted, and a single key cost 20 read
 | A ring of data blocks, with three quarters of RocksDB's block cache | Disk reads in the benchmark above: 227 to 31 bytes a write. The preparers: 3.9 to 3.1 µs, of which a third may be noise. Its sites are small; one of 5,800,000 pallets has 255 MB of heads, and gains little when many return |
 | One filter for consecutive ingested files | With 60 files in level 0: a single new id 20 to 2.6 µs and 0.012 to 0.002 reads, one in a batch 3.0 to 1.0 µs, an existing key 14.5 to 12.0 µs. It costs 0.1 µs for each flushed key. On five machines, probes had taken 6.6% of a member's CPU time in a storm |
 | A limit on RocksDB's open files | A start read 18 MB in place of 152 MB, and took 45 ms in place of 160. Without a limit, RocksDB reads each file's whole index and filter. Its count of keys is now a sample: 44,000,000 for 68,000,000 just after a start |
+| A view of the latest state reads the table files too | Not measured alone. Reads of views through RocksDB had been 1% of a member's CPU time in a storm |
 | All batches share a depth of 128 | Not measured. Eight preparers with 64 each would exceed the device's queue of 256 |
 | Compaction waits for every drain, up to 256 files | Not measured: the small benchmark ends with 85 files |
 
@@ -70,5 +71,5 @@ Merging 12,300,000 changed heads into that store took 48 s of CPU time and wrote
 ## What is left
 
 - A member whose kernel forbids io_uring splits each batch over blocking threads. That path is not measured.
-- Scans, range reads and reads of a view still go through RocksDB, at one blocking read for each file in their range.
+- Scans and range reads still go through RocksDB, at one blocking read for each file in their range. So does a point read of a view that a later change has outdated.
 - Uncompressed heads would save 1.5 µs a read and the compression in each flush, for more bytes on disk.

@@ -20,7 +20,7 @@ class RocksReader implements KeyValueReader {
   }
 
   @Override
-  public final byte @Nullable [] get(byte[] key) {
+  public byte @Nullable [] get(byte[] key) {
     references.retain();
     try {
       return database.get(readOptions, key);

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
@@ -43,6 +44,10 @@ final class RocksStore implements KeyValueStore {
   private final @Nullable TableReads tables;
 
   private final Object changeLock = new Object();
+
+  /** Counts the starts and the ends of changes, so it is odd during one. */
+  private final AtomicLong changeCount = new AtomicLong();
+
   private boolean compactionPaused;
 
   private RocksStore(LocalDisk disk, RocksConfiguration configuration, RocksDB database) {
@@ -155,9 +160,18 @@ final class RocksStore implements KeyValueStore {
       writeBatch(batch);
       return;
     }
+    runChange(
+        () -> {
+          tables.recordWrite(batch);
+          writeBatch(batch);
+        });
+  }
+
+  private void runChange(NativeAction change) {
     synchronized (changeLock) {
-      tables.recordWrite(batch);
-      writeBatch(batch);
+      changeCount.incrementAndGet();
+      runNative(change);
+      changeCount.incrementAndGet();
     }
   }
 
@@ -191,9 +205,7 @@ final class RocksStore implements KeyValueStore {
     if (tables == null) {
       ingestFiles(files);
     } else {
-      synchronized (changeLock) {
-        runNative(() -> tables.ingestRuns(files, () -> ingestFiles(files)));
-      }
+      runChange(() -> tables.ingestRuns(files, () -> ingestFiles(files)));
     }
     runs.forEach(PreparedRun::close);
     // A store that only ingests can miss its compactions. Setting an option schedules them.
@@ -234,6 +246,7 @@ final class RocksStore implements KeyValueStore {
   @Override
   public StoreSnapshot openSnapshot() {
     references.retain();
+    long openedChangeCount = changeCount.get();
     Snapshot snapshot = database.getSnapshot();
     ReadOptions options = new ReadOptions().setSnapshot(snapshot);
     Runnable freeSnapshot =
@@ -242,7 +255,8 @@ final class RocksStore implements KeyValueStore {
           database.releaseSnapshot(snapshot);
           references.release();
         };
-    RocksSnapshot opened = new RocksSnapshot(options, new ReferenceCount("snapshot", freeSnapshot));
+    RocksSnapshot opened =
+        new RocksSnapshot(options, new ReferenceCount("snapshot", freeSnapshot), openedChangeCount);
     openSnapshots.add(opened);
     return opened;
   }
@@ -387,10 +401,33 @@ final class RocksStore implements KeyValueStore {
 
   private final class RocksSnapshot extends RocksReader implements StoreSnapshot {
     private final ReferenceCount snapshotReferences;
+    private final long openedChangeCount;
 
-    RocksSnapshot(ReadOptions options, ReferenceCount snapshotReferences) {
+    RocksSnapshot(ReadOptions options, ReferenceCount snapshotReferences, long openedChangeCount) {
       super(database, options, snapshotReferences);
       this.snapshotReferences = snapshotReferences;
+      this.openedChangeCount = openedChangeCount;
+    }
+
+    /** Until the store's next change, a snapshot is the latest state, which is cheaper to read. */
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      snapshotReferences.retain();
+      try {
+        if (isLatest()) {
+          byte[] value = RocksStore.this.get(key);
+          if (isLatest()) {
+            return value;
+          }
+        }
+        return super.get(key);
+      } finally {
+        snapshotReferences.release();
+      }
+    }
+
+    private boolean isLatest() {
+      return tables != null && openedChangeCount % 2 == 0 && changeCount.get() == openedChangeCount;
     }
 
     @Override

@@ -51,7 +51,12 @@ final class TableReadsTest {
             if (step % 8 == 0) {
               var _ = store.openSnapshot();
             }
-            applyRandomChange(store, expected, random);
+            try (StoreSnapshot snapshot = store.openSnapshot()) {
+              NavigableMap<byte[], byte[]> earlier = new TreeMap<>(expected);
+              checkRandomKeys(snapshot, earlier, random);
+              applyRandomChange(store, expected, random);
+              checkRandomKeys(snapshot, earlier, random);
+            }
             List<byte[]> keys =
                 random
                     .ints(random.nextInt(1, 600), 0, KEY_COUNT)
@@ -105,6 +110,10 @@ final class TableReadsTest {
                 while (!isDone.get()) {
                   int version = completedVersion.get();
                   assertThat(store.multiGet(keys)).allMatch(value -> value[0] >= version);
+                  try (StoreSnapshot snapshot = store.openSnapshot()) {
+                    assertThat(keys.subList(0, 200).stream().map(snapshot::get))
+                        .containsOnly(snapshot.get(keys.getLast()));
+                  }
                 }
               });
       for (int version = 1; version <= 60; version++) {
@@ -171,6 +180,14 @@ final class TableReadsTest {
 
       assertThatThrownBy(() -> disk.openStore("state", options).close())
           .isInstanceOf(DamagedDataException.class);
+    }
+  }
+
+  private static void checkRandomKeys(
+      KeyValueReader reader, Map<byte[], byte[]> expected, SplittableRandom random) {
+    for (int count = 0; count < 50; count++) {
+      byte[] key = createKey(random.nextInt(KEY_COUNT));
+      assertThat(reader.get(key)).isEqualTo(expected.get(key));
     }
   }
 

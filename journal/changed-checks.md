@@ -219,3 +219,7 @@ A site now moves a slow link only to a member that has proved faster ([resumable
 
 - `RevertTest.revertingEveryLaterWriteRestoresTheRecords` now compares `holding_id` too, which it had removed from both sides.
 - `HintFaults` also loses, delays, repeats and damages supplied values, and `SimulationTest` requires that some are used and audited.
+
+## A digest before the second backup
+
+- `ExactRestoreTest.olderBackupGivesTheSameLogThroughEarlierRestores` waits for a verdict digest before its second backup. It requires that the replay compares a digest, which held only if one happened to fall between two writes.

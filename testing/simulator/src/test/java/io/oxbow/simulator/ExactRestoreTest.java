@@ -62,6 +62,8 @@ final class ExactRestoreTest {
     startFleet(Map.of());
     Path oldest = steps.takeBackup();
     steps.addStock("hq-2", 1);
+    // A replay cannot compare a digest whose range starts before its backup.
+    fleet.simulation.runFor(2000);
     Path newer = steps.takeBackup();
     long lastCsn = steps.addStock(OTHER_NODE, 2).csn();
     fleet.simulation.runFor(2000);

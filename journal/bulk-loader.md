@@ -26,5 +26,24 @@ One run each on 8 cores that other jobs shared (load average 40 to 50 on 32 core
 | 16,000,000 pallets of 3 fields, as CSV | 100 s | 160,000 records/s | 26 µs | 1,000,000 records/s |
 | 1,600,000 pallets of 1.1 KB, as JSON Lines | 41 s | 42 MB/s | 99 µs | 100 MB/s |
 
-Nothing has been tuned. Of the first run's samples, the record rules have 37% (15% build their arguments as a map, and 16% evaluate), sorting the buffer 24%, and reading the file 12%.
-Collections took 13 s of the 100. The next steps are a buffer of packed bytes that sorts by key prefixes, binding a rule's arguments without a map, and a backup that links its files in place of copying them.
+Nothing had been tuned then. The target leaves 8 µs of CPU time for a small record. These steps were measured on 8 shared cores with 24,000,000 pallets of 3 fields, or a third of them:
+
+| Change | Before | Gain |
+| --- | --- | --- |
+| The buffer is a member's `RecordCache`, with its radix sort, in place of a map of objects | Sorting had 16% of the samples, and collections 12% | 6% for sorting and writing together, and under 3% for collections |
+| A rule's arguments are written as bytes, in the parameters' order | 12% of the samples | 8% of a total that had shrunk by a third |
+| Both together, one run each | 19 µs of CPU time, 90 s | 14 µs, 49 s |
+| Chunks of 100 records, in place of 1,000, and a loop in place of a stream in the key's check | 115 and 111 s of user time for a third | 94 s, and 105 s under a profiler |
+| The executor alone checks a chunk | The validator had 5% | Not measured by itself |
+| The backup and a founder link the table files | Two copies | No copy; both still read every byte for its checksum |
+
+On a quiet machine, three runs then gave 710,000, 805,000 and 833,000 records/s, at 9 to 10.5 µs each, and 122, 140 and 118 MB/s. Those include about 3 s of start-up.
+
+The remaining profile is flat. The record rule has a third, of which the interpreter has half ([execution-cost.md](execution-cost.md)). Reading CSV, writing it as JSON and parsing that again have a sixth, and are the next step.
+The benchmark's store skips both, and loads 2,400,000 records/s.
+
+With a heap of 700 MB, partitions of 470 MB were stored in many overlapping runs. Reading earlier runs then had 10% of the samples and compaction 17%. No partition of real size, 7 GB, has been loaded.
+
+## Progress
+
+The first estimate counted finished partitions, and so said that 17 s remained as the load ended. It now converts line numbers to bytes by the length of a file's first lines.

@@ -37,7 +37,6 @@ import org.jspecify.annotations.Nullable;
  * unchanged.
  */
 public final class OfflineLoader implements AutoCloseable {
-  /** With more, the table files would get whole-file filters, which a small cache cannot hold. */
   private static final long STORE_MEMORY_BYTES = 256 << 20;
 
   private static final String CHECKPOINT_DIRECTORY = "checkpoint";

@@ -34,6 +34,9 @@ final class MemberSession implements SlowMembers.Member {
   /** A member that is behind with less of a delay waits for the network, as all may. */
   private static final int MIN_BEHIND_DELAY_MICROS = 150_000;
 
+  /** Backlog pauses for a lagging flush, so that member's own delay would make it look fast. */
+  private static final int FLUSH_LAG_DELAY_MICROS = 200_000;
+
   private final Environment environment;
   private final String memberName;
   private final AdmissionTerm leadership;
@@ -235,7 +238,10 @@ final class MemberSession implements SlowMembers.Member {
       reply.setEchoedTick(batch.getTick());
       scheduleReply();
     }
-    executionDelayMicros = batch.getExecutionDelayMicros();
+    executionDelayMicros =
+        Math.max(
+            batch.getExecutionDelayMicros(),
+            batch.getIsFlushLagging() ? FLUSH_LAG_DELAY_MICROS : 0);
     if (batch.hasCsn()) {
       memberCsn = batch.getCsn();
       leadership.recordProgress(memberName, memberCsn, batch.getIsFlushLagging());

@@ -51,7 +51,7 @@ final class SlowMembers {
 
   private final Set<String> slowNames = new HashSet<>();
 
-  /** The consecutive ticks in which each demoted member has held the backlog back. */
+  /** The ticks in which each demoted member has held the backlog back, less the others. */
   private final Map<String, Integer> limitingTickCounts = new HashMap<>();
 
   private final Set<String> releasedNames = new HashSet<>();
@@ -114,7 +114,7 @@ final class SlowMembers {
       limitingTickCounts.remove(name);
       releasedNames.remove(name);
     } else if (member.getExecutionDelayMicros() < MIN_LIMITING_DELAY_MICROS) {
-      limitingTickCounts.remove(name);
+      limitingTickCounts.computeIfPresent(name, (_, count) -> Math.max(0, count - 1));
     } else if (limitingTickCounts.merge(name, 1, Integer::sum) >= MIN_LIMITING_TICK_COUNT) {
       releasedNames.add(name);
     }

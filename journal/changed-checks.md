@@ -223,3 +223,7 @@ A site now moves a slow link only to a member that has proved faster ([resumable
 ## A digest before the second backup
 
 - `ExactRestoreTest.olderBackupGivesTheSameLogThroughEarlierRestores` waits for a verdict digest before its second backup. It requires that the replay compares a digest, which held only if one happened to fall between two writes.
+
+## A member that has executed lost commits
+
+`RestartRuleOverrideTest.wrongOverrideReusesNoCsnAndTheSiteResubmits` required each returning member to stop as damaged. One can instead take a full checkpoint before any request shows the conflict, which is as right. The test now accepts both, and still requires the group's records at that member.

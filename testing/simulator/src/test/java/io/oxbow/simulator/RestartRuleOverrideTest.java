@@ -12,6 +12,8 @@ import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.consensus.ConsensusSettings;
 import io.oxbow.engine.Histories;
+import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.storage.DamageMarker;
@@ -91,9 +93,7 @@ final class RestartRuleOverrideTest {
     fleet.simulation.runFor(70_000);
     fleet.killNodes(COMMIT_NODES);
     overrideSurvivors();
-    for (int count = 0; count < 5 * MAX_PENDING_ENTRY_COUNT; count++) {
-      steps.addStock("hq-1", 1);
-    }
+    commitManyEntries();
 
     fleet.startNodes(ABSENT_MEMBERS);
 
@@ -137,16 +137,41 @@ final class RestartRuleOverrideTest {
     assertThat(steps.waitForCommonStock()).isEqualTo(151);
 
     // The absent members have executed the lost write, and must not count it twice.
-    for (String name : ABSENT_MEMBERS) {
-      List<Throwable> failures = new ArrayList<>();
-      fleet.simulation.getNode(name).setFailureHandler(failures::add);
-      fleet.cluster.startNode(name);
-      fleet.waitUntil(() -> !failures.isEmpty());
-      assertThat(failures).singleElement().isInstanceOf(DamagedDataException.class);
-      DamageMarker.recordFailure(fleet.getDisk(name), failures.getFirst());
-      fleet.startNodes(List.of(name));
-      assertThat(fleet.readStock(name, ReadView.LATEST)).isEqualTo(151);
-    }
+    ABSENT_MEMBERS.forEach(this::startWithRepair);
+    assertThat(ABSENT_MEMBERS).allMatch(name -> fleet.readStock(name, ReadView.LATEST) == 151);
+  }
+
+  @Test
+  void runningMemberDropsLostCommitsThatItHasNotFlushed() {
+    fleet.simulation.runFor(70_000);
+    SimulatedDisk oldDisk = startLostBranch();
+    SimulatedCluster.SITES.forEach(fleet::cutSite);
+    fleet.commitWrite(
+        "hq-3",
+        WriteRequest.createCall(
+            "lost",
+            1,
+            "put_records",
+            Map.of("partition", "global", "records", Map.of("lost", Map.of("count", 1)))));
+    fleet.simulation.runFor(100);
+    fleet.killNodes(List.of("hq-3", "hq-4"));
+    fleet.simulation.getNetwork().isolate(List.of("hq-5"));
+    fleet.getDisk("hq-3").restoreFrom(oldDisk);
+    overrideSurvivors();
+    commitManyEntries();
+    // A new leader starts beyond the absent member's log, so its first request shows no conflict.
+    fleet.simulation.getNetwork().isolate(List.of("hq-1"));
+    fleet.simulation.runFor(3000);
+    SURVIVORS.forEach(name -> fleet.simulation.getNetwork().heal("hq-1", name));
+    fleet.simulation.runFor(5000);
+    steps.addStock("hq-1", 1);
+
+    fleet.simulation.getNetwork().healAll();
+    startWithRepair("hq-5");
+
+    CommitNode member = (CommitNode) fleet.cluster.findService("hq-5");
+    assertThat(member.<Boolean>readState(view -> view.get(RecordKey.of("global", "lost")) == null))
+        .isTrue();
   }
 
   @Test
@@ -171,6 +196,26 @@ final class RestartRuleOverrideTest {
     assertThat(IntStream.range(0, 6).mapToObj(index -> readVerdictCsn("ordered-" + index)))
         .isSorted()
         .doesNotContainAnyElementsOf(lostCsns);
+  }
+
+  private void commitManyEntries() {
+    for (int count = 0; count < 5 * MAX_PENDING_ENTRY_COUNT; count++) {
+      steps.addStock("hq-1", 1);
+    }
+  }
+
+  /** The member either stops as damaged or takes a full checkpoint, and then becomes ready. */
+  private void startWithRepair(String name) {
+    fleet
+        .simulation
+        .getNode(name)
+        .setFailureHandler(
+            failure -> {
+              assertThat(failure).isInstanceOf(DamagedDataException.class);
+              DamageMarker.recordFailure(fleet.getDisk(name), failure);
+              fleet.cluster.startNode(name);
+            });
+    fleet.startNodes(List.of(name));
   }
 
   private long readVerdictCsn(String session) {

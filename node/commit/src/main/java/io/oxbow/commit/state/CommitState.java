@@ -19,6 +19,7 @@ import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.service.CommittedReads;
+import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.StoreOptions;
 import java.util.ArrayList;
@@ -135,6 +136,11 @@ public final class CommitState implements AutoCloseable {
       try (StateView view = new OverlayView(cache, state, store.openView())) {
         catalog = CommittedReads.loadCatalog(view);
       }
+    }
+    // The sender has checked only the durable position, which can precede the lost commits.
+    if (!catalog.getRestores().containsCsn(applied.csn())) {
+      throw new DamagedDataException(
+          "the state is at CSN %d, which the group has lost".formatted(applied.csn()));
     }
     catalogStart = new CatalogStart(catalog, state.index());
     applied =

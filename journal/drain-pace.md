@@ -50,4 +50,15 @@ On five machines, two members then left the group of ready ones, and all their u
 
 The changes were not measured one by one. A budget that aims at a mean of 35 ms in place of a minimum was tried once on a busy machine: 93,000 verdicts/s with a p99 of 160 ms, against 106,000 and 183. The halved allowance has about the same target.
 
-**The limit of 150 ms is missed.**
+Leaving members behind ran with 4, 4, 4, 1 and 1 cores, `--live-rate 300`, and one shared disk on a busy machine. **These single runs show no gain:**
+
+| | Backlog verdicts/s | Live p99, ms |
+| --- | --- | --- |
+| Always waiting | 87,000 | 177 |
+| Leaving members behind | 80,000 | 161 |
+| That, with a lagging flush counted as slow | 70,000 | 273 |
+
+At first the slow members paused the backlog by their flushes, looked fast during each pause, and were promoted again. A trace of the last variant shows both left behind after 6 and 12 s. The fast members' flushes then paused the backlog, with their small caches and the shared disk.
+The option is kept for separate machines, where the fast members idled. It has not been measured there by itself.
+
+**The limit of 150 ms is missed.** A slow leader still sets the pace, since it completes each proposal by executing it.

@@ -178,6 +178,10 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 | The history checker | For torture's principal with a one-site token, it compares a withheld verdict without its result | Torture had no such principal before |
 | `LongRebaseTest` | One set-up waits until the third node has published the commit | Otherwise that node can send the write as tentative, and the test's premise does not hold. No assertion changed |
 
+## Poor uplinks
+
+`BadUplinkTest` allows three round trips for the handshakes of a period, where it allowed two, since the upload now opens after the feed.
+
 ## Moves between members
 
 A site now moves a slow link only to a member that has proved faster ([resumable-fragments.md](resumable-fragments.md)).

@@ -40,4 +40,12 @@ connection separately, and hid all but the last of these.
 The new timing also put a site's feed and upload on one member that ran for 20 ms in every 1.2 s, which `SlowMemberTest` had never drawn. Its verdicts took 3.75 s even without a window.
 The member's Raft tick did not fit into its second run, so it found its own stall one pause late. `MemberHost.getHealth` now adds the overdue tick to the earlier pauses.
 
-A simulated link had no handshake cost, so the tests above say nothing about TLS. Netty's TLS and proxy handlers each had a timeout of 10 s of their own.
+## Real TCP and TLS
+
+A simulated handshake has no bytes, and the fault proxy ends each TCP connection on loopback. So a secure cluster was also run in a network namespace, with its uplinks on a TUN device whose
+other side delays, drops and queues packets of 1,500 bytes. The kernel used BBR. That found three more faults:
+
+- Netty's TLS and proxy handlers each had a timeout of 10 s of their own.
+- A TLS handshake takes 2.2 KB up and 3.7 KB down, with its post-quantum key share and its session tickets. Three nodes with two links and their spares made twelve at once, and at 64 kbit/s
+  they timed each other out. Up for 10 s in every 15, 560 of 2,000 writes had their verdicts after 170 s. Now one link of one node probes an uplink that is down.
+- The idle one of a feed and an upload took the growth of the other's queue for silence. It now takes the other's timeout.

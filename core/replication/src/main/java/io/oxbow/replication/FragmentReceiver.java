@@ -54,6 +54,7 @@ final class FragmentReceiver {
         throw new MalformedDataException("a fragment continues an offer that is not open");
       }
       prefix = offeredPrefix;
+      partialMessages.recordResumption(prefix.size());
     } else if (!offeredPrefix.isEmpty()) {
       partialMessages.recordDiscard();
     }

@@ -112,6 +112,7 @@ public final class MessageLink {
 
   private long silentMillis;
   private boolean needsRate;
+  private boolean isSetUpAnswered;
   private boolean hasTimedOut;
   private boolean isLost;
   private boolean open;
@@ -144,7 +145,14 @@ public final class MessageLink {
       String nodeName,
       Channel channel,
       Handler handler) {
-    return connect(environment, loop, timeouts, nodeName, channel, handler, new PartialMessages());
+    return connect(
+        environment,
+        loop,
+        timeouts,
+        nodeName,
+        channel,
+        handler,
+        new PartialMessages(environment.getMetrics()));
   }
 
   /** The same, for a link that may continue the message of an earlier one, to any node. */
@@ -171,7 +179,7 @@ public final class MessageLink {
       Timeouts timeouts,
       Channel channel,
       Function<Link, Handler> handlerFactory) {
-    PartialMessages partialMessages = new PartialMessages();
+    PartialMessages partialMessages = new PartialMessages(environment.getMetrics());
     Function<Link, MessageLink> acceptor =
         link -> {
           Context context =
@@ -279,8 +287,30 @@ public final class MessageLink {
         MAX_EXTRA_WINDOW_BYTES);
   }
 
-  /** A lost packet stops a connection for about three round trips, two of them with its queue. */
+  /**
+   * Gives both ends the silence timeout of {@code other} while that is slow and saturated. An idle
+   * link cannot measure the queue that they share, and would take its growth for silence.
+   */
+  public void shareTimeoutOf(MessageLink other) {
+    if (stream != null && isOpen()) {
+      boolean isSlow = other.getSaturatedBytesPerSecond() < SLOW_BYTES_PER_SECOND;
+      boolean isIdle = getSaturatedBytesPerSecond() == Long.MAX_VALUE;
+      stream.shareTimeout(isSlow && isIdle ? other.getMeasuredTimeoutMillis() : 0);
+    }
+  }
+
+  /** Returns whether the last link that this one took a timeout from was slow. */
+  public boolean sharesSlowLink() {
+    return stream != null && stream.getSharedTimeoutMillis() > 0;
+  }
+
   private long getSilenceTimeoutMillis() {
+    return Math.max(
+        getMeasuredTimeoutMillis(), stream == null ? 0 : stream.getSharedTimeoutMillis());
+  }
+
+  /** A lost packet stops a connection for about three round trips, two of them with its queue. */
+  private long getMeasuredTimeoutMillis() {
     long transferMillis =
         Math.min(MAX_STEP_MILLIS, SILENT_BYTES * 1000 / getSaturatedBytesPerSecond());
     return Math.max(
@@ -298,6 +328,11 @@ public final class MessageLink {
       stream.measureRate(LONG_LINK_PADDING_BYTES);
     }
     needsRate = !isKnownSlow;
+  }
+
+  /** Returns whether a step of the set-up has taken a long time, and has then been answered. */
+  public boolean isSetUpAnswered() {
+    return isSetUpAnswered;
   }
 
   /** Returns whether silence closed the link. */
@@ -391,6 +426,9 @@ public final class MessageLink {
       if (stream != null && !isLost) {
         sendPadded(Heartbeat.newBuilder().setIsLast(true), 0);
       }
+      if (hasTimedOut) {
+        link.discardUnsent();
+      }
       link.close();
       if (stream != null) {
         stream.close();
@@ -416,6 +454,7 @@ public final class MessageLink {
       if (stepCount > handshakeStepCount && silentMillis > timeouts.heartbeatMillis()) {
         activity.resetSilence();
         silentMillis = 0;
+        isSetUpAnswered = true;
       }
       handshakeStepCount = stepCount;
     }

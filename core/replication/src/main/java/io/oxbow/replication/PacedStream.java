@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * links share. Owned by the link's loop.
  */
 final class PacedStream {
+  private static final int MAX_SHARED_TIMEOUT_MILLIS = 32_000;
+
   private final Clock clock;
   private final Link link;
   private final LinkActivity activity;
@@ -24,6 +26,8 @@ final class PacedStream {
   private final FragmentSender sender = new FragmentSender();
   private final FragmentReceiver receiver;
   private long peerSaturatedBytesPerSecond;
+  private int sharedTimeoutMillis;
+  private int peerSharedTimeoutMillis;
   private boolean hasSentPadding;
 
   /** Starts on a link that has just opened. */
@@ -67,6 +71,21 @@ final class PacedStream {
         peerSaturatedBytesPerSecond > 0 ? peerSaturatedBytesPerSecond : Long.MAX_VALUE);
   }
 
+  /** Returns the timeout that either end has taken over from its other links, or 0. */
+  int getSharedTimeoutMillis() {
+    return Math.max(sharedTimeoutMillis, peerSharedTimeoutMillis);
+  }
+
+  /** Tells the other end of each change by a factor of two. */
+  void shareTimeout(long timeoutMillis) {
+    int roundedMillis =
+        Math.clamp(2 * Long.highestOneBit(timeoutMillis), 0, MAX_SHARED_TIMEOUT_MILLIS);
+    if (roundedMillis != sharedTimeoutMillis) {
+      sharedTimeoutMillis = roundedMillis;
+      sendProbe();
+    }
+  }
+
   void sendMessage(byte[] message) {
     if (meter.needsLeadingProbe(message.length)) {
       sendProbe();
@@ -98,6 +117,8 @@ final class PacedStream {
     switch (message.getBodyCase()) {
       case PROBE -> {
         peerSaturatedBytesPerSecond = message.getProbe().getSaturatedBytesPerSecond();
+        peerSharedTimeoutMillis =
+            Math.clamp(message.getProbe().getSharedTimeoutMillis(), 0, MAX_SHARED_TIMEOUT_MILLIS);
         // Replies that the peer does not read must not accumulate here.
         if (link.getQueuedBytes() >= Link.MAX_MESSAGE_BYTES) {
           link.close();
@@ -146,7 +167,9 @@ final class PacedStream {
     sendDirectly(
         Envelope.newBuilder()
             .setProbe(
-                Probe.newBuilder().setSaturatedBytesPerSecond(meter.getSaturatedBytesPerSecond())));
+                Probe.newBuilder()
+                    .setSharedTimeoutMillis(sharedTimeoutMillis)
+                    .setSaturatedBytesPerSecond(meter.getSaturatedBytesPerSecond())));
   }
 
   private void sendDirectly(Envelope.Builder message) {

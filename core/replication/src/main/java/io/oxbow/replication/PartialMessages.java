@@ -1,6 +1,7 @@
 package io.oxbow.replication;
 
 import com.google.protobuf.ByteString;
+import io.oxbow.runtime.Metrics;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
@@ -13,7 +14,14 @@ public final class PartialMessages {
   private static final long MAX_BYTES = 128 << 20;
 
   private final SequencedMap<String, ByteString> prefixesBySender = new LinkedHashMap<>();
+  private final Metrics.Counter resumedBytes;
   private int discardCount;
+
+  public PartialMessages(Metrics metrics) {
+    resumedBytes =
+        metrics.getCounter(
+            "link_resumed_bytes", "Bytes of interrupted messages that were not sent again");
+  }
 
   /** Returns how many prefixes no sender could continue, since a message was last completed. */
   public int getDiscardCount() {
@@ -26,6 +34,10 @@ public final class PartialMessages {
 
   void putPrefix(String sender, ByteString prefix) {
     prefixesBySender.putLast(sender, prefix);
+  }
+
+  void recordResumption(int byteCount) {
+    resumedBytes.add(byteCount);
   }
 
   void recordDiscard() {

@@ -60,6 +60,9 @@ public interface Link {
     return null;
   }
 
+  /** Makes {@link #close} drop the unsent bytes, which would compete with the next link. */
+  default void discardUnsent() {}
+
   /** Closes the link. The listener gets no further message, and later one {@code onClose}. */
   void close();
 }

@@ -49,7 +49,8 @@ final class FaultInjector implements Participant {
     DISK_LOSS_IN_BARE_MAJORITY,
     POWER_LOSS_AFTER_TRUNCATION,
     LAGGING_PEER,
-    SITE_NODE_REMOVAL
+    SITE_NODE_REMOVAL,
+    POOR_UPLINK
   }
 
   private final RunContext run;
@@ -152,6 +153,7 @@ final class FaultInjector implements Participant {
       case LINK_RESET ->
           cluster.getNodes().forEach(peer -> network.resetLinks(name, peer.getName()));
       case SLOW_LINK -> slowLinks(siteNames, actions.getSiteNodeNames(other));
+      case POOR_UPLINK -> new PoorUplink(run, actions, run.drawSite()).shapeBriefly();
       case PAUSE -> {
         node.pause();
         actions.scheduleNodeRepair(node);

@@ -1,6 +1,7 @@
 package io.oxbow.simulator;
 
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.service.NodeService;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
@@ -8,12 +9,14 @@ import io.oxbow.service.WriteStatus;
 import io.oxbow.testkit.SimulatedNetwork;
 import io.oxbow.testkit.SimulatedNode;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,12 @@ final class ProgressCheck {
   private static final long RECOVERY_TIMEOUT_MILLIS = 90_000;
 
   private static final long FAILOVER_TIMEOUT_MILLIS = 30_000;
+  private static final long POOR_UPLINK_TIMEOUT_MILLIS = 180_000;
+  private static final long LARGE_WRITE_POLL_MILLIS = 5000;
+
+  /** More than the uplink carries in one period. */
+  private static final int LARGE_WRITE_BYTES = (int) (6 * PoorUplink.MAX_BYTES_PER_SECOND);
+
   private static final long PROBE_WAIT_MILLIS = 1000;
   private static final long POLL_INTERVAL_MILLIS = 100;
   private static final RequestContext CONTEXT =
@@ -71,6 +80,54 @@ final class ProgressCheck {
       actions.stop();
     }
     return stall;
+  }
+
+  /**
+   * Lets a thin uplink flap, and requires a write that needs several of its periods in each
+   * direction to reach the site's committed state. Returns what made no progress, or null.
+   */
+  @Nullable String findStallOnPoorUplink() {
+    String stall = awaitVerdicts(RECOVERY_TIMEOUT_MILLIS, cluster.getMemberNames());
+    if (stall != null) {
+      return stall;
+    }
+    String site = run.drawSite();
+    String node = run.drawSiteNode(site);
+    recordFault("poor_uplink", site);
+    new PoorUplink(run, actions, site).startFlapping();
+    WriteRequest request = createLargeWrite();
+    long[] verdictCsn = {Long.MAX_VALUE};
+    for (long millis = 0; millis < POOR_UPLINK_TIMEOUT_MILLIS; millis += LARGE_WRITE_POLL_MILLIS) {
+      NodeService service = cluster.findService(node);
+      if (service != null && service.getStatus().csn() >= verdictCsn[0]) {
+        actions.stop();
+        return null;
+      }
+      if (verdictCsn[0] == Long.MAX_VALUE) {
+        sendWrite(node, request, verdict -> verdictCsn[0] = verdict.csn(), () -> {});
+      }
+      cluster.getSimulation().runFor(LARGE_WRITE_POLL_MILLIS);
+    }
+    return "%s did not get the frame of a large write in %d ms under %s"
+        .formatted(node, POOR_UPLINK_TIMEOUT_MILLIS, faults);
+  }
+
+  private WriteRequest createLargeWrite() {
+    byte[] label = new byte[LARGE_WRITE_BYTES];
+    run.getRandom().nextBytes(label);
+    return WriteRequest.createCall(
+        "large-probe",
+        1,
+        "create_pallet",
+        Map.of(
+            "partition",
+            SimulatedCluster.SHARED_PARTITION,
+            "pallet_id",
+            "large-probe",
+            "location",
+            "dock",
+            "attributes",
+            Map.of("label", Base64.getEncoder().encodeToString(label))));
   }
 
   private void cutSite(String site, boolean keepsPeerLinks) {
@@ -157,6 +214,11 @@ final class ProgressCheck {
 
   private void sendProbe(String node, Runnable onVerdict, Runnable onFailure) {
     WriteRequest request = WriteRequest.createCall("probe-" + probeCount++, 1, "noop", Map.of());
+    sendWrite(node, request, _ -> onVerdict.run(), onFailure);
+  }
+
+  private void sendWrite(
+      String node, WriteRequest request, Consumer<WriteStatus> onVerdict, Runnable onFailure) {
     run.api()
         .submitWrites(
             node,
@@ -165,11 +227,13 @@ final class ProgressCheck {
             PROBE_WAIT_MILLIS,
             answer -> {
               List<WriteResult> results = answer.value();
-              boolean hasVerdict =
-                  results != null
-                      && results.getFirst() instanceof WriteStatus status
-                      && !status.isTentative();
-              (hasVerdict ? onVerdict : onFailure).run();
+              if (results != null
+                  && results.getFirst() instanceof WriteStatus status
+                  && !status.isTentative()) {
+                onVerdict.accept(status);
+              } else {
+                onFailure.run();
+              }
             });
   }
 }

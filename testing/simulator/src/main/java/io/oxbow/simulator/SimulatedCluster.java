@@ -44,6 +44,8 @@ final class SimulatedCluster {
 
   static final List<String> WITNESSES = List.of("witness-1", "witness-2", "witness-3");
 
+  static final long UPLINK_DELAY_MILLIS = 25;
+
   /** Every site holds it. */
   static final String SHARED_PARTITION = "global";
 
@@ -101,7 +103,8 @@ final class SimulatedCluster {
               witnessNames.contains(first.getName()) || witnessNames.contains(second.getName());
           simulation
               .getNetwork()
-              .setDelayMillis(first.getName(), second.getName(), isWitnessLink ? 5 : 25);
+              .setDelayMillis(
+                  first.getName(), second.getName(), isWitnessLink ? 5 : UPLINK_DELAY_MILLIS);
         }
       }
     }

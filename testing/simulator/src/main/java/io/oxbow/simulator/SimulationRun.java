@@ -57,6 +57,8 @@ public final class SimulationRun {
           "snapshot_indexed_chunks",
           "site_prefetches",
           "site_feed_redirects",
+          "link_resumed_bytes",
+          "commit_merged_frames",
           "site_repairs",
           "site_view_checkpoints",
           "site_restored_writes",
@@ -240,6 +242,9 @@ public final class SimulationRun {
     trace.accept("all faults end");
     participants.forEach(Participant::stop);
     String stall = seed % 2 == 0 ? new ProgressCheck(run).findStall(seed / 2) : null;
+    if (seed % 8 == 3) {
+      stall = new ProgressCheck(run).findStallOnPoorUplink();
+    }
     if (stall != null) {
       reportStatuses(stall);
       return;

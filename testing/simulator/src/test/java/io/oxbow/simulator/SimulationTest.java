@@ -99,6 +99,8 @@ class SimulationTest {
             "member_replacements",
             "excess_site_disk_losses",
             "progress_with_site_cut",
+            "progress_with_poor_uplink",
+            "link_resumed_bytes",
             "progress_with_peer_site_cut",
             "progress_with_blocked_leader_disk",
             "progress_with_blocked_site_disk",

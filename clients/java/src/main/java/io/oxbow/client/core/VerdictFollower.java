@@ -128,7 +128,9 @@ final class VerdictFollower {
     }
     ChainedWrite next =
         write.isResolved ? chain.findFirstUnresolved() : chain.findLastAcknowledged();
-    if (next != null && next.sequence > write.sequence && next.mayBeHeld()) {
+    if (next != null
+        && next.sequence > write.sequence
+        && (next.mayBeHeld() || next.awaitsVerdict())) {
       lookUpWrite(next);
     } else {
       refreshPredictions();

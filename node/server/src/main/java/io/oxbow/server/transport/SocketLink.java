@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Invariants;
@@ -184,6 +185,16 @@ final class SocketLink implements Link {
           IoThreads.closeChannel(channel);
         });
     reportClose();
+  }
+
+  @Override
+  public void discardUnsent() {
+    runOnSocketThread(
+        channel -> {
+          if (channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+          }
+        });
   }
 
   boolean isClosed() {

@@ -70,6 +70,7 @@ public final class AntiEntropySession {
   private VersionVector reportedDurable = VersionVector.EMPTY;
   private long reportedDurableCsn;
   private long reportedBlockBytes;
+  private long millisSinceHeartbeat;
   private long unreportedFrameBytes;
 
   AntiEntropySession(
@@ -139,7 +140,7 @@ public final class AntiEntropySession {
   }
 
   void handleMessage(Envelope message) {
-    peer.renewLease(settings.siteFailureTimeoutMillis());
+    peer.renewLease(settings.siteFailureTimeoutMillis() + 2 * getQueueingMillis());
     if (message.hasPeerStatus()) {
       handleStatus(message.getPeerStatus());
     } else if (sender == null) {
@@ -182,7 +183,20 @@ public final class AntiEntropySession {
     }
     handoff.getRelayOffer().renewOffer(link);
     // The status doubles as the heartbeat.
-    reportedFlags = null;
+    millisSinceHeartbeat += elapsedMillis;
+    if (millisSinceHeartbeat >= getQueueingMillis() / 2) {
+      millisSinceHeartbeat = 0;
+      reportedFlags = null;
+    }
+  }
+
+  /**
+   * Returns the round trip of a link to another site if it is long, and otherwise 0. The heartbeats
+   * of nine such links would fill a thin uplink, so they and the lease slow down with it.
+   */
+  private long getQueueingMillis() {
+    long roundTripMillis = link.getRoundTripMillis();
+    return roundTripMillis >= settings.siteFailureTimeoutMillis() ? roundTripMillis : 0;
   }
 
   /** Sends what the peer lacks. */

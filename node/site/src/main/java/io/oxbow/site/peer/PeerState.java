@@ -59,7 +59,7 @@ public final class PeerState {
   }
 
   /** Returns whether the peer, of any site, last reported being ready with a working disk. */
-  boolean isHealthy() {
+  public boolean isHealthy() {
     return status.getReady() && !isDiskStalled() && !status.getLacksSpace();
   }
 

@@ -38,7 +38,7 @@ public final class ReconnectingLink implements MessageLink.Handler {
   private final Channel channel;
   private final Supplier<List<String>> candidateNames;
   private final MessageLink.Handler handler;
-  private final PartialMessages partialMessages = new PartialMessages();
+  private final PartialMessages partialMessages;
   private MessageLink.Timeouts timeouts = MessageLink.Timeouts.DEFAULT;
   private @Nullable MessageLink spare;
 
@@ -57,6 +57,7 @@ public final class ReconnectingLink implements MessageLink.Handler {
   private @Nullable MessageLink link;
   private EventLoop.@Nullable Timer retryTimer;
   private boolean enabled;
+  private boolean isPaused;
   private boolean switching;
   private long backoffMillis = MIN_BACKOFF_MILLIS;
   private long connectMillis;
@@ -74,6 +75,7 @@ public final class ReconnectingLink implements MessageLink.Handler {
     this.candidateNames = candidateNames;
     this.candidateIndex = firstCandidateIndex;
     this.handler = handler;
+    partialMessages = new PartialMessages(environment.getMetrics());
   }
 
   /** Returns the link if it is open. */
@@ -94,6 +96,24 @@ public final class ReconnectingLink implements MessageLink.Handler {
     }
   }
 
+  /** Stops or resumes the attempts. An open link, and an interrupted transfer, stay as they are. */
+  public void setPaused(boolean paused) {
+    if (isPaused == paused) {
+      return;
+    }
+    isPaused = paused;
+    if (!paused) {
+      connect();
+    } else if (getOpenLink() == null && !isReturning) {
+      closeLinks();
+    }
+  }
+
+  /** Returns whether the other end has answered an attempt that outlasted the short timeout. */
+  public boolean isSpareAnswered() {
+    return spare != null && spare.isSetUpAnswered();
+  }
+
   public List<String> getCandidateNames() {
     return candidateNames.get();
   }
@@ -111,6 +131,7 @@ public final class ReconnectingLink implements MessageLink.Handler {
 
   private static boolean isSlow(MessageLink link) {
     return link.getMessageAgeMillis() >= MIN_RESUMED_MILLIS
+        || link.sharesSlowLink()
         || link.getSaturatedBytesPerSecond() < MessageLink.SLOW_BYTES_PER_SECOND;
   }
 
@@ -119,6 +140,8 @@ public final class ReconnectingLink implements MessageLink.Handler {
     isReturning |= resumeName != null && getOpenLink() == null;
     if (isReturning && link != null && !link.getPeerName().equals(resumeName)) {
       link.close();
+    } else if (isReturning && isPaused) {
+      connect();
     }
   }
 
@@ -179,7 +202,7 @@ public final class ReconnectingLink implements MessageLink.Handler {
       retryTimer.cancel();
       retryTimer = null;
     }
-    if (!enabled || link != null) {
+    if (!enabled || (isPaused && !isReturning) || link != null) {
       return;
     }
     connectMillis = environment.getClock().getMonotonicMillis();
@@ -236,7 +259,8 @@ public final class ReconnectingLink implements MessageLink.Handler {
 
   @Override
   public boolean extendAttempt(MessageLink attempt) {
-    if (spare != null) {
+    // The timeouts suit the slow link, which a second handshake would only delay.
+    if (spare != null || (resumeName != null && resumeAttemptCount < ATTEMPTS_PER_OTHER_NODE)) {
       return false;
     }
     spare = attempt;

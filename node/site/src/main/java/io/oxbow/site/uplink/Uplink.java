@@ -65,6 +65,19 @@ public final class Uplink {
   /** A node whose attempts have failed for this long may claim again. */
   private static final long CLAIM_RENEWAL_MILLIS = 2000;
 
+  /** After this long without a link, the uplink counts as down. */
+  private static final long OUTAGE_MILLIS = 6000;
+
+  /** A node that defers to a peer still tries in turns, since only that peer may be cut off. */
+  private static final long TURN_INTERVAL_MILLIS = 10_000;
+
+  private static final long TURN_MILLIS = 2500;
+
+  /** Some turns are long enough for a spare attempt. */
+  private static final long LONG_TURN_INTERVAL_MILLIS = 120_000;
+
+  private static final long LONG_TURN_MILLIS = MessageLink.MAX_STEP_MILLIS + TURN_MILLIS;
+
   /** More than one tick, since the first may come right after the claim. */
   private static final long CONTEST_MILLIS = 200;
 
@@ -252,6 +265,7 @@ public final class Uplink {
       feed.getConnection().returnToTransfer();
       uploader.getConnection().returnToTransfer();
     }
+    shareTimeouts();
     feed.handleTick(elapsedMillis);
     slowUploadDetector.handleTick(elapsedMillis);
     leaderWatch.setEnabled((feed.isConnected() || uploader.isConnected()) && !hasSlowTransfer());
@@ -260,6 +274,15 @@ public final class Uplink {
     tracer.setUploadDelayMillis(getSiteUploadDelayMillis());
     diagnosis.handleTick(elapsedMillis, isSiteConnected());
     sendDueReport(elapsedMillis);
+  }
+
+  private void shareTimeouts() {
+    MessageLink feedLink = feed.getConnection().getOpenLink();
+    MessageLink uploadLink = uploader.getConnection().getOpenLink();
+    if (feedLink != null && uploadLink != null) {
+      feedLink.shareTimeoutOf(uploadLink);
+      uploadLink.shareTimeoutOf(feedLink);
+    }
   }
 
   private void sendDueReport(long elapsedMillis) {
@@ -289,6 +312,7 @@ public final class Uplink {
   /** Opens or closes the links as the peers' state requires, and sends what is due. */
   public void exchange() {
     boolean enabled = !membership.isRetired() && shouldConnect();
+    limitAttempts();
     feed.setEnabled(enabled);
     uploader.setEnabled(enabled && replica.hasState() && !isChangingHistory());
 
@@ -300,6 +324,32 @@ public final class Uplink {
       }
       uploader.sendNextBlock();
     }
+  }
+
+  /**
+   * Lets mostly one link of one node probe an uplink that is down. A TLS handshake takes 6 KB, so a
+   * dozen at once would fill a thin link for longer than their timeouts.
+   */
+  private void limitAttempts() {
+    ReconnectingLink probe = feed.getConnection();
+    boolean isDown = unlinkedMillis >= OUTAGE_MILLIS;
+    boolean defersToPeer =
+        peers.stream()
+            .anyMatch(
+                peer ->
+                    peer.isAlive()
+                        && peer.isHealthy()
+                        && precedes(peer)
+                        && (isDown || peer.hasSlowTransfer()));
+    boolean isOwnTurn =
+        unlinkedMillis % TURN_INTERVAL_MILLIS >= TURN_INTERVAL_MILLIS - TURN_MILLIS
+            || unlinkedMillis % LONG_TURN_INTERVAL_MILLIS
+                >= LONG_TURN_INTERVAL_MILLIS - LONG_TURN_MILLIS;
+    boolean isAnswered = probe.getOpenLink() != null || probe.isSpareAnswered();
+    probe.setPaused(defersToPeer && !isOwnTurn && !isAnswered);
+    uploader
+        .getConnection()
+        .setPaused((isDown || defersToPeer || hasSlowTransfer()) && !isAnswered);
   }
 
   /** Returns whether the published view, whose vector uploads build on, is of a former history. */

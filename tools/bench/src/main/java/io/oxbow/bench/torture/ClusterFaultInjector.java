@@ -239,8 +239,10 @@ final class ClusterFaultInjector {
   }
 
   private void slowUplink(String target) {
-    cluster.delay(target, Duration.ofMillis(random.nextInt(100, 1_000)));
-    cluster.throttle(target, random.nextLong(100_000, 2_000_000));
+    boolean isExtreme = random.nextBoolean();
+    cluster.delay(target, Duration.ofMillis(random.nextInt(100, isExtreme ? 10_000 : 1_000)));
+    cluster.throttle(
+        target, isExtreme ? random.nextLong(16_000, 100_000) : random.nextLong(100_000, 2_000_000));
   }
 
   private void restoreUplink(String target) {

@@ -131,6 +131,7 @@ public record TortureScript(LoadPlan load, Duration duration, int restoreCount)
 
   @Override
   public void runAfterAudit(LocalRun run) {
+    new PoorUplinkCheck(run.getCluster(), load).runCheck(run.getReport());
     if (run.getCluster().hasWitnesses()) {
       new GapCheck(run.getCluster(), new SplittableRandom(load.shape().seed()))
           .runCheck(run.getReport());

@@ -62,3 +62,38 @@ The home found a block's cold keys by running it with every cache miss taken as 
 | **Build the keys of a procedure's leading reads from the arguments** | Chosen. `Footprint` already followed such keys for writes. One batch reads them and the sessions before the first pass. It costs 0.4 µs a write at the home, and overlaps the cache's memory misses too |
 
 Executions per 1,000 writes at each member fell from 298 to 227, and the preparers' time from 3.34 µs a write to 2.16, or 2.7 when scaled as above. Every block without a hint takes the same path, live ones included.
+
+## Rejections, and blocks that compress well
+
+`bench commit --workload reservations --live-rate 0 --writes 3000000` rejects 36% of its writes, as their sites predicted. Its profile showed two faults that the warehouse workload hides. One run each, in µs a write:
+
+| Fault | Change | Before | After |
+| --- | --- | --- | --- |
+| Each rejection was parsed, to compare it with its prediction for the write log. So every block was decompressed | The home compares, and only a mispredicted write is parsed | 0.37 in the workers, and 0.50 in the write log | 0, and 0.34 |
+| Compression by columns made 8% of the writes' blocks smaller than `pipeline.prepared_block_bytes`, so every member executed them | The setting is an uncompressed size | 0.48 in the workers | 0 |
+
+## Tried or estimated without a gain
+
+| Idea | Result |
+| --- | --- |
+| Blocks of 256 KiB in place of 128, to halve the work for each block and session | 8.23 µs a write with either, and the drain took 14.9 s in place of 11.9, since fewer blocks fit admission's least budget |
+| One member flushes a generation, and ships its table files and chunks | Not built. Sorting and encoding now take 0.8 to 1.0 µs, of which four fifths could be saved. Each member would send and receive about 90 more bytes a write, which I estimate at 0.3 µs with TLS, and 0.6 through a software tunnel. It would also need generation boundaries in the log, and would copy one member's faults into all five stores |
+| A faster zstd level for hints | Not built. Decompression takes 0.18 µs, and the additional bytes would cost about as much on the links as the level saves |
+
+## Roofline
+
+The warehouse run above, after all of these changes, in µs a write at each member. The same machine had needed 15.7 before them and before the batched reads.
+
+| Stage | µs | Floor |
+| --- | --- | --- |
+| The home: executing, 0.9; cold reads, 0.5; predicting keys, 0.2; encoding and compressing the hint, 0.35; decoding and later passes, 0.2 | 2.2 | The interpreter and the reads |
+| Workers: decoding the hint, 0.5; the 6% outside components and the 2% that run again, 0.4; verdicts and sessions, 0.3; validation, 0.1; stale blocks, 0.1 | 1.5 | Two thirds remain even with opaque effects |
+| Sorting, the feed log and table files | 0.9 | 0.5 to 0.8 with shipped files |
+| The executor loop | 0.6 | 1,600,000 writes a second on one core |
+| The write log; the feed | 0.25; 0.3 | |
+| Links, Raft and the main loop | 1.2 | Mostly for each round, and this run made rounds of few blocks |
+| Compilation, collection and the rest | 1.3 | Compilation, 0.6, ends in a longer run |
+| All | 8.2 | |
+
+No repeated item is above 0.3 µs any more. On five machines with 40,000 live writes a second, a member without homes spends more on live writes than on backlog: it executes each of them, at 9 µs, and takes about 30 more to decode, install, log and flush it.
+Sending live blocks' executions in the format of `PreparedExecutions` is the next design to try.

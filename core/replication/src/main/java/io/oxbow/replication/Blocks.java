@@ -55,10 +55,19 @@ public final class Blocks {
 
   /** Returns the write count that a serialized block declares, or 0 if it is malformed. */
   public static long peekWriteCount(byte[] serialized) {
+    return peekField(serialized, Block.WRITE_COUNT_FIELD_NUMBER);
+  }
+
+  /** Returns the uncompressed size that a serialized block declares, or 0 if it is malformed. */
+  public static long peekRawBytes(byte[] serialized) {
+    return peekField(serialized, Block.RAW_BYTES_FIELD_NUMBER);
+  }
+
+  private static long peekField(byte[] serialized, int fieldNumber) {
     CodedInputStream input = CodedInputStream.newInstance(serialized);
     try {
       for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-        if (WireFormat.getTagFieldNumber(tag) == Block.WRITE_COUNT_FIELD_NUMBER) {
+        if (WireFormat.getTagFieldNumber(tag) == fieldNumber) {
           return Integer.toUnsignedLong(input.readUInt32());
         }
         var _ = input.skipField(tag);

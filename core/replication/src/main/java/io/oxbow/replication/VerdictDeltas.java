@@ -73,20 +73,25 @@ public final class VerdictDeltas {
     return executed;
   }
 
-  /** Adds the verdict of the list's write at {@code writeIndex}, which exceeds all earlier ones. */
-  public void addVerdict(int writeIndex, Write write, Verdict verdict) {
-    byte[] detail = verdict.detail();
-    boolean isExplicit =
-        verdict.outcome() != write.getPredictedOutcome()
-            || !Arrays.equals(detail, getPredictedDetail(write));
-    writeHeader(writeIndex, verdict.csn(), verdict.partitions(), isExplicit);
-    if (isExplicit) {
-      output.writeByte(verdict.outcome().getCode());
-      output.writeBytes(detail == null ? new byte[0] : detail);
-    }
+  /** Returns whether {@code write} holds this outcome and detail byte for byte. */
+  public static boolean repeatsPrediction(Write write, Outcome outcome, byte @Nullable [] detail) {
+    return outcome == write.getPredictedOutcome()
+        && Arrays.equals(detail, getPredictedDetail(write));
   }
 
-  /** Like {@link #addVerdict}, for a verdict that is known to equal its write's prediction. */
+  /** Adds the verdict of the list's write at {@code writeIndex}, which exceeds all earlier ones. */
+  public void addExplicitVerdict(
+      int writeIndex,
+      long csn,
+      @Nullable List<String> partitions,
+      Outcome outcome,
+      byte @Nullable [] detail) {
+    writeHeader(writeIndex, csn, partitions, /* isExplicit= */ true);
+    output.writeByte(outcome.getCode());
+    output.writeBytes(detail == null ? new byte[0] : detail);
+  }
+
+  /** Like {@link #addExplicitVerdict}, for a verdict that {@link #repeatsPrediction}. */
   public void addPredictedVerdict(int writeIndex, long csn, @Nullable List<String> partitions) {
     writeHeader(writeIndex, csn, partitions, /* isExplicit= */ false);
   }

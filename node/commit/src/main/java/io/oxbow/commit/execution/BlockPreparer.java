@@ -179,7 +179,7 @@ public final class BlockPreparer {
         WaitingBlock block = waiting.element();
         // A live block must not wait for backlog, at the low priority of these workers.
         boolean mayWait = !block.isLive() || clock.getMonotonicMillis() >= backlogEndMillis;
-        if (!isStalled && mayWait && block.section().payload().length >= minBlockBytes) {
+        if (!isStalled && mayWait && block.section().isLargeBlock(minBlockBytes)) {
           startable.add(this);
           return;
         }

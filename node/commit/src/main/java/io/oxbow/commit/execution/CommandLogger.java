@@ -160,8 +160,7 @@ final class CommandLogger {
     int writeIndex = 0;
     for (List<PendingWrite> writes : listWriteGroups(section)) {
       for (PendingWrite pending : writes) {
-        encodeVerdict(verdicts, writeIndex++, pending);
-        indexChanges(writer, pending);
+        encodeVerdict(writer, verdicts, writeIndex++, pending);
       }
     }
     return verdicts;
@@ -169,46 +168,38 @@ final class CommandLogger {
 
   private static void encodeHintedVerdicts(
       BatchWriter writer, VerdictDeltas verdicts, HintedUpload upload) {
-    HintedWrites writes = upload.writes;
-    for (int index = 0; upload.isComplete() && index < writes.getCount(); index++) {
-      if (!upload.isInstalled(index)) {
-        encodeVerdict(verdicts, index, writes.getPending(index));
-        indexChanges(writer, writes.getPending(index));
-        continue;
-      }
-      HintedWrites.Shape shape = writes.getShape(index);
-      if (shape.hasFlag(HintFormat.WRITE_IS_PREDICTED_SUCCESS)) {
-        verdicts.addPredictedVerdict(index, upload.getCsn(index), shape.partitions());
+    for (int index = 0; upload.isComplete() && index < upload.writes.getCount(); index++) {
+      if (upload.isInstalled(index)) {
+        upload.writes.logVerdict(index, upload.getCsn(index), verdicts, writer);
       } else {
-        encodeVerdict(verdicts, index, writes.getPending(index));
+        encodeVerdict(writer, verdicts, index, upload.writes.getPending(index));
       }
-      writes.indexChanges(index, writer, upload.getCsn(index));
     }
   }
 
-  private static void encodeVerdict(VerdictDeltas verdicts, int writeIndex, PendingWrite pending) {
+  private static void encodeVerdict(
+      BatchWriter writer, VerdictDeltas verdicts, int writeIndex, PendingWrite pending) {
     Verdict verdict = pending.verdict;
     if (verdict == null) {
       return;
     }
-    if (pending.isPredictedSuccess(verdict.outcome(), verdict.detail())) {
+    if (pending.repeatsPrediction(verdict.outcome(), verdict.detail())) {
       verdicts.addPredictedVerdict(writeIndex, verdict.csn(), verdict.partitions());
     } else {
-      verdicts.addVerdict(writeIndex, pending.write, verdict);
+      verdicts.addExplicitVerdict(
+          writeIndex, verdict.csn(), verdict.partitions(), verdict.outcome(), verdict.detail());
+    }
+    // A write that a dependency rejected may still hold the execution of a speculative pass.
+    if (verdict.outcome() != Outcome.CONFLICT && pending.execution != null) {
+      indexChanges(writer, pending.execution, verdict.csn());
     }
   }
 
-  /** A write that a dependency rejected may still hold the execution of a speculative pass. */
-  private static void indexChanges(BatchWriter writer, PendingWrite pending) {
-    Verdict verdict = pending.verdict;
-    Execution execution = pending.execution;
-    if (verdict == null || verdict.outcome() == Outcome.CONFLICT || execution == null) {
-      return;
-    }
+  private static void indexChanges(BatchWriter writer, Execution execution, long csn) {
     for (int index = 0; index < execution.getEffectCount(); index++) {
       RecordKey key = execution.getEffectKey(index);
       if (!key.isInternal()) {
-        writer.addChange(key.computeStableHash(), verdict.csn());
+        writer.addChange(key.computeStableHash(), csn);
       }
     }
   }

@@ -153,14 +153,10 @@ final class DecisionRecorder {
     }
   }
 
-  /**
-   * Follows {@link #recordHintedVerdict} for a verdict that is not its write's predicted success.
-   */
-  void recordUnpredictedVerdict(
-      Source source, PendingWrite pending, Verdict verdict, boolean isMispredicted) {
+  /** Follows {@link #recordHintedVerdict} for a write that is an exception. */
+  void recordMisprediction(Source source, PendingWrite pending, Verdict verdict) {
     if (verdicts != null) {
-      pending.verdict = verdict;
-      verdicts.addExceptions(source, pending, verdict, isMispredicted, List.of());
+      verdicts.addExceptions(source, pending, verdict, /* isMispredicted= */ true, List.of());
     }
   }
 

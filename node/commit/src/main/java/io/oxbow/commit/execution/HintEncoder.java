@@ -151,7 +151,7 @@ final class HintEncoder {
     int count = 0;
     for (int index = 0; index < writes.size(); index++) {
       if (components.getComponent(index) == ConflictComponents.NONE
-          || !isPredictedSuccess(writes.get(index))) {
+          || writes.get(index).mispredicted) {
         count++;
       }
     }
@@ -236,7 +236,7 @@ final class HintEncoder {
     results.writeLong(pending.contentHash);
     HintFormat.writeValue(results, execution.getDetail());
     writeIndexedEffects(pending, execution);
-    if (!shape.hasFlag(HintFormat.WRITE_IS_PREDICTED_SUCCESS)) {
+    if (pending.mispredicted) {
       writeCarriedWrite(pending.write);
     }
     maxChargeBytes += runner.getMaxChargeBytes(pending, execution);
@@ -291,14 +291,11 @@ final class HintEncoder {
     return encodedKeyIndexes[runner.getAccessedSlot(accessIndex).hintIndex];
   }
 
-  private static boolean isPredictedSuccess(PendingWrite pending) {
-    Execution execution = Objects.requireNonNull(pending.execution);
-    return pending.isPredictedSuccess(execution.getOutcome(), execution.getDetail());
-  }
-
   private static Shape createShape(PendingWrite pending, Execution execution) {
     int flags =
-        (isPredictedSuccess(pending) ? HintFormat.WRITE_IS_PREDICTED_SUCCESS : 0)
+        (pending.repeatsPrediction(execution.getOutcome(), execution.getDetail())
+                ? HintFormat.WRITE_REPEATS_PREDICTION
+                : 0)
             | (pending.mispredicted ? HintFormat.WRITE_IS_MISPREDICTED : 0)
             | (WriteFeature.RESULT_CHANGES.isEnabledIn(pending.formatVersion)
                 ? HintFormat.WRITE_HAS_RESULT_CHANGE

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * shape     = outcome flags partitions
  * write     = 0 carried | 1 carried execution | component+2 summary
  * summary   = session sequence shape requires result effectCount keyIndex*
- *             (carried, unless it is a predicted success)
+ *             (carried, if it is mispredicted)
  * requires  = distance* 0
  * result    = acknowledged contentHash detail
  * execution = outcome detail readCount (2*freeKeyIndex | 2*freeKeyIndex+1 value)*
@@ -55,7 +55,7 @@ final class HintFormat {
   static final int KEY_IS_SHARED = 4;
 
   /** The verdict repeats the write's prediction byte for byte. */
-  static final int WRITE_IS_PREDICTED_SUCCESS = 1;
+  static final int WRITE_REPEATS_PREDICTION = 1;
 
   /** The write is an exception for its supervisor. */
   static final int WRITE_IS_MISPREDICTED = 2;

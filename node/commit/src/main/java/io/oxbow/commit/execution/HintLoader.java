@@ -51,9 +51,8 @@ final class HintLoader {
     CommandHints hints = new CommandHints(new ArrayList<>(0), new HashMap<>());
     for (int sectionIndex = 0; sectionIndex < command.sections().size(); sectionIndex++) {
       Command.Section section = command.sections().get(sectionIndex);
-      if (section.kind() != Command.Kind.UPLOAD
-          || !CommandFeature.USED_PARTITION_MARKS.isEnabledIn(command.formatVersion())
-          || section.payload().length < minBlockBytes) {
+      if (!section.isLargeBlock(minBlockBytes)
+          || !CommandFeature.USED_PARTITION_MARKS.isEnabledIn(command.formatVersion())) {
         continue;
       }
       hints.blockDigests().add(HintFormat.computeDigest(section));

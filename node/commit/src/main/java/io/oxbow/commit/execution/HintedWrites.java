@@ -10,6 +10,7 @@ import io.oxbow.engine.Write;
 import io.oxbow.replication.Entry;
 import io.oxbow.replication.ResultChange;
 import io.oxbow.replication.Verdict;
+import io.oxbow.replication.VerdictDeltas;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.Arrays;
@@ -19,8 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The writes of a hinted block, by their index in it. A write of a component is an element of some
- * arrays, and is parsed only if it must run or its verdict is not the predicted success. It has the
- * owner of its command.
+ * arrays, and is parsed only if it must run or is mispredicted. It has the owner of its command.
  */
 final class HintedWrites {
   /** What is common to many verdicts of a block. {@code flags} are those of {@link HintFormat}. */
@@ -127,7 +127,7 @@ final class HintedWrites {
     return sessions[sessionIndexes[index]];
   }
 
-  Shape getShape(int index) {
+  private Shape getShape(int index) {
     return shapes[shapeIndexes[index]];
   }
 
@@ -168,7 +168,7 @@ final class HintedWrites {
     byte[] detail = HintFormat.readValue(input);
     Shape shape = getShape(index);
     PendingWrite pending =
-        shape.hasFlag(HintFormat.WRITE_IS_PREDICTED_SUCCESS) ? null : getPending(index);
+        shape.hasFlag(HintFormat.WRITE_IS_MISPREDICTED) ? getPending(index) : null;
     ResultChange change =
         pending != null
             ? ResultChange.compare(pending.write, shape.outcome(), detail)
@@ -184,13 +184,23 @@ final class HintedWrites {
             change);
     recorder.recordHintedVerdict(source, getSession(index), verdict, acknowledgedSequence);
     if (pending != null) {
-      recorder.recordUnpredictedVerdict(
-          source, pending, verdict, shape.hasFlag(HintFormat.WRITE_IS_MISPREDICTED));
+      recorder.recordMisprediction(source, pending, verdict);
     }
   }
 
-  /** Adds the keys that a component's write changes at {@code csn} to the history index. */
-  void indexChanges(int index, BatchWriter writer, long csn) {
+  /**
+   * Adds the verdict of a component's write at {@code csn}, and its changed keys, to the write log.
+   */
+  void logVerdict(int index, long csn, VerdictDeltas verdicts, BatchWriter writer) {
+    Shape shape = getShape(index);
+    if (shape.hasFlag(HintFormat.WRITE_REPEATS_PREDICTION)) {
+      verdicts.addPredictedVerdict(index, csn, shape.partitions());
+    } else {
+      ByteReader input = openReader(resultOffsets[index]);
+      skipToDetail(input);
+      verdicts.addExplicitVerdict(
+          index, csn, shape.partitions(), shape.outcome(), HintFormat.readValue(input));
+    }
     for (int effect = effectStartIndexes[index]; effect < effectStartIndexes[index + 1]; effect++) {
       writer.addChange(effectHashes[effect], csn);
     }
@@ -198,6 +208,11 @@ final class HintedWrites {
 
   private ByteReader openReader(int offset) {
     return new ByteReader(buffer, offset, buffer.length - offset);
+  }
+
+  private static void skipToDetail(ByteReader result) {
+    var _ = result.readVarint();
+    result.skip(Long.BYTES);
   }
 
   private void readComponentWrite(
@@ -212,15 +227,14 @@ final class HintedWrites {
       requiresOffsets[index] = requiresOffset;
     }
     resultOffsets[index] = input.getPosition();
-    var _ = input.readVarint();
-    input.skip(Long.BYTES);
+    skipToDetail(input);
     input.skip(Math.max(0, (int) input.readVarint() - 1));
     sessions[sessionIndex].expectedVerdictBytes += input.getPosition() - requiresOffset + 2;
     for (int count = input.readLength(); count > 0; count--) {
       effectHashes[effectStartIndexes[index + 1]++] =
           keys.getSlice((int) input.readVarint()).computeStableHash();
     }
-    if (!getShape(index).hasFlag(HintFormat.WRITE_IS_PREDICTED_SUCCESS)) {
+    if (getShape(index).hasFlag(HintFormat.WRITE_IS_MISPREDICTED)) {
       readCarriedWrite(input, index);
     }
   }

@@ -13,6 +13,7 @@ import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteLink;
 import io.oxbow.replication.ResultChange;
 import io.oxbow.replication.Verdict;
+import io.oxbow.replication.VerdictDeltas;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -128,6 +129,15 @@ final class PendingWrite {
     return outcome == predictedOutcome
         && (outcome == Outcome.APPLIED || outcome == Outcome.MERGED)
         && Arrays.equals(detail, predictedResult);
+  }
+
+  /**
+   * Like {@link VerdictDeltas#repeatsPrediction}, but it reads the write's bytes only if it may
+   * have to.
+   */
+  boolean repeatsPrediction(Outcome outcome, byte @Nullable [] detail) {
+    return isPredictedSuccess(outcome, detail)
+        || VerdictDeltas.repeatsPrediction(write, outcome, detail);
   }
 
   /** Returns whether {@code execution} is a decision that follows from its recorded reads alone. */

@@ -52,6 +52,7 @@ final class SpeculationQueue {
   private final HintLoader hints;
   private final int maxStartedWeight;
   private final int smallSectionBytes;
+  private final int preparedBlockBytes;
   private final Runnable onPrepared;
   private final Deque<QueuedCommand> commands = new ArrayDeque<>();
   private final Map<String, QueuedCommand> lastCommandBySet = new HashMap<>();
@@ -118,9 +119,8 @@ final class SpeculationQueue {
     this.state = state;
     this.hints = hints;
     this.maxStartedWeight = COMMANDS_PER_WORKER * MAX_COMMAND_WEIGHT * settings.workerThreadCount();
-    // A hint builds on the earlier blocks, so without them its reads would look changed.
-    this.smallSectionBytes =
-        Math.min(settings.smallSectionBytes(), settings.preparedBlockBytes() - 1);
+    this.smallSectionBytes = settings.smallSectionBytes();
+    this.preparedBlockBytes = settings.preparedBlockBytes();
     this.onPrepared = onPrepared;
   }
 
@@ -140,7 +140,10 @@ final class SpeculationQueue {
       QueuedCommand previous = lastCommandBySet.put(section.replicaSet(), queued);
       if (previous != null && !previous.equals(queued)) {
         queued.predecessors.add(previous);
-        if (previous.job == null && section.payload().length > smallSectionBytes) {
+        // A hint builds on the earlier blocks, so without them its reads would look changed.
+        if (previous.job == null
+            && (section.payload().length > smallSectionBytes
+                || section.isLargeBlock(preparedBlockBytes))) {
           queued.unpreparedPredecessorCount++;
           previous.successors.add(queued);
         }

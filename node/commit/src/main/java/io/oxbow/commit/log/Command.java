@@ -104,6 +104,12 @@ public record Command(
       }
     }
 
+    /** Returns whether this is an upload of at least {@code minBytes}, before compression. */
+    public boolean isLargeBlock(int minBytes) {
+      return kind == Kind.UPLOAD
+          && (payload.length >= minBytes || Blocks.peekRawBytes(payload) >= minBytes);
+    }
+
     private long estimateCsnCount() {
       return switch (kind) {
         case UPLOAD -> Blocks.peekWriteCount(payload);

@@ -28,8 +28,8 @@ import io.oxbow.runtime.Setting;
  * @param maxEpochMillis that interval while commands are queued, when coalescing pays
  * @param smallSectionBytes a block up to this compressed size is speculated without waiting for the
  *     earlier blocks of its replica set
- * @param preparedBlockBytes a block of this compressed size is executed by the member that receives
- *     it, which sends the others a hint
+ * @param preparedBlockBytes a block of this uncompressed size is executed by the member that
+ *     receives it, which sends the others a hint
  * @param hintAuditInterval a member executes one in this many of the others' hints again, and stops
  *     on a difference
  * @param usesDirectReads whether reads of the store bypass the page cache. It is off because that
@@ -64,7 +64,7 @@ public record PipelineSettings(
   public static final PipelineSettings DEFAULTS =
       new PipelineSettings(
           8, 32, 4, 1 << 30, 512 << 20, 256 << 20, 8 << 20, 5_000, 4 << 20, 60_000, 16L << 30,
-          30_000, 2, 10, 2 << 10, 4 << 10, 256, false);
+          30_000, 2, 10, 2 << 10, 12 << 10, 256, false);
 
   public PipelineSettings {
     checkRange("pipeline.worker_thread_count", workerThreadCount, 1, 1024);

@@ -64,6 +64,15 @@ final class BlockPreparerTest {
   }
 
   @Test
+  void aBlockThatCompressesWellGetsAHint() {
+    byte[] payload = new TestBlocks("a").buildReceipts(range(0, 400).map(_ -> 7)).payload();
+    assertThat(payload).hasSizeLessThan(PipelineSettings.DEFAULTS.preparedBlockBytes());
+    addBlock(stream, payload);
+
+    assertThat(releasedNumbers).isEmpty();
+  }
+
+  @Test
   void theLookaheadAdvancesAsBlocksAreAppliedOrTimeOut() {
     range(0, 15).forEach(_ -> addBlock(stream, createLargePayload()));
     simulation.runFor(1_000);

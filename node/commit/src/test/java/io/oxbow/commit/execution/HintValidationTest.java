@@ -328,6 +328,25 @@ final class HintValidationTest {
   }
 
   @Test
+  void predictedRejectionsAreInstalledWithoutTheBlock() {
+    Command.Section block =
+        site.buildPredictedCalls(
+            range(0, 20)
+                .mapToObj(
+                    number ->
+                        new Call(
+                            "release_stock",
+                            Map.of("partition", "a", "reservation_id", "r-" + number),
+                            0))
+                .toList());
+    deliverHint(prepareBlock(block), false);
+
+    assertThat(applyBlock(block)).isZero();
+    assertThat(receiver.takeCount("commit_installed_writes")).isEqualTo(20);
+    assertThat(receiver.takeCount("commit_decoded_blocks")).isZero();
+  }
+
+  @Test
   void anAuditStopsOnAWrongSharedValue() {
     applyBlock(otherSite.buildReceipts(IntStream.of(7)));
     evictCaches();

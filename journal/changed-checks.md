@@ -39,6 +39,7 @@ These tests were deleted with their mechanism:
 | Check | Change | Reason |
 | --- | --- | --- |
 | Four cases of `BlockPreparerTest` | They count prepared blocks, and compute digests, where they counted and read hints | Their blocks are malformed, and a member no longer decodes a hinted block, so a malformed one gets no hint |
+| `BlockPreparerTest.blocksPassWithoutHintsWhileTheDiskStalls` | It also runs the reads that its first ones queue | A block's predicted keys are a batch of their own |
 
 ## Release 0.7.0: other changes
 

@@ -39,18 +39,18 @@ The same work took up to a third longer from one run to the next, so the last co
 
 | Build | Executions, of which the preparer has about 285 | Blocks decompressed, of 1.3 | Workers, fetch threads and executor, µs | The same, scaled |
 | --- | --- | --- | --- | --- |
-| Before (14823d9b) | 363 | 1.3 | 5.57 | 5.57 |
-| Arrays, and the executions of shared writes | 318 | 1.0 | 3.79 | 2.94 |
-| Also batched cold reads, by another change, and the sort below | 328 | 1.17 | 2.94 | 3.2 |
-| Also a lookahead that ends | 298 | 0.47 | 2.57 | 2.6 |
+| Before (14823d9b) | 363 | 1.3 | 5.57 | 5.6 |
+| Arrays, and the executions of shared writes | 318 | 1.0 | 3.79 | 2.7 |
+| Also batched cold reads, by another change, and the sort below | 328 | 1.17 | 2.94 | 2.8 |
+| Also a lookahead that ends | 298 | 0.47 | 2.57 | 2.2 |
 
-The last two rows are scaled by the links, the feed, Raft and the main loop only, and the third has no fetch threads any more.
+Each row is one run. The scale is the time of the links, the feed, Raft and the main loop.
 
 **A stale key never healed.** The arrays alone hardly saved any decompression. Headquarters changes a site's hot keys twice a second. The home prepared each block on the speculation of the link's previous one, which was always
 still unapplied, so the wrong value went from block to block for the whole storm. A link now gets a second block prepared only while the other links' blocks are fewer than the member applies in 150 ms. With 24 links a member,
 that is seldom, and the home then does not copy the block's changes either.
 
-**The sort** copies its keys into one array first, and the flush reads each entry once, in prefetched batches. Sorting and copying went from 0.84 µs to 0.46 by the profile.
+**The sort** copies its keys into one array first, and the flush reads each entry once, in prefetched batches. Sorting and copying went from 0.84 µs to 0.46 by the profile, or from 0.60 to 0.40 when scaled.
 
 ## The home executed cold writes twice
 
@@ -58,7 +58,7 @@ The home found a block's cold keys by running it with every cache miss taken as 
 
 | Option | Decision |
 | --- | --- |
-| Abort an execution at its first miss | Not built. It still binds the arguments twice, and a new id, which is a fifth of the misses, would then run twice too |
+| Abort an execution at its first miss | Not built. It still binds the arguments twice, and a new id, which is two fifths of the misses, would then run twice too |
 | **Build the keys of a procedure's leading reads from the arguments** | Chosen. `Footprint` already followed such keys for writes. One batch reads them and the sessions before the first pass. It costs 0.4 µs a write at the home, and overlaps the cache's memory misses too |
 
 Executions per 1,000 writes at each member fell from 298 to 227, and the preparers' time from 3.34 µs a write to 2.16, or 2.7 when scaled as above. Every block without a hint takes the same path, live ones included.
@@ -71,6 +71,19 @@ Executions per 1,000 writes at each member fell from 298 to 227, and the prepare
 | --- | --- | --- | --- |
 | Each rejection was parsed, to compare it with its prediction for the write log. So every block was decompressed | The home compares, and only a mispredicted write is parsed | 0.37 in the workers, and 0.50 in the write log | 0, and 0.34 |
 | Compression by columns made 8% of the writes' blocks smaller than `pipeline.prepared_block_bytes`, so every member executed them | The setting is an uncompressed size | 0.48 in the workers | 0 |
+
+## A lagging member lost every hint
+
+The hint store evicted its oldest entries. For a member that lags by more than the store holds, those are exactly the ones that it needs next. On five machines, a member that had lost half of its CPU time to its host
+filled its 128 MiB, and then missed 7,594 hints and used 1,324. It executed every block with its cold reads, on 2.9 cores, and fell further behind.
+
+| Option | A member that lags by twice its memory keeps | Decision |
+| --- | --- | --- |
+| Evict the oldest, as before | No hint | The fault |
+| Refuse the newest | Half | Not enough. By my estimate, such a member settles at about 60% of the group's rate, although with all hints it would keep up |
+| **Write the overflow to a scratch file, and refuse the newest beyond that** | All | Chosen. Only a member that lags writes it, at about 62 bytes a write |
+
+In a local storm, I stopped one member for four fifths of the time. It spilled about 2,200 hints and missed fewer than 50, and the answers were right.
 
 ## Tried or estimated without a gain
 

@@ -180,6 +180,7 @@ public final class CommitNode implements NodeService {
                     feed,
                     new HintExchange(
                         environment,
+                        disk,
                         settings.link(),
                         nodeName,
                         log,

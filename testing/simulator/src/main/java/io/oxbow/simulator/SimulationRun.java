@@ -76,6 +76,7 @@ public final class SimulationRun {
           "commit_imported_generations",
           "commit_installed_writes",
           "commit_hinted_executions",
+          "commit_spilled_hints",
           "commit_decoded_blocks",
           "site_frame_parts",
           "site_column_blocks",

@@ -56,6 +56,7 @@ class SimulationTest {
             "verdicts",
             "commit_installed_writes",
             "commit_hinted_executions",
+            "commit_spilled_hints",
             "commit_decoded_blocks",
             "site_frame_parts",
             "site_column_blocks",

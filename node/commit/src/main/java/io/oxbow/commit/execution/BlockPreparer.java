@@ -80,8 +80,8 @@ public final class BlockPreparer {
   private final int maxRunningCount;
 
   /**
-   * Beyond these retained bytes, only a link with no unapplied block gets one prepared. A full
-   * store evicts the hints that are needed next.
+   * Beyond these retained bytes, only a link with no unapplied block gets one prepared. More would
+   * * not fit the memory of a {@link io.oxbow.commit.hints.HintStore}.
    */
   private final long maxLookaheadBytes;
 

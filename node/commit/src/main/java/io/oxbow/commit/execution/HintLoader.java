@@ -56,7 +56,7 @@ final class HintLoader {
         continue;
       }
       hints.blockDigests().add(HintFormat.computeDigest(section));
-      HeldHint held = store.takeHint(hints.blockDigests().getLast());
+      HeldHint held = store.takeHint(hints.blockDigests().getLast(), index);
       LoadedHint hint = held == null ? null : loadHint(held, index, budget);
       if (hint == null) {
         (held == null ? missingHints : invalidHints).increment();

@@ -53,7 +53,7 @@ public final class PipelineReplay implements PipelineHost {
   private final CommitState state;
   private final FeedLog feedLog;
   private final ExecutionPipeline pipeline;
-  private final HintStore noHints = new HintStore(0);
+  private final HintStore noHints;
   private final Position start;
   private final Supplier<CompletableFuture<List<CommittedEntry>>> source;
   private final CompletableFuture<Totals> completion = new CompletableFuture<>();
@@ -74,6 +74,7 @@ public final class PipelineReplay implements PipelineHost {
       RetentionSettings retention,
       Supplier<CompletableFuture<List<CommittedEntry>>> source) {
     this.source = source;
+    noHints = new HintStore(/* maxBytes= */ 0, () -> 0, disk, Runnable::run, Metrics.DISCARDING);
     environment = new StoppableEnvironment(parent);
     callerLoop = parent.getMainLoop();
     loop = environment.createLoop("commit-executor");

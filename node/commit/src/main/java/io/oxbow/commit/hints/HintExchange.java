@@ -15,6 +15,7 @@ import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
+import io.oxbow.storage.Disk;
 
 /**
  * Sends this member's hints and supplied values to every other member, and stores theirs. Nothing
@@ -43,6 +44,7 @@ public final class HintExchange {
 
   public HintExchange(
       Environment environment,
+      Disk disk,
       MessageLink.Timeouts timeouts,
       String nodeName,
       ReplicatedLog log,
@@ -54,7 +56,13 @@ public final class HintExchange {
     this.nodeName = nodeName;
     this.log = log;
     this.auditInterval = settings.hintAuditInterval();
-    store = new HintStore(settings.getHintStoreBytes());
+    store =
+        new HintStore(
+            settings.getHintStoreBytes(),
+            () -> log.getStatus().lastIndex(),
+            disk,
+            environment.createWorkerPool("commit-hint-spill", 1),
+            environment.getMetrics());
     Metrics metrics = environment.getMetrics();
     publishedBytes =
         metrics.getCounter("commit_hint_bytes", "Compressed hints that this member made");

@@ -42,7 +42,7 @@ final class TestMember implements Metrics, AutoCloseable {
   private static final long CACHE_BYTES = 16 << 10;
 
   final CommitState state;
-  final HintStore hints = new HintStore(1 << 20);
+  final HintStore hints;
   private final Map<String, Long> counts = new ConcurrentHashMap<>();
   private final ExecutionMetrics metrics = new ExecutionMetrics(this);
 
@@ -56,6 +56,7 @@ final class TestMember implements Metrics, AutoCloseable {
   TestMember(Disk disk, Catalog catalog, Executor loop, Executor workers) {
     PipelineSettings settings = createSettings();
     this.loop = loop;
+    hints = new HintStore(1 << 20, () -> 0, disk, Runnable::run, this);
     state =
         new CommitState(
             disk,

@@ -33,3 +33,8 @@ The loop now sleeps for 1 ms after 0.8 ms of view slices or of encoding blocks, 
 | A bare synced write's p99, ms | 9.4 | 8.6 |
 
 A pause after 0.4 ms, and nice 19 for the store's threads, each ran once at a load of 160, where the bare write's p99 was 15 ms. Those runs show nothing, and neither was kept.
+
+## Result
+
+On an idle machine, with the pauses, the worst window's p99 was 12, 11 and 15 ms at 2 Mbit/s. At 20 Mbit/s and 200,000 pallets it was 31, 44 and 35 ms, so **that target is missed**, and the pauses show no clear gain there.
+The slow seconds are mostly the later ones, in which the feed lags by 30,000 to 80,000 writes. I did not find their cause. Two runs also had one second at 64 and 84 ms, which suggests a full collection.

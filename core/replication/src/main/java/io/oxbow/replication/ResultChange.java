@@ -20,9 +20,15 @@ public record ResultChange(@Nullable Outcome predictedOutcome, byte @Nullable []
   /** Returns null if {@code write} lacks {@link WriteFeature#RESULT_CHANGES}. */
   public static @Nullable ResultChange compare(
       Write write, Outcome outcome, byte @Nullable [] detail) {
-    if (!write.hasFeature(WriteFeature.RESULT_CHANGES)) {
-      return null;
-    }
+    return write.hasFeature(WriteFeature.RESULT_CHANGES)
+        ? compareCopy(write, outcome, detail)
+        : null;
+  }
+
+  /**
+   * The same for a later copy of any version, since its verdict already claims a change or none.
+   */
+  public static ResultChange compareCopy(Write write, Outcome outcome, byte @Nullable [] detail) {
     if (!write.differsFromPrediction(outcome, detail)) {
       return NONE;
     }

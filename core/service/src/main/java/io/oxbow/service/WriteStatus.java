@@ -117,8 +117,8 @@ public record WriteStatus(
 
   /** Returns this verdict with any change of the prediction of {@code copy}. */
   public WriteStatus compareWithCopy(Write copy) {
-    ResultChange copyChange = ResultChange.compare(copy, outcome, detail);
-    if (!isUnchanged() || copyChange == null || !copyChange.isChanged()) {
+    ResultChange copyChange = ResultChange.compareCopy(copy, outcome, detail);
+    if (!isUnchanged() || !copyChange.isChanged()) {
       return this;
     }
     // A withheld result may or may not equal the predicted one.

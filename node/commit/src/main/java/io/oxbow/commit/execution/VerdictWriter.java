@@ -253,8 +253,9 @@ final class VerdictWriter {
   /** Adds the duplicate's prediction to the stored verdicts that report no change. */
   private void addCopyPrediction(
       Source source, PendingWrite duplicate, SessionRecord record, Verdict first, long csn) {
-    ResultChange change = ResultChange.compare(duplicate.write, first.outcome(), first.detail());
-    if (change == null || !change.isChanged()) {
+    ResultChange change =
+        ResultChange.compareCopy(duplicate.write, first.outcome(), first.detail());
+    if (!change.isChanged()) {
       return;
     }
     Set<String> replicaSets = new TreeSet<>(record.getReplicaSets());

@@ -232,3 +232,9 @@ A site now moves a slow link only to a member that has proved faster ([resumable
 ## A member that has executed lost commits
 
 `RestartRuleOverrideTest.wrongOverrideReusesNoCsnAndTheSiteResubmits` required each returning member to stop as damaged. One can instead take a full checkpoint before any request shows the conflict, which is as right. The test now accepts both, and still requires the group's records at that member.
+
+## Planted bugs, and set-ups
+
+- `omit-writes-in-flight-from-report` is deleted with the file that it altered, and has no replacement. `miss-a-replay` and `no-invalidation-of-contended-keys` were rewritten for the present `FrameApplier`, and have not been shown to be caught again.
+- `RetryChangeTest` resets the other site's links, and `RestartRuleOverrideTest` and `VerdictCompactorTest` have other set-ups. Their assertions are as strict.
+- `PartitionModel`, `BulkImportTest`, `RevertTest`, `ScheduledRightRecoveryTest` and `RecoveryEnvironmentTest` were read by a model that wrote none of them, and found as strict or stricter.

@@ -37,7 +37,7 @@ The runs showed three faults that one machine had not:
 
 ## The whole storm
 
-Other machines, from which the hosts took 1 to 2%. The build has everything through "Keep the hints of a member that lags", except the last changes of the uplinks and of demotion. [performance.md](../docs/reference/performance.md#the-commit-group-alone) has the figures: 179 s, with every answer checked.
+Other machines, from which the hosts took 1 to 2%. The build has everything through "Keep the hints of a member that lags", except the last changes of the uplinks and of demotion. [performance.md](../docs/reference/performance.md#the-commit-group-alone) has the figures. It healed in 179 s, with every answer checked.
 In the outage before it, the live p99 was 5,059 ms, with a p50 of 80 ms. That stall is not explained.
 
 | Threads | µs a verdict, live ones included | µs a live write, before the storm |
@@ -61,6 +61,16 @@ One member's collector took 2 µs a verdict, four times the others', which is no
 
 The standard workload healed in 103 s on the same machines, with a live p99 of 9.3 s. That is no faster than [before these changes](witness-cost.md), and its latency is worse.
 The p99 comes from one stall of about 10 s, in which the driver itself paused for 2.6 s, and 2,323 blocks got no hint. Whether the driver or the group began it is not known. Outside it the p99 was 130 to 200 ms, and the machines were half idle.
+
+## A member ran out of heap
+
+A second warehouse run, at 0268d1e4 on the same machines, healed in 166 s with a live p99 of 708 ms and no violation. A follower stopped with `OutOfMemoryError` in mid-storm, restarted, and was healthy again after 106 s.
+The heap is 5 GiB for a cache of 2 GiB. After the run, four members held 2.4 to 2.6 GB of live objects. The fifth held 4.3 GB, with no more objects, so the excess is in large byte arrays.
+That points to a leak, and would also explain the busy collector of the first run. The cause is not known. The outage again had one stall, with a p99 of 4,448 ms.
+
+## A rebuild
+
+Under the live load, a member copied 13.3 GB in 65 s, or 204 MB/s. A plain TCP copy between two of the same machines ran at 265 MB/s. The driver then failed, because its outage had outlasted the feed's retention, so this run has no latency and no checked answers.
 
 ## Runs during the development of release 0.2.0
 

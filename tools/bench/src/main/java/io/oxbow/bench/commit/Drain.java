@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
@@ -93,8 +92,10 @@ final class Drain {
       double seconds;
       try (timeline;
           LogConsumers consumers = new LogConsumers(group, plan.logConsumerCount())) {
-        healSeconds.add(healSites(startNanos));
+        List<SiteHeal> heals = healSites(startNanos);
         seconds = (System.nanoTime() - startNanos) / 1e9;
+        healSeconds.add(heals.stream().mapToDouble(SiteHeal::getHealSeconds).max().orElseThrow());
+        SiteHeal.reportPhases(heals, report, timelineFile.resolveSibling("sites.csv"));
         if (plan.logConsumerCount() > 0) {
           report.putField("log_consumed_writes_per_second", consumers.getWriteCount() / seconds);
         }
@@ -140,23 +141,16 @@ final class Drain {
             CompletableFuture.delayedExecutor(plan.killDelay().toMillis(), TimeUnit.MILLISECONDS));
   }
 
-  /** Returns the longest time from a site's reconnection to its last verdict, in seconds. */
-  private double healSites(long startNanos) {
-    LongAccumulator maxHealNanos = new LongAccumulator(Math::max, 0);
+  private List<SiteHeal> healSites(long startNanos) {
+    List<SiteHeal> heals = new ArrayList<>();
     for (RunningSite site : backlogSites) {
       Duration delay = plan.spread().multipliedBy(site.index()).dividedBy(backlogSites.size());
-      long lastTimestamp = site.source().getTimestamp();
+      SiteHeal heal = new SiteHeal(site, startNanos + delay.toNanos());
+      heals.add(heal);
       site.loop()
           .execute(
               () -> {
-                site.standIn()
-                    .setCommitListener(
-                        timestamp -> {
-                          if (timestamp == lastTimestamp) {
-                            maxHealNanos.accumulate(
-                                System.nanoTime() - startNanos - delay.toNanos());
-                          }
-                        });
+                site.standIn().setCommitListener(heal::recordCommit);
                 site.loop().schedule(delay.toMillis(), () -> site.standIn().setConnected(true));
               });
     }
@@ -165,7 +159,7 @@ final class Drain {
       CompletableFuture.runAsync(() -> site.standIn().setCommitListener(_ -> {}), site.loop())
           .join();
     }
-    return maxHealNanos.get() / 1e9;
+    return heals;
   }
 
   private void reportHealTime(Histogram latencyMicros) {

@@ -89,6 +89,19 @@ final class StandInSite implements MessageLink.Handler, SnapshotReceiver.Listene
     return tail;
   }
 
+  String getUploadMember() {
+    return getMemberName(uploader.getConnection());
+  }
+
+  String getFeedMember() {
+    return getMemberName(feed);
+  }
+
+  private static String getMemberName(ReconnectingLink connection) {
+    MessageLink link = connection.getOpenLink();
+    return link == null ? "" : link.getPeerName();
+  }
+
   /** Lets the site return from behind the log. Any thread may call this and the next method. */
   void enableSnapshots(Path directory) {
     snapshots = new StandInSnapshots(environment, directory, this);

@@ -2,6 +2,7 @@ package io.oxbow.commit.admission;
 
 import io.oxbow.commit.settings.AdmissionSettings;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds each lane's bytes that are proposed and not yet executed, which for backlog means by all
@@ -95,14 +96,27 @@ final class PipelineBudget {
   }
 
   boolean hasBacklogCapacity() {
-    long maxLaggingBytes =
-        Math.max(
-            getBudgetBytes(), hasSlowMember ? (long) (MAX_SLOW_LAG_SHARE * recentSlowestBytes) : 0);
-    return !isProbing && backlogBytes < getBudgetBytes() && laggingBytes < maxLaggingBytes;
+    BacklogLimit limit = findBacklogLimit();
+    return limit == null || limit == BacklogLimit.ROUND;
   }
 
   boolean hasBacklogCapacityInRound() {
-    return hasBacklogCapacity() && roundBacklogBytes < roundLimitBytes;
+    return findBacklogLimit() == null;
+  }
+
+  /** Returns null if the round may take more backlog. */
+  @Nullable BacklogLimit findBacklogLimit() {
+    long maxLaggingBytes =
+        Math.max(
+            getBudgetBytes(), hasSlowMember ? (long) (MAX_SLOW_LAG_SHARE * recentSlowestBytes) : 0);
+    if (isProbing) {
+      return BacklogLimit.PROBE;
+    } else if (backlogBytes >= getBudgetBytes()) {
+      return BacklogLimit.BUDGET;
+    } else if (laggingBytes >= maxLaggingBytes) {
+      return BacklogLimit.SLOWEST_MEMBER;
+    }
+    return roundBacklogBytes < roundLimitBytes ? null : BacklogLimit.ROUND;
   }
 
   boolean hasLiveCapacity() {

@@ -6,6 +6,7 @@ import io.oxbow.commit.execution.CommandResult.SectionResult;
 import io.oxbow.commit.execution.CommandResult.Status;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.AdmissionSettings;
+import io.oxbow.commit.state.StateDurations;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Invariants;
@@ -18,6 +19,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides, for one term, which queued submissions enter the log next. The live lane goes first. The
@@ -83,6 +85,9 @@ final class Proposer {
   private final Consumer<List<byte[]>> propose;
   private final PipelineBudget budget;
   private final Metrics.Histogram roundLatency;
+  private final Metrics.Histogram leaderLatency;
+  private final Metrics.Histogram roundWait;
+  private final StateDurations<BacklogLimit> backlogLimits;
   private final Queue<SubmissionQueue> liveLane = new ArrayDeque<>();
   private final Queue<SubmissionQueue> backlogLane =
       new PriorityQueue<>(Comparator.comparingLong(queue -> queue.virtualTime));
@@ -128,6 +133,16 @@ final class Proposer {
         metrics.getHistogram(
             "commit_round_latency",
             "From a round's proposal to its first command's execution at the pacing member");
+    leaderLatency = metrics.getHistogram("commit_leader_latency", "The same latency at the leader");
+    roundWait =
+        metrics.getHistogram("commit_live_round_wait", "From a live block's arrival to its round");
+    backlogLimits =
+        new StateDurations<>(
+            clock,
+            metrics,
+            "commit_admission",
+            "The time for which backlog was limited by",
+            BacklogLimit.BLOCKS);
     this.settings = settings;
     this.maxCommandCount = maxCommandCount;
     this.isStorageLagging = isStorageLagging;
@@ -153,6 +168,7 @@ final class Proposer {
     boolean wasEmpty = queue.isEmpty();
     queue.add(submission);
     if (wasEmpty) {
+      queue.arrivalNanos = clock.getMonotonicNanos();
       enterLane(queue);
       scheduleDispatch();
     }
@@ -196,10 +212,11 @@ final class Proposer {
     }
     isCostlyCommandInFlight &= proposal.lane() != Lane.COSTLY;
     if (proposal.startsRound()) {
-      long latencyMillis = (clock.getMonotonicNanos() - proposal.round().startNanos()) / 1_000_000;
+      long latencyNanos = clock.getMonotonicNanos() - proposal.round().startNanos();
+      leaderLatency.recordNanos(latencyNanos);
       roundIntervalMillis =
           Math.clamp(
-              latencyMillis / ROUNDS_IN_FLIGHT,
+              latencyNanos / 1_000_000 / ROUNDS_IN_FLIGHT,
               MIN_ROUND_INTERVAL_MILLIS,
               MAX_ROUND_INTERVAL_MILLIS);
     }
@@ -325,6 +342,7 @@ final class Proposer {
     long commandBytes = Math.max(MIN_LIVE_COMMAND_BYTES, roundBytes / COMMANDS_PER_LIVE_ROUND);
     while (!liveLane.isEmpty() && hasLiveCapacity()) {
       SubmissionQueue queue = liveLane.remove();
+      roundWait.recordNanos(round.startNanos() - queue.arrivalNanos);
       do {
         takeSubmission(queue, Lane.LIVE);
       } while (!queue.isEmpty() && isLive(queue) && hasLiveCapacity());
@@ -341,14 +359,8 @@ final class Proposer {
   }
 
   private void dispatchBacklog() {
-    while (!backlogLane.isEmpty()
-        && proposals.size() < maxCommandCount
-        && budget.hasBacklogCapacityInRound()) {
-      if (isStorageLagging.getAsBoolean()) {
-
-        scheduleLagPoll();
-        break;
-      }
+    BacklogLimit limit;
+    while ((limit = findBacklogLimit()) == null) {
       SubmissionQueue queue = backlogLane.remove();
       virtualTime = queue.virtualTime;
       queue.virtualTime +=
@@ -357,6 +369,19 @@ final class Proposer {
       reenterLane(queue);
     }
     closeCommand(Lane.BACKLOG);
+    backlogLimits.enterState(limit);
+    if (limit == BacklogLimit.STORAGE) {
+      scheduleLagPoll();
+    }
+  }
+
+  private @Nullable BacklogLimit findBacklogLimit() {
+    if (backlogLane.isEmpty()) {
+      return BacklogLimit.BLOCKS;
+    }
+    BacklogLimit limit =
+        proposals.size() < maxCommandCount ? budget.findBacklogLimit() : BacklogLimit.BUDGET;
+    return limit == null && isStorageLagging.getAsBoolean() ? BacklogLimit.STORAGE : limit;
   }
 
   private void dispatchCostly() {

@@ -43,6 +43,9 @@ final class SubmissionQueue {
   /** Orders the backlog lane: the bytes that this queue has been served, over their weights. */
   long virtualTime;
 
+  /** When a submission last entered the queue while it was empty. */
+  long arrivalNanos;
+
   /** Creates a queue that reports each submission that is completed or skipped, in order. */
   SubmissionQueue(Consumer<Status> onFinished) {
     this.onFinished = onFinished;

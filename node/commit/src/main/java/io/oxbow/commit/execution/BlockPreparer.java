@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.oxbow.commit.execution.HintProducer.Preparation;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.PipelineSettings;
+import io.oxbow.commit.state.StateDurations;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
@@ -64,6 +65,13 @@ public final class BlockPreparer {
 
   private record WaitingBlock(Command.Section section, boolean isLive, Runnable onPrepared) {}
 
+  /** What keeps a further preparation from starting. */
+  private enum Limit {
+    UPLOADS,
+    LOOKAHEAD,
+    THREADS
+  }
+
   /** {@code changes} is null if no later block may be prepared on this one. */
   private record UnappliedBlock(
       ByteString digest, long deadlineMillis, @Nullable Predecessor changes, long retainedBytes) {}
@@ -86,6 +94,9 @@ public final class BlockPreparer {
   private final long maxLookaheadBytes;
 
   private final Metrics.Counter preparedBlocks;
+  private final Metrics.Counter bypassedBlocks;
+  private final Metrics.Histogram preparationLatency;
+  private final StateDurations<Limit> limits;
   private final Set<UploadStream> streams = new LinkedHashSet<>();
 
   /** The streams whose first block awaits a worker, in the order in which they began to wait. */
@@ -125,6 +136,17 @@ public final class BlockPreparer {
     preparedBlocks =
         metrics.getCounter(
             "commit_prepared_blocks", "Blocks speculated here before they were ordered");
+    bypassedBlocks =
+        metrics.getCounter("commit_bypassed_blocks", "Large blocks released without preparation");
+    preparationLatency =
+        metrics.getHistogram("commit_preparation", "A block's time at its preparer");
+    limits =
+        new StateDurations<>(
+            clock,
+            metrics,
+            "commit_preparer",
+            "The time for which preparation was limited by",
+            Limit.UPLOADS);
     metrics.registerGauge(
         "commit_unapplied_blocks",
         "Blocks prepared here and not yet executed",
@@ -179,9 +201,12 @@ public final class BlockPreparer {
         WaitingBlock block = waiting.element();
         // A live block must not wait for backlog, at the low priority of these workers.
         boolean mayWait = !block.isLive() || clock.getMonotonicMillis() >= backlogEndMillis;
-        if (!isStalled && mayWait && block.section().isLargeBlock(minBlockBytes)) {
-          startable.add(this);
-          return;
+        if (block.section().isLargeBlock(minBlockBytes)) {
+          if (!isStalled && mayWait) {
+            startable.add(this);
+            return;
+          }
+          bypassedBlocks.increment();
         }
         startable.remove(this);
         supplyValues.accept(block.section().payload());
@@ -214,13 +239,17 @@ public final class BlockPreparer {
               .map(UnappliedBlock::changes)
               .filter(Objects::nonNull)
               .toList();
+      long startNanos = clock.getMonotonicNanos();
       workers.execute(
           () ->
               producer.prepareBlock(
                   block.section(),
                   predecessors,
                   keepsChanges,
-                  preparation -> loop.execute(() -> finishPreparation(this, block, preparation))));
+                  preparation -> {
+                    preparationLatency.recordNanos(clock.getMonotonicNanos() - startNanos);
+                    loop.execute(() -> finishPreparation(this, block, preparation));
+                  }));
     }
 
     private void releasePreparedBlock(Preparation preparation) {
@@ -289,11 +318,13 @@ public final class BlockPreparer {
       Optional<UploadStream> next =
           startable.stream().filter(UploadStream::mayStartPreparation).min(BY_LOOKAHEAD);
       if (next.isEmpty()) {
+        limits.enterState(startable.isEmpty() ? Limit.UPLOADS : Limit.LOOKAHEAD);
         return;
       }
       startable.remove(next.get());
       next.get().startPreparation();
     }
+    limits.enterState(Limit.THREADS);
   }
 
   private void finishPreparation(UploadStream stream, WaitingBlock block, Preparation preparation) {

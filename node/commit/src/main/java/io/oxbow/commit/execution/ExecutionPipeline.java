@@ -5,7 +5,6 @@ import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.execution.SpeculationQueue.QueuedCommand;
 import io.oxbow.commit.feed.Epoch;
 import io.oxbow.commit.feed.FeedLog;
-import io.oxbow.commit.log.Command;
 import io.oxbow.commit.log.VerdictDigest;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.RetentionSettings;
@@ -65,7 +64,7 @@ public final class ExecutionPipeline {
   private final HintLoader hints;
   private final ExecutionMetrics metrics;
   private final Metrics nodeMetrics;
-  private final Metrics.Histogram liveDelay;
+  private final StageMetrics stages;
   private final ExecutionDelay executionDelay = new ExecutionDelay();
   private SpeculationQueue queue;
 
@@ -103,10 +102,7 @@ public final class ExecutionPipeline {
             environment, settings, retention, state, components.feedLog(), components.host());
     nodeMetrics = environment.getMetrics();
     metrics = new ExecutionMetrics(nodeMetrics);
-    liveDelay =
-        nodeMetrics.getHistogram(
-            "commit_live_delay",
-            "From the commit of a command without backlog to its execution here");
+    stages = new StageMetrics(clock, nodeMetrics);
     hints =
         new HintLoader(
             state,
@@ -169,6 +165,7 @@ public final class ExecutionPipeline {
     batchEndIndexes.add(entries.getLast().index());
     long nowNanos = clock.getMonotonicNanos();
     entries.forEach(entry -> queue.add(entry, nowNanos));
+    stages.recordWait(queue.peek());
   }
 
   /** Flushes what has been applied, and then runs {@code action} on the flush loop. Any thread. */
@@ -247,7 +244,7 @@ public final class ExecutionPipeline {
 
   private SpeculationQueue createQueue() {
     return new SpeculationQueue(
-        loop, workers, fetcher, settings, state, hints, this::applyPreparedCommands);
+        clock, loop, workers, fetcher, settings, state, hints, this::applyPreparedCommands);
   }
 
   private void startFromApplied() {
@@ -264,9 +261,8 @@ public final class ExecutionPipeline {
     for (QueuedCommand next; (next = queue.peek()) != null && next.job != null; ) {
       if (unflushedBytes >= getMaxUnflushedBytes() && generations.size() > 1) {
         metrics.stalls().increment();
-        return;
+        break;
       }
-
       Generation generation = generations.getLast();
       applyCommand(next, next.job, generation);
       if (generation.getSizeBytes() >= settings.getGenerationLimitBytes()
@@ -275,6 +271,7 @@ public final class ExecutionPipeline {
       }
       closeEpochIfDue();
     }
+    stages.recordWait(queue.peek());
   }
 
   private void applyCommand(QueuedCommand queued, CommandJob job, Generation generation) {
@@ -284,6 +281,7 @@ public final class ExecutionPipeline {
         "entry %s follows entry %s",
         queued.index,
         before.index());
+    stages.recordApplicationStart(queued);
     CommandOutcome outcome = job.commit(generation, metrics);
     flusher.getLogger().addCommand(queued.index, before.csn(), queued.command, outcome);
     // The write log holds the command on the heap until the generation is flushed.
@@ -293,10 +291,8 @@ public final class ExecutionPipeline {
         .forEach(section -> generation.addCleanBytes(section.payload().length));
     publishState(queued.index, outcome.csn(), outcome.catalog());
     queue.removeApplied();
-    if (!isBacklog(queued)) {
-      hasLiveChanges = true;
-      liveDelay.recordNanos(clock.getMonotonicNanos() - queued.deliveryNanos);
-    }
+    hasLiveChanges |= !queued.isBacklog;
+    stages.recordApplicationEnd(queued);
     preparer.reportApplied(queued.blockDigests);
     while (!batchEndIndexes.isEmpty() && batchEndIndexes.peek() <= queued.index) {
       components.host().acknowledgeDelivery(batchEndIndexes.remove());
@@ -348,7 +344,7 @@ public final class ExecutionPipeline {
     long ageMillis = clock.getMonotonicMillis() - epochStartMillis;
     // A round's live commands precede its backlog, for which their verdicts need not wait.
     QueuedCommand next = queue.peek();
-    boolean isUrgent = next == null || (hasLiveChanges && isBacklog(next));
+    boolean isUrgent = next == null || (hasLiveChanges && next.isBacklog);
     if (ageMillis >= (isUrgent ? settings.minEpochMillis() : settings.maxEpochMillis())) {
       closeEpoch();
     } else if (!epochTimerSet) {
@@ -360,12 +356,6 @@ public final class ExecutionPipeline {
             closeEpochIfDue();
           });
     }
-  }
-
-  private boolean isBacklog(QueuedCommand queued) {
-    List<Command.Section> sections = queued.command.sections();
-    return !sections.isEmpty()
-        && sections.getLast().payload().length >= settings.preparedBlockBytes();
   }
 
   private void closeEpoch() {

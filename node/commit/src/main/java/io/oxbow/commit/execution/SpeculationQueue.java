@@ -6,6 +6,7 @@ import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.consensus.CommittedEntry;
 import io.oxbow.engine.WriteExecutor;
+import io.oxbow.runtime.Clock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -45,6 +46,7 @@ final class SpeculationQueue {
   private static final Comparator<QueuedCommand> LOG_ORDER =
       Comparator.comparingLong(queued -> queued.index);
 
+  private final Clock clock;
   private final Executor loop;
   private final Executor workers;
   private final StoreFetcher fetcher;
@@ -80,6 +82,9 @@ final class SpeculationQueue {
     final long term;
     final Command command;
     final long deliveryNanos;
+    final boolean isBacklog;
+    long speculationStartNanos;
+    long speculationEndNanos;
     private final int weight;
 
     /** The previous command of each replica set, and the next ones that wait for this one. */
@@ -96,16 +101,20 @@ final class SpeculationQueue {
     /** Those of its large blocks, once it has a job. */
     List<ByteString> blockDigests = List.of();
 
-    QueuedCommand(CommittedEntry entry, long deliveryNanos) {
+    QueuedCommand(CommittedEntry entry, long deliveryNanos, int preparedBlockBytes) {
       index = entry.index();
       term = entry.term();
       command = Command.decode(entry.command());
       this.deliveryNanos = deliveryNanos;
+      isBacklog =
+          !command.sections().isEmpty()
+              && command.sections().getLast().isLargeBlock(preparedBlockBytes);
       weight = Math.clamp(entry.command().length / BYTES_PER_WEIGHT, 1, MAX_COMMAND_WEIGHT);
     }
   }
 
   SpeculationQueue(
+      Clock clock,
       Executor loop,
       Executor workers,
       StoreFetcher fetcher,
@@ -113,6 +122,7 @@ final class SpeculationQueue {
       CommitState state,
       HintLoader hints,
       Runnable onPrepared) {
+    this.clock = clock;
     this.loop = loop;
     this.workers = workers;
     this.fetcher = fetcher;
@@ -129,7 +139,7 @@ final class SpeculationQueue {
   }
 
   void add(CommittedEntry entry, long deliveryNanos) {
-    QueuedCommand queued = new QueuedCommand(entry, deliveryNanos);
+    QueuedCommand queued = new QueuedCommand(entry, deliveryNanos, preparedBlockBytes);
     commands.add(queued);
     queued.earlierCsnTotal = estimatedCsnTotal;
     estimatedCsnTotal += queued.command.estimateCsnCount();
@@ -214,9 +224,15 @@ final class SpeculationQueue {
   /** Runs on a worker. */
   private void prepareEarliestCommand() {
     QueuedCommand queued = awaitingWorker.remove();
+    queued.speculationStartNanos = clock.getMonotonicNanos();
     CommandJob job = decodeCommand(queued);
     job.expectStartCsn(queued.expectedStartCsn);
-    job.speculate(fetcher, () -> loop.execute(() -> finishPreparation(queued, job)));
+    job.speculate(
+        fetcher,
+        () -> {
+          queued.speculationEndNanos = clock.getMonotonicNanos();
+          loop.execute(() -> finishPreparation(queued, job));
+        });
   }
 
   private CommandJob decodeCommand(QueuedCommand queued) {

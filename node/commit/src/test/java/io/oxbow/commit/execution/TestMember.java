@@ -66,7 +66,15 @@ final class TestMember implements Metrics, AutoCloseable {
     fetcher = new StoreFetcher(state, workers, 4);
     HintLoader loader = new HintLoader(state, hints, 1, this);
     queue =
-        new SpeculationQueue(loop, workers, fetcher, settings, state, loader, this::applyCommands);
+        new SpeculationQueue(
+            new Simulation(1).addNode("hq-1", "hq").start().getClock(),
+            loop,
+            workers,
+            fetcher,
+            settings,
+            state,
+            loader,
+            this::applyCommands);
     publishState(1, 0, catalog);
   }
 

@@ -27,6 +27,21 @@ final class ThreadCpuTimesTest {
     assertThat(readSeconds(times)).isEqualTo(Map.of("commit-worker", 3.0, "GC Thread", 0.25));
   }
 
+  @Test
+  void reportsTheRunQueueTimeUnderItsOwnLabel() throws IOException {
+    writeStatistics(1, "commit-feed-3", 100, 0);
+    Files.writeString(directory.resolve("1/schedstat"), "1000000000 250000000 9\n");
+
+    assertThat(
+            new ThreadCpuTimes(directory)
+                .readSamples()
+                .map(NodeMetrics.Value.class::cast)
+                .filter(each -> each.series().labels().contains("waiting_threads")))
+        .singleElement()
+        .extracting(NodeMetrics.Value::value)
+        .isEqualTo(0.25);
+  }
+
   private void writeStatistics(int threadId, String name, int userTicks, int systemTicks)
       throws IOException {
     Files.writeString(

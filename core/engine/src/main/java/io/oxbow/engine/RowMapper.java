@@ -27,6 +27,8 @@ final class RowMapper implements RecordReader {
   /** Bounds the memory of one write, whose records {@code put_records} does not limit. */
   private static final int MAX_ENTRY_EFFECTS = 1 << 18;
 
+  private static final RecordReader NO_READER = _ -> null;
+
   private final IndexMaintainer maintainer = new IndexMaintainer();
   private final List<RecordKey> keys = new ArrayList<>();
   private final List<byte @Nullable []> rows = new ArrayList<>();
@@ -38,7 +40,7 @@ final class RowMapper implements RecordReader {
   private FieldNames usedNames = new FieldNames(Stream.empty());
 
   private Catalog namesCatalog = Catalog.EMPTY;
-  private RecordReader reader = _ -> null;
+  private RecordReader reader = NO_READER;
   private boolean isJoining;
   private boolean hasReturnedHead;
   private long readByteCount;
@@ -51,6 +53,11 @@ final class RowMapper implements RecordReader {
     isJoining = false;
     hasReturnedHead = false;
     readByteCount = 0;
+  }
+
+  /** Ends an execution. An idle executor must not keep the last reader's state on the heap. */
+  void releaseReader() {
+    reader = NO_READER;
   }
 
   /** Returns the cost of all index expressions so far. */

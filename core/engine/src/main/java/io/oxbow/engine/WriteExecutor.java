@@ -205,6 +205,8 @@ public final class WriteExecutor {
       }
     } catch (SplitRecords.MissingBodyException e) {
       return Execution.DEFERRED;
+    } finally {
+      rows.releaseReader();
     }
   }
 

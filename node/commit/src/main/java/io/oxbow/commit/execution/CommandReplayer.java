@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.EntrySorter;
 import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.cache.PartitionChanges;
@@ -96,7 +97,7 @@ public final class CommandReplayer implements AutoCloseable {
       for (PartitionChanges changes : replayer.generation.listPartitions()) {
         chunks.put(
             changes.getPartition(),
-            ChunkEncoder.encodeChanges(changes, end.window(), 0, end.endAddress()));
+            ChunkEncoder.encodeChanges(changes, end.cache().getWindow(), 0, end.endAddress()));
       }
       feedLog.append(end.csn(), index, replayer.getStoreMillis(), chunks);
       replayer.finishReplay();
@@ -198,10 +199,11 @@ public final class CommandReplayer implements AutoCloseable {
     CommittedStore store = state.getStore();
     state.getWriteLog().commitBatch(batch.finishBatch(), getStoreMillis());
     EffectBatch effects = new EffectBatch(1 << 20);
+    CacheWindow window = end.cache().getWindow();
     for (PartitionChanges changes : generation.listPartitions()) {
       for (long address :
-          EntrySorter.sortLatest(end.window(), changes.copyAddresses(0, end.endAddress()))) {
-        end.window().copyTo(address, effects);
+          EntrySorter.sortLatest(window, changes.copyAddresses(0, end.endAddress()))) {
+        window.copyTo(address, effects);
       }
     }
     Position.Builder position = store.getPosition().toBuilder().setCsn(end.csn());
@@ -228,7 +230,7 @@ public final class CommandReplayer implements AutoCloseable {
             appliedIndex,
             csn,
             catalog,
-            cache.getWindow(),
+            cache,
             unflushedAddress,
             cache.getEndAddress(),
             List.of(generation)));

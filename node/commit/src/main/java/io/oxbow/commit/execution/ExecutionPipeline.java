@@ -328,13 +328,7 @@ public final class ExecutionPipeline {
     }
     unflushedBytes = totalBytes;
     return new AppliedState(
-        index,
-        csn,
-        catalog,
-        cache.getWindow(),
-        unflushedAddress,
-        cache.getEndAddress(),
-        generations);
+        index, csn, catalog, cache, unflushedAddress, cache.getEndAddress(), generations);
   }
 
   private void closeEpochIfDue() {

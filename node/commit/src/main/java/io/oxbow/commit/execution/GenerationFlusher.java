@@ -255,7 +255,7 @@ final class GenerationFlusher {
 
   private void preparePart(
       Part part, AppliedState end, boolean ingest, Map<Long, Effect> referencesByVersion) {
-    CacheWindow window = end.window();
+    CacheWindow window = end.cache().getWindow();
     EffectRuns run = ingest ? new EffectRuns(state.getStore()) : null;
     long batchBytes = ingest ? Math.min(part.sizeBytes, 2 * RUN_BATCH_BYTES) : part.sizeBytes;
     EffectBatch batch = new EffectBatch(Math.toIntExact(batchBytes));

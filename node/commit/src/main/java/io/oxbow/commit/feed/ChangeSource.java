@@ -64,8 +64,9 @@ final class ChangeSource {
       long afterCsn,
       int maxBytes,
       Consumer<@Nullable ChangeRange> onRead) {
-    if (afterCsn >= recent.getStartCsn()) {
-      onRead.accept(recent.read(partitions, afterCsn, maxBytes));
+    ChangeRange recentRange = recent.read(partitions, afterCsn, maxBytes);
+    if (recentRange != null) {
+      onRead.accept(recentRange);
       return;
     }
     readers.execute(
@@ -87,15 +88,12 @@ final class ChangeSource {
       int maxBytes,
       Function<ChangeRange, T> transform,
       Consumer<@Nullable T> onRead) {
-    ChangeRange recentRange =
-        afterCsn >= recent.getStartCsn()
-            ? recent.read(partitions, afterCsn, maxBytes).copyPrefix(maxCsn, maxBytes)
-            : null;
+    ChangeRange recentRange = recent.read(partitions, afterCsn, maxBytes);
     readers.execute(
         () -> {
           ChangeRange range =
               recentRange != null
-                  ? recentRange
+                  ? recentRange.copyPrefix(maxCsn, maxBytes)
                   : log.read(partitions, afterCsn, maxCsn, maxBytes, MAX_GENERATIONS_PER_READ);
           T result = range == null ? null : transform.apply(range);
           loop.execute(() -> onRead.accept(result));

@@ -1,5 +1,6 @@
 package io.oxbow.commit.feed;
 
+import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.state.AppliedState;
 import java.util.HashMap;
@@ -40,11 +41,6 @@ final class RecentChanges {
     return state;
   }
 
-  /** Returns the lowest CSN after which every change is here. */
-  long getStartCsn() {
-    return startCsn;
-  }
-
   void addEpoch(Epoch epoch, long nowMillis) {
     Map<String, PartitionChunks> partitions = HashMap.newHashMap(epoch.partitions().size());
     for (PartitionChanges changes : epoch.partitions()) {
@@ -54,8 +50,12 @@ final class RecentChanges {
     epochsByToCsn.put(
         state.csn(),
         new RetainedEpoch(epoch.fromAddress(), state.endAddress(), nowMillis, partitions));
-    // What the cache has evicted was flushed, so the feed log has it.
-    long startAddress = state.window().getStartAddress();
+    dropEvictedEpochs(state.cache().getWindow());
+  }
+
+  /** What the cache has evicted was flushed, so the feed log has it. */
+  private void dropEvictedEpochs(CacheWindow window) {
+    long startAddress = window.getStartAddress();
     while (!epochsByToCsn.isEmpty()
         && epochsByToCsn.firstEntry().getValue().fromAddress() < startAddress) {
       startCsn = epochsByToCsn.pollFirstEntry().getKey();
@@ -71,14 +71,22 @@ final class RecentChanges {
     }
   }
 
-  /** Returns the changes after {@code afterCsn}, to the first boundary past {@code maxBytes}. */
-  ChangeRange read(List<String> partitions, long afterCsn, int maxBytes) {
+  /**
+   * Returns the changes after {@code afterCsn}, to the first boundary past {@code maxBytes}, or
+   * null if only the feed log has the first of them.
+   */
+  @Nullable ChangeRange read(List<String> partitions, long afterCsn, int maxBytes) {
+    CacheWindow window = state.cache().getWindow();
+    dropEvictedEpochs(window);
+    if (afterCsn < startCsn) {
+      return null;
+    }
     ChangeRange range = new ChangeRange(afterCsn);
     for (Map.Entry<Long, RetainedEpoch> entry : epochsByToCsn.tailMap(afterCsn, false).entrySet()) {
       for (String partition : partitions) {
         PartitionChunks changed = entry.getValue().partitions().get(partition);
         if (changed != null) {
-          getChunks(entry.getValue(), changed).forEach(range::addChunk);
+          getChunks(window, entry.getValue(), changed).forEach(range::addChunk);
         }
       }
       range.extendTo(entry.getKey());
@@ -89,12 +97,13 @@ final class RecentChanges {
     return range;
   }
 
-  private List<byte[]> getChunks(RetainedEpoch epoch, PartitionChunks partition) {
+  private static List<byte[]> getChunks(
+      CacheWindow window, RetainedEpoch epoch, PartitionChunks partition) {
     List<byte[]> chunks = partition.chunks;
     if (chunks == null) {
       chunks =
           ChunkEncoder.encodeChanges(
-              partition.changes, state.window(), epoch.fromAddress(), epoch.toAddress());
+              partition.changes, window, epoch.fromAddress(), epoch.toAddress());
       partition.chunks = chunks;
     }
     return chunks;

@@ -1,13 +1,14 @@
 package io.oxbow.commit.state;
 
-import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.engine.Catalog;
 import java.util.List;
 
 /**
  * The state after one log entry: the store, overlaid by the cache entries of {@code generations}
- * below {@code endAddress}.
+ * below {@code endAddress}. It has no {@link io.oxbow.commit.cache.CacheWindow}, so that an
+ * outdated instance keeps no evicted segment on the heap.
  *
  * @param index the last applied entry of the replicated log
  * @param unflushedAddress the store has every change below this address
@@ -17,7 +18,7 @@ public record AppliedState(
     long index,
     long csn,
     Catalog catalog,
-    CacheWindow window,
+    RecordCache cache,
     long unflushedAddress,
     long endAddress,
     List<Generation> generations) {

@@ -1,5 +1,6 @@
 package io.oxbow.commit.state;
 
+import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.cache.SuppliedValues;
@@ -133,7 +134,7 @@ public final class CommitState implements AutoCloseable {
   public void publishImported(AppliedState state, boolean hasSystemChanges) {
     Catalog catalog = state.catalog();
     if (hasSystemChanges) {
-      try (StateView view = new OverlayView(cache, state, store.openView())) {
+      try (StateView view = new OverlayView(state, cache.getWindow(), store.openView())) {
         catalog = CommittedReads.loadCatalog(view);
       }
     }
@@ -148,7 +149,7 @@ public final class CommitState implements AutoCloseable {
             state.index(),
             state.csn(),
             catalog,
-            state.window(),
+            state.cache(),
             state.unflushedAddress(),
             state.endAddress(),
             state.generations());
@@ -280,10 +281,12 @@ public final class CommitState implements AutoCloseable {
         current -> {
           while (true) {
             AppliedState state = applied;
+            CacheWindow window = state.cache().getWindow();
             StateView stored = openView.apply(current);
-            try (StateView view = new OverlayView(cache, state, stored)) {
-              // Otherwise a later state was published and flushed between the two reads above.
-              if (stored.getPosition().getCsn() <= state.csn()) {
+            try (StateView view = new OverlayView(state, window, stored)) {
+              // Otherwise a later state was published and flushed between the reads above.
+              if (stored.getPosition().getCsn() <= state.csn()
+                  && window.getStartAddress() <= state.unflushedAddress()) {
                 return reader.apply(view);
               }
             }
@@ -334,7 +337,7 @@ public final class CommitState implements AutoCloseable {
         StoreMetadata.decode(store.getMetadata()).appliedIndex(),
         store.getPosition().getCsn(),
         catalog,
-        cache.getWindow(),
+        cache,
         cache.getEndAddress(),
         cache.getEndAddress(),
         List.of());

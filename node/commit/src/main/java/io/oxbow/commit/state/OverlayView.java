@@ -23,11 +23,17 @@ import org.jspecify.annotations.Nullable;
 final class OverlayView implements StateView {
   private final RecordCache cache;
   private final AppliedState state;
+  private final CacheWindow window;
   private final StateView stored;
 
-  /** Takes ownership of {@code stored}, which lies between the flushed state and {@code state}. */
-  OverlayView(RecordCache cache, AppliedState state, StateView stored) {
-    this.cache = cache;
+  /**
+   * Takes ownership of {@code stored}, which lies between the flushed state and {@code state}.
+   *
+   * @param window must hold the unflushed changes of {@code state}
+   */
+  OverlayView(AppliedState state, CacheWindow window, StateView stored) {
+    this.cache = state.cache();
+    this.window = window;
     this.state = state;
     this.stored = stored;
   }
@@ -44,10 +50,10 @@ final class OverlayView implements StateView {
 
   @Override
   public @Nullable Effect get(RecordKey key) {
-    CacheWindow window = cache.getWindow();
-    long address = cache.find(window, key, 0);
+    CacheWindow current = cache.getWindow();
+    long address = cache.find(current, key, 0);
     if (address > RecordCache.NOT_FOUND && address < state.endAddress()) {
-      Effect effect = window.copyEffect(address);
+      Effect effect = current.copyEffect(address);
       return effect.isDeletion() ? null : effect;
     }
     if (address == RecordCache.NOT_FOUND
@@ -69,7 +75,7 @@ final class OverlayView implements StateView {
   @Override
   public StateCursor openCursor(KeyRange range, Direction direction) {
     String partition = RecordKey.wrap(range.startKey()).getPartition();
-    CacheWindow window = state.window();
+
     LongStream.Builder matches = LongStream.builder();
     for (Generation generation : state.generations()) {
       PartitionChanges changes = generation.findPartition(partition);
@@ -115,14 +121,13 @@ final class OverlayView implements StateView {
         return head;
       }
       long address = addresses[index];
-      int order =
-          head == null ? -1 : step * state.window().compareKey(address, head.key().getEncoded());
+      int order = head == null ? -1 : step * window.compareKey(address, head.key().getEncoded());
       if (order > 0) {
         return head;
       }
       storedHead = order < 0 ? head : null;
       index += step;
-      return state.window().copyEffect(address);
+      return window.copyEffect(address);
     }
 
     @Override

@@ -99,8 +99,7 @@ final class TestMember implements Metrics, AutoCloseable {
   void publishState(long index, long csn, Catalog catalog) {
     RecordCache cache = state.getCache();
     long address = cache.getEndAddress();
-    state.publishApplied(
-        new AppliedState(index, csn, catalog, cache.getWindow(), address, address, List.of()));
+    state.publishApplied(new AppliedState(index, csn, catalog, cache, address, address, List.of()));
   }
 
   List<Effect> listRecords() {
@@ -175,7 +174,7 @@ final class TestMember implements Metrics, AutoCloseable {
     List<Effect> effects = new ArrayList<>();
     for (PartitionChanges changes : generation.listPartitions()) {
       for (long address : changes.copyAddresses(0, applied.endAddress())) {
-        effects.add(applied.window().copyEffect(address));
+        effects.add(applied.cache().getWindow().copyEffect(address));
       }
     }
     state.getStore().apply(effects, Position.newBuilder().setCsn(outcome.csn()).build());

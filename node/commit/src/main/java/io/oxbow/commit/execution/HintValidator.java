@@ -100,7 +100,9 @@ final class HintValidator {
     }
     Slot slot = records.getTable().getSlot(keys, index);
     if (keys.hasFlag(index, HintFormat.KEY_IS_SPECULATED)) {
-      return Arrays.equals(records.read(slot), keys.copyBaseValue(index));
+      // A discarded component stays so, and an assumed absence is no evidence of a change.
+      return Arrays.equals(records.read(slot), keys.copyBaseValue(index))
+          || (records.isSpeculating() && slot.source == Slot.Source.ASSUMED_ABSENT);
     }
     boolean isExpected = hasVersion(slot, keys.getBaseVersion(index));
     if (!isExpected && audit != null) {

@@ -28,16 +28,14 @@ final class CacheRetentionTest {
 
     range(1, 10).forEach(this::applyReceipts);
 
-    assertCollected(window);
-    Reference.reachabilityFence(outdated);
+    assertCollected(window, outdated);
   }
 
   @Test
   void anIdleExecutorRetainsNoSearch() {
     WriteExecutor executor = WriteExecutor.createForCommitGroup();
 
-    assertCollected(runSearch(executor));
-    Reference.reachabilityFence(executor);
+    assertCollected(runSearch(executor), executor);
   }
 
   private WeakReference<ColdKeySearch> runSearch(WriteExecutor executor) {
@@ -52,8 +50,12 @@ final class CacheRetentionTest {
     member.applyWithoutSpeculation(++lastIndex, new Command(0, 64 << 20, List.of(block)));
   }
 
-  private static void assertCollected(WeakReference<?> reference) {
-    System.gc();
-    assertThat(reference.get()).isNull();
+  private static void assertCollected(WeakReference<?> reference, Object holder) {
+    try {
+      System.gc();
+      assertThat(reference.get()).isNull();
+    } finally {
+      Reference.reachabilityFence(holder);
+    }
   }
 }

@@ -8,10 +8,12 @@ import type {
   ExceptionsReply,
 } from "./exceptions.js";
 import { Exchange, dropReadGuarantees } from "./exchange.js";
+import { FleetReader, formatIndexRange, type IndexRange } from "./fleet-reader.js";
 import { formatJson, type Json } from "./json.js";
 import { NodePool, type ClientOptions } from "./node-pool.js";
 import type { OutboxStore } from "./outbox-store.js";
 import { Outbox } from "./outbox.js";
+import { readRecords } from "./pages.js";
 import type {
   ChangesReply,
   DryRunReply,
@@ -77,11 +79,13 @@ export interface LogOptions {
   principal?: string;
 }
 
-export interface ScanOptions extends LookUpOptions {
+export interface ScanOptions extends PageOptions {
   prefix?: string;
 }
 
-export interface LookUpOptions {
+export interface LookUpOptions extends PageOptions, IndexRange {}
+
+interface PageOptions {
   /** The previous page's `next`. A scan also takes any key to start after. */
   after?: string;
   /** The most records in a page, up to 10,000. Default 1,000. */
@@ -123,7 +127,7 @@ export class OxbowClient {
       const page = await this.scanPage<Value>(partition, { prefix: key, limit: 1, view });
       return page.records.find((record) => record.key === key);
     }
-    return this.#findReply(formatTarget(["records", partition, key], { view }));
+    return this.#findReply(formatTarget(["records", checkPartition(partition), key], { view }));
   }
 
   /** Returns one page of records in key order, from one consistent view. */
@@ -131,7 +135,12 @@ export class OxbowClient {
     partition: string,
     { prefix, after, limit, view }: ScanOptions = {},
   ): Promise<ScanReply<Value>> {
-    const target = formatTarget(["records", partition], { prefix, after, limit, view });
+    const target = formatTarget(["records", checkPartition(partition)], {
+      prefix,
+      after,
+      limit,
+      view,
+    });
     return this.#fetchReply(target, { mayAwaitUplink: true });
   }
 
@@ -140,7 +149,7 @@ export class OxbowClient {
     partition: string,
     options: ScanOptions = {},
   ): AsyncGenerator<RecordReply<Value>> {
-    return readPages(options.after, (after) =>
+    return readRecords(options.after, (after) =>
       this.scanPage<Value>(partition, { ...options, after }),
     );
   }
@@ -150,10 +159,10 @@ export class OxbowClient {
     partition: string,
     index: string,
     values: readonly Json[],
-    { after, limit, view }: LookUpOptions = {},
+    { after, limit, view, ...range }: LookUpOptions = {},
   ): Promise<ScanReply<Value>> {
-    const equals = formatJson(values);
-    const target = formatTarget(["indexes", partition, index], { equals, after, limit, view });
+    const query = { ...formatIndexRange(values, range), after, limit, view };
+    const target = formatTarget(["indexes", checkPartition(partition), index], query);
     return this.#fetchReply(target, { mayAwaitUplink: true });
   }
 
@@ -164,9 +173,14 @@ export class OxbowClient {
     values: readonly Json[],
     options: LookUpOptions = {},
   ): AsyncGenerator<RecordReply<Value>> {
-    return readPages(options.after, (after) =>
+    return readRecords(options.after, (after) =>
       this.lookUpPage<Value>(partition, index, values, { ...options, after }),
     );
+  }
+
+  /** Returns the reads across partitions, which share this client's nodes and session token. */
+  getFleetReader(): FleetReader {
+    return new FleetReader((request) => this.#fetchReply(request.target, request));
   }
 
   /**
@@ -437,14 +451,9 @@ function isTransientError(error: unknown): error is OxbowError {
     : error instanceof UnavailableError;
 }
 
-async function* readPages<Value>(
-  start: string | undefined,
-  fetchPage: (after: string | undefined) => Promise<ScanReply<Value>>,
-): AsyncGenerator<RecordReply<Value>> {
-  let after = start;
-  do {
-    const page = await fetchPage(after);
-    yield* page.records;
-    after = page.next ?? undefined;
-  } while (after !== undefined);
+function checkPartition(partition: string): string {
+  if (partition === "*") {
+    throw new RangeError("partition is *; use getFleetReader() to read all");
+  }
+  return partition;
 }

@@ -215,6 +215,8 @@ export class Exchange {
       const code = (error as { cause?: { code?: string } }).cause?.code;
       if (code !== "ECONNREFUSED") {
         this.#markUnanswered(nodeIndex);
+      } else if (this.request.needsNodeState) {
+        this.#exhaustedNodes.add(nodeIndex);
       }
       this.#scheduleRetry(nodeIndex, code ?? String(error), 0);
     }
@@ -264,7 +266,10 @@ export class Exchange {
     const answer = await readAnswer(response, () => this.#recordProgress(nodeIndex));
     this.#recordScope(destination, answer);
     const { problem } = answer;
-    if (problem ? isFailureStatus(response.status) : answer.reply === undefined) {
+    if (this.request.needsNodeState && problem?.code === "expired") {
+      this.#recordNodeFailure(nodeIndex, answer);
+      this.#exhaustedNodes.add(nodeIndex);
+    } else if (problem ? isFailureStatus(response.status) : answer.reply === undefined) {
       this.#recordNodeFailure(nodeIndex, answer);
     } else if (this.#answer) {
       this.#markUnanswered(nodeIndex);

@@ -13,6 +13,14 @@ export {
   RefusedError,
   UnavailableError,
 } from "./errors.js";
+export type {
+  FleetChangesReply,
+  FleetQuery,
+  FleetReader,
+  FleetRecord,
+  FleetReply,
+  IndexRange,
+} from "./fleet-reader.js";
 export * from "./freight.js";
 export { IndexedDbStore } from "./indexed-db-store.js";
 export { Decimal, formatJson, parseJson, type Integer, type Json } from "./json.js";

@@ -21,6 +21,8 @@ export interface NodeRequest {
   serviceTimeMillis?: number;
   /** Whether the node may be silent for long, while the reply crosses its uplink. */
   mayAwaitUplink?: boolean;
+  /** Whether only one node can continue this read, and the others answer `expired`. */
+  needsNodeState?: boolean;
   signal?: AbortSignal;
 }
 

@@ -36,6 +36,14 @@ public final class Protocol {
   /** The most writes in one {@code POST /v1/writes/batch}. */
   public static final int MAX_BATCH_WRITES = 1000;
 
+  /** The partition of a read that covers every partition that the caller may read. */
+  public static final String ALL_PARTITIONS = "*";
+
+  /**
+   * The {@code part} with which a reader of the fleet's change feed starts at a commit boundary.
+   */
+  public static final String FIRST_PART = "first";
+
   /** The largest {@code limit} of a page. */
   public static final int MAX_PAGE_SIZE = 10_000;
 

@@ -13,6 +13,7 @@ import io.oxbow.api.ExceptionsReply;
 import io.oxbow.api.HistoryReply;
 import io.oxbow.api.LogFilter;
 import io.oxbow.api.LogReply;
+import io.oxbow.api.Protocol;
 import io.oxbow.api.RecordReply;
 import io.oxbow.api.ScanReply;
 import io.oxbow.api.SessionReply;
@@ -28,7 +29,6 @@ import io.oxbow.client.http.HttpCall;
 import io.oxbow.client.http.HttpCodec;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -37,14 +37,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Spliterator;
-import java.util.Spliterators;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,7 +120,8 @@ public final class OxbowClient {
           .findFirst();
     }
     return findReply(
-        HttpCall.create(RecordReply.class, "GET", "/v1/records/%s/%s", partition, key)
+        HttpCall.create(
+                RecordReply.class, "GET", "/v1/records/%s/%s", checkPartition(partition), key)
             .withParameter("view", formatView(view)));
   }
 
@@ -132,7 +129,7 @@ public final class OxbowClient {
   public ScanReply scanPage(
       String partition, String prefix, @Nullable String afterKey, int limit, View view) {
     return fetchReply(
-        HttpCall.create(ScanReply.class, "GET", "/v1/records/%s", partition)
+        HttpCall.create(ScanReply.class, "GET", "/v1/records/%s", checkPartition(partition))
             .withParameter("prefix", prefix.isEmpty() ? null : prefix)
             .withParameter("after", afterKey)
             .withParameter("limit", limit)
@@ -158,9 +155,22 @@ public final class OxbowClient {
       @Nullable String after,
       int limit,
       View view) {
+    return lookUpPage(partition, index, IndexRange.ofValues(values), after, limit, view);
+  }
+
+  /** The same for a range of the field after the leading ones. */
+  public ScanReply lookUpPage(
+      String partition,
+      String index,
+      IndexRange range,
+      @Nullable String after,
+      int limit,
+      View view) {
     return fetchReply(
-        HttpCall.create(ScanReply.class, "GET", "/v1/indexes/%s/%s", partition, index)
-            .withParameter("equals", new String(Json.encodeValue(values), StandardCharsets.UTF_8))
+        range
+            .addTo(
+                HttpCall.create(
+                    ScanReply.class, "GET", "/v1/indexes/%s/%s", checkPartition(partition), index))
             .withParameter("after", after)
             .withParameter("limit", limit)
             .withUplinkWait()
@@ -170,26 +180,29 @@ public final class OxbowClient {
   /** Returns all records of {@link #lookUpPage}, and fetches pages on demand. */
   public Stream<RecordReply> lookUpRecords(
       String partition, String index, List<?> values, View view) {
-    return streamPages(after -> lookUpPage(partition, index, values, after, PAGE_SIZE, view));
+    return lookUpRecords(partition, index, IndexRange.ofValues(values), view);
+  }
+
+  /** The same for a range of the field after the leading ones. */
+  public Stream<RecordReply> lookUpRecords(
+      String partition, String index, IndexRange range, View view) {
+    return streamPages(after -> lookUpPage(partition, index, range, after, PAGE_SIZE, view));
   }
 
   private static Stream<RecordReply> streamPages(Function<@Nullable String, ScanReply> fetchPage) {
-    ScanReply firstPage = fetchPage.apply(null);
-    Spliterator<ScanReply> pages =
-        new Spliterators.AbstractSpliterator<>(Long.MAX_VALUE, Spliterator.ORDERED) {
-          private @Nullable ScanReply page;
+    return Pages.streamPages(fetchPage, ScanReply::next).flatMap(page -> page.records().stream());
+  }
 
-          @Override
-          public boolean tryAdvance(Consumer<? super ScanReply> action) {
-            if (page != null && page.next() == null) {
-              return false;
-            }
-            page = page == null ? firstPage : fetchPage.apply(page.next());
-            action.accept(page);
-            return true;
-          }
-        };
-    return StreamSupport.stream(pages, false).flatMap(page -> page.records().stream());
+  /** Returns the reads across partitions, which share this client's nodes and session token. */
+  public FleetReader getFleetReader() {
+    return new FleetReader(pool, lock);
+  }
+
+  private static String checkPartition(String partition) {
+    if (partition.equals(Protocol.ALL_PARTITIONS)) {
+      throw new IllegalArgumentException("partition is *; use getFleetReader() to read all");
+    }
+    return partition;
   }
 
   /**

@@ -63,7 +63,7 @@ public final class ArgumentPartitions implements RecordAccess {
   }
 
   @Override
-  public int lookUp(int partition, int index, int values, int limit) {
+  public int lookUp(int partition, int index, int values, int from, int to, int limit) {
     throw createAccessError();
   }
 

@@ -4,6 +4,7 @@ import io.oxbow.engine.procedure.Footprint;
 import io.oxbow.engine.value.ValueNode;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -214,6 +215,11 @@ public final class Catalog {
   /** Returns whether some site subscribes to {@code partition} or may write it. */
   public boolean hasPartition(String partition) {
     return partitions.contains(partition);
+  }
+
+  /** Returns the partitions of {@link #hasPartition}, in no order. */
+  public Set<String> getPartitions() {
+    return Collections.unmodifiableSet(partitions);
   }
 
   /** Returns whether {@code partition} is no site's, in a fleet that has sites to compare with. */

@@ -68,6 +68,44 @@ public final class IndexEntries {
   }
 
   /**
+   * Returns the start of the entries under {@code prefix} whose next field is at least {@code
+   * from}.
+   *
+   * @param values the encoded list from which {@link #createPrefix} made {@code prefix}
+   * @param from an encoded value; that of null for no bound
+   * @throws InvalidFieldException unless an entry could have that field
+   */
+  public static RecordKey createStart(
+      RecordKey prefix, IndexRecord index, byte[] values, byte[] from) {
+    return from[0] == Encoding.NULL ? prefix : appendBound(prefix, index, values, from);
+  }
+
+  /** Like {@link #createStart}, for the exclusive end {@code to}. */
+  public static RecordKey createEnd(RecordKey prefix, IndexRecord index, byte[] values, byte[] to) {
+    // A prefix continues with UTF-8 or a field's tag, both of which are below KEY_PREFIX.
+    return to[0] == Encoding.NULL
+        ? prefix.appendByte(KEY_PREFIX)
+        : appendBound(prefix, index, values, to);
+  }
+
+  private static RecordKey appendBound(
+      RecordKey prefix, IndexRecord index, byte[] values, byte[] bound) {
+    if (writeFields(new ByteWriter(96), values, 0) == index.fields().size()) {
+      throw new InvalidFieldException(
+          "",
+          "has no field to bound: the values already cover all %d of the index"
+              .formatted(index.fields().size()));
+    }
+    ByteWriter key = new ByteWriter(96);
+    key.writeRaw(prefix.getEncoded());
+    if (bound.length > MAX_FIELD_BYTES || !writeField(key, bound, 0)) {
+      throw new InvalidFieldException(
+          "", "must be a string, an int or a bool, within %d bytes".formatted(MAX_FIELD_BYTES));
+    }
+    return RecordKey.wrap(key.toByteArray());
+  }
+
+  /**
    * Returns the key of the entry of {@code recordKey}, whose fields are the list at {@code
    * buffer[offset]}, or null if they cannot be indexed.
    */

@@ -15,12 +15,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The functions {@code scan} and {@code lookup}. Each lists keys through the {@link RecordReader},
- * and then reads those records as {@code read} does. Only they are metered, and never the deleted
- * rows that a reader skips, in which nodes differ. Every int is a reference into the frame.
+ * The functions {@code scan}, {@code lookup} and {@code lookup_range}. Each lists keys through the
+ * {@link RecordReader}, and then reads those records as {@code read} does. Only they are metered,
+ * and never the deleted rows that a reader skips, in which nodes differ. Every int is a reference
+ * into the frame.
  */
 final class RangeReads {
   /** About the time of a seek. */
@@ -29,6 +31,7 @@ final class RangeReads {
   private static final byte[] ID = Values.fromJava("id");
   private static final byte[] KEY = Values.fromJava("key");
   private static final byte[] VALUE = Values.fromJava("value");
+  private static final byte[] NO_BOUND = Values.fromJava(null);
 
   private final Frame frame;
   private final RecordAccess records;
@@ -74,22 +77,34 @@ final class RangeReads {
     if (start.getKeyBytes().length > RecordKey.MAX_KEY_BYTES) {
       throw new EvaluationException("prefix exceeds " + RecordKey.MAX_KEY_BYTES + " bytes");
     }
-    return appendRecords(partition, start, listKeys(reader, start, limit), limit, (_, _) -> true);
+    // A prefix continues with UTF-8, which is below every hidden prefix.
+    RecordKey end = start.appendByte(IndexEntries.KEY_PREFIX);
+    return appendRecords(
+        partition, start, listKeys(reader, start, end, limit), limit, (_, _) -> true);
   }
 
   int lookUpRecords(
-      Catalog catalog, RecordReader reader, int partition, int name, int values, int limit) {
+      Catalog catalog,
+      RecordReader reader,
+      int partition,
+      int name,
+      int values,
+      int from,
+      int to,
+      int limit) {
     IndexRecord index = readReadyIndex(catalog, reader, frame.abbreviateString(name));
     frame.checkComplete(values);
     frame.chargeBytes(frame.getEnd(values) - values);
-    RecordKey start;
-    try {
-      start = IndexEntries.createPrefix(frame.getString(partition), index, frame.copyValue(values));
-    } catch (InvalidFieldException e) {
-      throw new EvaluationException(String.valueOf(e.withParent("values").getMessage()));
-    }
+    byte[] fields = frame.copyValue(values);
+    RecordKey prefix =
+        createKey(
+            "values", () -> IndexEntries.createPrefix(frame.getString(partition), index, fields));
+    RecordKey start =
+        createKey("from", () -> IndexEntries.createStart(prefix, index, fields, copyBound(from)));
+    RecordKey end =
+        createKey("to", () -> IndexEntries.createEnd(prefix, index, fields, copyBound(to)));
     List<RecordKey> keys = new ArrayList<>();
-    for (RecordKey entryKey : listKeys(reader, start, limit)) {
+    for (RecordKey entryKey : listKeys(reader, start, end, limit)) {
       keys.add(IndexEntries.getRecordKey(index, entryKey));
     }
     return appendRecords(
@@ -97,15 +112,33 @@ final class RangeReads {
         RecordKey.of(frame.getString(partition), index.prefix()),
         keys,
         limit,
-        (key, record) -> hasEntry(index, start, key, frame.copyValue(record)));
+        (key, record) -> hasEntry(index, start, end, key, frame.copyValue(record)));
   }
 
-  private boolean hasEntry(IndexRecord index, RecordKey entryPrefix, RecordKey key, byte[] record) {
+  private byte[] copyBound(int bound) {
+    if (bound == Frame.NULL) {
+      return NO_BOUND;
+    }
+    frame.checkComplete(bound);
+    frame.chargeBytes(frame.getEnd(bound) - bound);
+    return frame.copyValue(bound);
+  }
+
+  private static RecordKey createKey(String argument, Supplier<RecordKey> factory) {
+    try {
+      return factory.get();
+    } catch (InvalidFieldException e) {
+      throw new EvaluationException(String.valueOf(e.withParent(argument).getMessage()));
+    }
+  }
+
+  private boolean hasEntry(
+      IndexRecord index, RecordKey start, RecordKey end, RecordKey key, byte[] record) {
     maintainer = maintainer == null ? new IndexMaintainer() : maintainer;
     long startSteps = maintainer.getTotalCostSteps();
     RecordKey entryKey = maintainer.computeEntryKey(index, key, record, _ -> null);
     frame.chargeSteps((int) (maintainer.getTotalCostSteps() - startSteps));
-    return entryKey != null && entryKey.startsWith(entryPrefix);
+    return entryKey != null && entryKey.compareTo(start) >= 0 && entryKey.compareTo(end) < 0;
   }
 
   /**
@@ -125,15 +158,14 @@ final class RangeReads {
     return index;
   }
 
-  private List<RecordKey> listKeys(RecordReader reader, RecordKey prefix, int limit) {
+  private List<RecordKey> listKeys(RecordReader reader, RecordKey start, RecordKey end, int limit) {
     long count = frame.getInt(limit);
     if (count < 1 || count > ExecutionLimits.MAX_RANGE_RECORDS) {
       throw new EvaluationException(
           "limit is " + count + ", expected 1 to " + ExecutionLimits.MAX_RANGE_RECORDS);
     }
     frame.chargeSteps(STEPS_PER_RANGE_READ);
-    // A prefix continues with UTF-8 or a field's tag, both of which are below every hidden prefix.
-    return reader.listKeys(prefix, prefix.appendByte(IndexEntries.KEY_PREFIX), (int) count);
+    return start.compareTo(end) < 0 ? reader.listKeys(start, end, (int) count) : List.of();
   }
 
   /**

@@ -292,9 +292,9 @@ final class Transaction implements RecordAccess {
   }
 
   @Override
-  public int lookUp(int partition, int index, int values, int limit) {
+  public int lookUp(int partition, int index, int values, int from, int to, int limit) {
     beginRangeRead(partition);
-    return rangeReads.lookUpRecords(catalog, reader, partition, index, values, limit);
+    return rangeReads.lookUpRecords(catalog, reader, partition, index, values, from, to, limit);
   }
 
   private void beginRangeRead(int partition) {

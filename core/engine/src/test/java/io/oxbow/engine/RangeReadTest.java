@@ -45,6 +45,17 @@ final class RangeReadTest {
     assertThat(store.readKeys).contains("_system/index/i");
   }
 
+  @Test
+  void lookupRangeListsAHalfOpenRangeOfTheNextField() throws WriteRefusedException {
+    buildIndex();
+    assertResult("lookup_range('a', 'i', ['x'], -1, 9, 5).map(r, r.value.n)", "[-1]");
+    assertResult("lookup_range('a', 'i', ['x'], 0, null, 5).map(r, r.value.n)", "[9]");
+    assertResult("lookup_range('a', 'i', ['x'], null, 10, 5).map(r, r.value.n)", "[-1,9]");
+    assertResult("lookup_range('a', 'i', [], 'xa', 'y', 5).map(r, r.id)", "[`2`]");
+    assertResult(
+        "lookup_range('a', 'i', ['x'], 9, 9, 5) + lookup_range('a', 'i', [], 9, 0, 5)", "[]");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -56,6 +67,8 @@ final class RangeReadTest {
           scan('_system', '', 1)             | forbidden
           lookup('a', 'i', ['x', 1, 2], 1)   | evaluation_error
           lookup('a', 'i', [['x']], 1)       | evaluation_error
+          lookup_range('a', 'i', ['x', 1], 1, 2, 1) | evaluation_error
+          lookup_range('a', 'i', [], [1], null, 1)  | evaluation_error
           [1, 2, 3, 4, 5, 6, 7, 8, 9].map(x, [1, 2, 3, 4, 5, 6, 7, 8].map(y, scan('a', 'z', 1))) | limit_exceeded
           """)
   void invalidRangeReadIsRejected(String expression, String code) throws WriteRefusedException {

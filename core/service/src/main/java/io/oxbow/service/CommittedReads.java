@@ -230,7 +230,7 @@ public final class CommittedReads {
         0);
   }
 
-  private static int getSizeBytes(RecordResult record) {
+  static int getSizeBytes(RecordResult record) {
     byte[] value = record.value();
     return record.key().getEncoded().length + (value == null ? 0 : value.length);
   }

@@ -132,6 +132,15 @@ public interface NodeService extends ReadService, AutoCloseable {
         ErrorCode.FAILED_PRECONDITION, "a site node has no write log; ask a commit node");
   }
 
+  /** Returns the reads across partitions. The default refuses them. */
+  default FleetReadService getFleetReads() {
+    return new QueryClient(
+        (_, _, _, onFailure) ->
+            onFailure.accept(
+                new Refusal(
+                    ErrorCode.FAILED_PRECONDITION, "this node has no reads across partitions")));
+  }
+
   NodeStatus getStatus();
 
   /**

@@ -9,7 +9,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The reads of the commit group, as a site sees them through {@link QueryServer}. */
-public final class QueryClient implements ReadService {
+public final class QueryClient implements ReadService, FleetReadService {
+  /** A member may have to flush its state before it can pin a view or list many changes. */
+  private static final long FLUSH_WAIT_MILLIS = 5_000;
+
   /** Carries one query to the commit group. */
   public interface Transport {
     /**
@@ -48,14 +51,45 @@ public final class QueryClient implements ReadService {
   @Override
   public void scanRecords(
       RequestContext context, ScanRequest request, Responder<RecordPage> responder) {
-    ByteWriter query = startQuery(QueryCodec.SCAN_RECORDS, context);
-    query.writeString(request.partition());
-    query.writeString(request.prefix());
-    QueryCodec.writeOptional(query, request.after(), ByteWriter::writeString);
-    query.writeVarint(request.limit());
-    QueryCodec.writeView(query, request.view());
-    QueryCodec.writeOptional(query, request.index(), ByteWriter::writeString);
+    boolean hasRange = request.from() != null || request.to() != null;
+    ByteWriter query =
+        startQuery(hasRange ? QueryCodec.SCAN_INDEX_RANGE : QueryCodec.SCAN_RECORDS, context);
+    QueryCodec.writeScan(query, request, hasRange);
     sendQuery(query, 0, QueryCodec::readPage, responder);
+  }
+
+  @Override
+  public void listPartitions(RequestContext context, Responder<List<String>> responder) {
+    sendQuery(
+        startQuery(QueryCodec.LIST_PARTITIONS, context),
+        0,
+        input -> QueryCodec.readList(input, ByteReader::readString),
+        responder);
+  }
+
+  @Override
+  public void readRecords(
+      RequestContext context, FleetScanRequest request, Responder<RecordPage> responder) {
+    ByteWriter query = startQuery(QueryCodec.READ_FLEET_RECORDS, context);
+    QueryCodec.writeScan(query, request.scan(), /* withRange= */ true);
+    QueryCodec.writeFlag(query, request.isExactKey());
+    sendQuery(
+        query,
+        request.scan().after() == null ? FLUSH_WAIT_MILLIS : 0,
+        QueryCodec::readPage,
+        responder);
+  }
+
+  @Override
+  public void listChanges(
+      RequestContext context, FleetChangeRequest request, Responder<FleetChangePage> responder) {
+    ByteWriter query = startQuery(QueryCodec.LIST_FLEET_CHANGES, context);
+    query.writeVarint(request.afterCsn());
+    QueryCodec.writeOptional(query, request.part(), ByteWriter::writeString);
+    query.writeVarint(request.limit());
+    query.writeVarint(request.waitMillis());
+    sendQuery(
+        query, request.waitMillis() + FLUSH_WAIT_MILLIS, QueryCodec::readFleetChanges, responder);
   }
 
   @Override

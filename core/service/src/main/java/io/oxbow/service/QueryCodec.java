@@ -1,6 +1,7 @@
 package io.oxbow.service;
 
 import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Protocol;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.ResultChange;
@@ -28,6 +29,13 @@ final class QueryCodec {
   static final int LIST_VERDICTS = 5;
   static final int RESOLVE_TOKEN = 6;
   static final int LIST_SITE_CHANGES = 7;
+
+  /** A kind of its own, because release 0.6.0 would ignore the range in a {@link #SCAN_RECORDS}. */
+  static final int SCAN_INDEX_RANGE = 8;
+
+  static final int LIST_PARTITIONS = 9;
+  static final int READ_FLEET_RECORDS = 10;
+  static final int LIST_FLEET_CHANGES = 11;
 
   /** Only between the nodes of a site. Release 0.6.0 refuses it as unknown. */
   static final int SUBMIT_WRITES = 20;
@@ -92,6 +100,51 @@ final class QueryCodec {
         readOptional(input, ByteReader::readBytes),
         input.readVarint(),
         readFlag(input),
+        input.readVarint());
+  }
+
+  static void writeScan(ByteWriter output, ScanRequest request, boolean withRange) {
+    output.writeString(request.partition());
+    output.writeString(request.prefix());
+    writeOptional(output, request.after(), ByteWriter::writeString);
+    output.writeVarint(request.limit());
+    writeView(output, request.view());
+    writeOptional(output, request.index(), ByteWriter::writeString);
+    if (withRange) {
+      writeOptional(output, request.from(), ByteWriter::writeString);
+      writeOptional(output, request.to(), ByteWriter::writeString);
+    }
+  }
+
+  static ScanRequest readScan(ByteReader input, boolean withRange) {
+    String partition = input.readString();
+    if (partition.indexOf(0) >= 0) {
+      throw new MalformedDataException("the query's partition contains U+0000");
+    }
+    return new ScanRequest(
+        partition,
+        input.readString(),
+        readOptional(input, ByteReader::readString),
+        Math.clamp(input.readVarint(), 1, Protocol.MAX_PAGE_SIZE),
+        readView(input),
+        readOptional(input, ByteReader::readString),
+        withRange ? readOptional(input, ByteReader::readString) : null,
+        withRange ? readOptional(input, ByteReader::readString) : null);
+  }
+
+  static void writeFleetChanges(ByteWriter output, FleetChangePage changes) {
+    output.writeVarint(changes.page().fromCsn());
+    output.writeVarint(changes.page().toCsn());
+    writeList(output, changes.page().changes(), QueryCodec::writeRecord);
+    writeOptional(output, changes.nextPart(), ByteWriter::writeString);
+    output.writeVarint(changes.nodeCsn());
+  }
+
+  static FleetChangePage readFleetChanges(ByteReader input) {
+    return new FleetChangePage(
+        new ChangePage(
+            input.readVarint(), input.readVarint(), readList(input, QueryCodec::readRecord)),
+        readOptional(input, ByteReader::readString),
         input.readVarint());
   }
 

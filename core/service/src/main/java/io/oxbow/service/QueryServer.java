@@ -7,7 +7,6 @@ import io.oxbow.engine.Role;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
-import io.oxbow.runtime.MalformedDataException;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -75,6 +74,10 @@ public final class QueryServer {
           WriteBatch.readFrom(input, context), createResponder(onReply, WriteBatch::writeResults));
       return;
     }
+    // A site node, which has a writeAcceptor, would forward these with its own site's rights.
+    if (writeAcceptor == null && answerFleetQuery(kind, input, context, onReply)) {
+      return;
+    }
     switch (kind) {
       case QueryCodec.GET_RECORD -> {
         RecordKey key = RecordKey.wrap(input.readBytes());
@@ -83,15 +86,8 @@ public final class QueryServer {
           service.getRecord(context, key, QueryCodec.readView(input), responder);
         }
       }
-      case QueryCodec.SCAN_RECORDS -> {
-        ScanRequest request =
-            new ScanRequest(
-                readPartition(input),
-                input.readString(),
-                QueryCodec.readOptional(input, ByteReader::readString),
-                Math.clamp(input.readVarint(), 1, MAX_LIMIT),
-                QueryCodec.readView(input),
-                QueryCodec.readOptional(input, ByteReader::readString));
+      case QueryCodec.SCAN_RECORDS, QueryCodec.SCAN_INDEX_RANGE -> {
+        ScanRequest request = QueryCodec.readScan(input, kind == QueryCodec.SCAN_INDEX_RANGE);
         Responder<RecordPage> responder = createResponder(onReply, QueryCodec::writePage);
         if (checkReadRight(site, request.partition(), responder)) {
           service.scanRecords(context, request, responder);
@@ -144,6 +140,45 @@ public final class QueryServer {
     }
   }
 
+  /** Returns false if {@code kind} is not a read across partitions. */
+  private boolean answerFleetQuery(
+      int kind, ByteReader input, RequestContext context, Consumer<byte[]> onReply) {
+    switch (kind) {
+      case QueryCodec.LIST_PARTITIONS ->
+          service
+              .getFleetReads()
+              .listPartitions(
+                  context,
+                  createResponder(
+                      onReply,
+                      (output, names) ->
+                          QueryCodec.writeList(output, names, ByteWriter::writeString)));
+      case QueryCodec.READ_FLEET_RECORDS -> {
+        FleetScanRequest request =
+            new FleetScanRequest(
+                QueryCodec.readScan(input, /* withRange= */ true), QueryCodec.readFlag(input));
+        service
+            .getFleetReads()
+            .readRecords(context, request, createResponder(onReply, QueryCodec::writePage));
+      }
+      case QueryCodec.LIST_FLEET_CHANGES -> {
+        FleetChangeRequest request =
+            new FleetChangeRequest(
+                SessionToken.readCounter(input),
+                QueryCodec.readOptional(input, ByteReader::readString),
+                Math.clamp(input.readVarint(), 1, MAX_LIMIT),
+                Math.clamp(input.readVarint(), 0, MAX_WAIT_MILLIS));
+        service
+            .getFleetReads()
+            .listChanges(context, request, createResponder(onReply, QueryCodec::writeFleetChanges));
+      }
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns {@code reply}, or a refusal if it is large and its link has too much unsent. */
   public static byte[] limitReply(byte[] reply, long queuedBytes) {
     if (reply.length <= SMALL_REPLY_BYTES || queuedBytes < MAX_QUEUED_BYTES) {
@@ -161,14 +196,6 @@ public final class QueryServer {
         claimed.caller(),
         caller -> query.accept(new RequestContext(caller, claimed.token())),
         responder::refuse);
-  }
-
-  private static String readPartition(ByteReader input) {
-    String partition = input.readString();
-    if (partition.indexOf(0) >= 0) {
-      throw new MalformedDataException("the query's partition contains U+0000");
-    }
-    return partition;
   }
 
   private static String readSession(ByteReader input, Caller caller) {

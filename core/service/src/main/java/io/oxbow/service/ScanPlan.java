@@ -12,6 +12,7 @@ import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.Base64;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +51,19 @@ record ScanPlan(RecordKey prefix, KeyRange range, @Nullable IndexRecord index) {
           prefix, after == null ? range : range.startAfter(RecordKey.of(partition, after)), null);
     }
     IndexRecord index = readReadyIndex(state, request.index());
-    RecordKey prefix = createEntryPrefix(request, index);
-    KeyRange range = KeyRange.ofPrefix(prefix);
+    byte[] values = parseJson("equals", request.prefix());
+    RecordKey prefix =
+        parseKey("equals", () -> IndexEntries.createPrefix(partition, index, values));
+    RecordKey start =
+        parseKey(
+            "from",
+            () ->
+                IndexEntries.createStart(prefix, index, values, parseJson("from", request.from())));
+    RecordKey end =
+        parseKey(
+            "to",
+            () -> IndexEntries.createEnd(prefix, index, values, parseJson("to", request.to())));
+    KeyRange range = new KeyRange(start.getEncoded(), end.getEncoded());
     return new ScanPlan(
         prefix, after == null ? range : range.startAfter(parseCursor(prefix, after)), index);
   }
@@ -77,16 +89,28 @@ record ScanPlan(RecordKey prefix, KeyRange range, @Nullable IndexRecord index) {
     return index;
   }
 
-  private static RecordKey createEntryPrefix(ScanRequest request, IndexRecord index) {
+  private static byte[] parseJson(String field, @Nullable String json) {
     try {
-      return IndexEntries.createPrefix(
-          request.partition(), index, Values.fromJson(request.prefix()));
+      return Values.fromJson(json == null ? "null" : json);
     } catch (MalformedDataException e) {
-      throw new RefusedScanException(ErrorCode.INVALID, "equals", "equals is not valid JSON");
+      throw new RefusedScanException(ErrorCode.INVALID, field, field + " is not valid JSON");
     } catch (InvalidFieldException e) {
-      throw new RefusedScanException(
-          ErrorCode.INVALID, "equals", String.valueOf(e.withParent("equals").getMessage()));
+      throw createInvalid(field, e);
     }
+  }
+
+  /** Returns the key that {@code createKey} makes of the request's {@code field}. */
+  private static RecordKey parseKey(String field, Supplier<RecordKey> createKey) {
+    try {
+      return createKey.get();
+    } catch (InvalidFieldException e) {
+      throw createInvalid(field, e);
+    }
+  }
+
+  private static RefusedScanException createInvalid(String field, InvalidFieldException cause) {
+    return new RefusedScanException(
+        ErrorCode.INVALID, field, String.valueOf(cause.withParent(field).getMessage()));
   }
 
   private static RecordKey parseCursor(RecordKey prefix, String after) {

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  *     its leading fields
  * @param after a key or, with {@code index}, the previous page's opaque {@code next}
  * @param index the name of the index that selects and orders the records; null for key order
+ * @param from the JSON of the lowest value of the field after those in {@code prefix}, or null
+ * @param to the same for the exclusive end of that field's range
  */
 public record ScanRequest(
     String partition,
@@ -16,7 +18,19 @@ public record ScanRequest(
     @Nullable String after,
     int limit,
     ReadView view,
-    @Nullable String index) {
+    @Nullable String index,
+    @Nullable String from,
+    @Nullable String to) {
+  public ScanRequest(
+      String partition,
+      String prefix,
+      @Nullable String after,
+      int limit,
+      ReadView view,
+      @Nullable String index) {
+    this(partition, prefix, after, limit, view, index, null, null);
+  }
+
   public ScanRequest(
       String partition, String prefix, @Nullable String after, int limit, ReadView view) {
     this(partition, prefix, after, limit, view, null);
@@ -24,6 +38,11 @@ public record ScanRequest(
 
   /** Returns this request for at most {@code maxLimit} records. */
   public ScanRequest withMaxLimit(int maxLimit) {
-    return new ScanRequest(partition, prefix, after, Math.min(limit, maxLimit), view, index);
+    return forPage(partition, after, Math.min(limit, maxLimit));
+  }
+
+  /** Returns the same selection for another page, which may be in another partition. */
+  public ScanRequest forPage(String pagePartition, @Nullable String pageAfter, int pageLimit) {
+    return new ScanRequest(pagePartition, prefix, pageAfter, pageLimit, view, index, from, to);
   }
 }

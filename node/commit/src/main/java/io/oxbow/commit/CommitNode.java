@@ -14,6 +14,7 @@ import io.oxbow.commit.requests.CallScheduler;
 import io.oxbow.commit.requests.ChangeReads;
 import io.oxbow.commit.requests.CommitReads;
 import io.oxbow.commit.requests.CommitWrites;
+import io.oxbow.commit.requests.FleetReads;
 import io.oxbow.commit.requests.LogReads;
 import io.oxbow.commit.requests.ViewReads;
 import io.oxbow.commit.requests.WriteForwarder;
@@ -42,6 +43,7 @@ import io.oxbow.service.CallerVerifier;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.ChangeWindow;
 import io.oxbow.service.DryRun;
+import io.oxbow.service.FleetReadService;
 import io.oxbow.service.HistoryPage;
 import io.oxbow.service.HistoryRequest;
 import io.oxbow.service.LogPage;
@@ -93,6 +95,7 @@ public final class CommitNode implements NodeService {
   private final CommitWrites writes;
   private final ChangeReads changes;
   private final LogReads logReads;
+  private final FleetReads fleetReads;
   private final @Nullable Archiver archiver;
   private final AdminCommands adminCommands;
   private final GapReport gapReport;
@@ -212,6 +215,9 @@ public final class CommitNode implements NodeService {
     writes = new CommitWrites(environment, state, reads, forwarder, readiness);
     changes = new ChangeReads(environment, readers, viewReads, feed);
     logReads = new LogReads(environment, viewReads, state);
+    fleetReads =
+        new FleetReads(
+            environment, settings.requests(), viewReads, state, feedLog, this::runAfterFlush);
     archiver = Archiver.start(environment, nodeName, state, log, admission::isLeader);
     RevertCommands reverts =
         new RevertCommands(
@@ -415,6 +421,11 @@ public final class CommitNode implements NodeService {
       List<ChangeWindow> windows,
       Responder<List<List<SiteChange>>> responder) {
     logReads.listSiteChanges(context, windows, responder);
+  }
+
+  @Override
+  public FleetReadService getFleetReads() {
+    return fleetReads;
   }
 
   @Override

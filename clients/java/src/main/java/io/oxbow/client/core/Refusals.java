@@ -27,6 +27,14 @@ final class Refusals {
     return problem.status() >= 500 || problem.status() == 429 || problem.status() == 401;
   }
 
+  /** Returns whether the node does not have what a read continues, or has stopped and lost it. */
+  static boolean lacksNodeState(Response<?> response) {
+    Problem problem = response.problem();
+    return problem == null
+        ? response.kind() == Response.Kind.NOT_SENT
+        : problem.hasCode(ErrorCode.EXPIRED);
+  }
+
   /** Returns whether a quick retry at the same node would meet the same problem. */
   static boolean isPersistent(Problem problem) {
     return problem.hasCode(ErrorCode.COMMIT_UNREACHABLE)

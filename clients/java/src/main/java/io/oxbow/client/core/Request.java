@@ -23,6 +23,13 @@ public interface Request<T> {
     return false;
   }
 
+  /**
+   * Returns whether only one node can continue this read, and the others answer {@code expired}.
+   */
+  default boolean needsNodeState() {
+    return false;
+  }
+
   default Effect getEffect() {
     return Effect.NONE;
   }

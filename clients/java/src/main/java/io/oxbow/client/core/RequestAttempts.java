@@ -247,7 +247,10 @@ final class RequestAttempts<T> implements Cancellable {
       markUnanswered(attempt);
     }
     Problem problem = response.problem();
-    if (response.kind() != Response.Kind.ANSWERED
+    if (request.needsNodeState() && Refusals.lacksNodeState(response)) {
+      recordFailure(attempt, response);
+      exhaustedNodes.set(attempt.nodeIndex);
+    } else if (response.kind() != Response.Kind.ANSWERED
         || (problem != null && Refusals.isAboutNode(problem))) {
       recordFailure(attempt, response);
     } else if (request.getEffect() != Request.Effect.NONE

@@ -20,7 +20,8 @@ public record HttpCall<T>(
     Class<T> replyType,
     Duration serviceTime,
     Effect effect,
-    boolean mayAwaitUplink)
+    boolean mayAwaitUplink,
+    boolean needsNodeState)
     implements Request<T> {
   /** Each {@code %s} of {@code pathFormat} takes one of {@code segments}, percent-encoded. */
   public static <T> HttpCall<T> create(
@@ -35,7 +36,8 @@ public record HttpCall<T>(
     String path =
         segments.length == 0 ? pathFormat : String.format(Locale.ROOT, pathFormat, encoded);
     Effect effect = method.equals("GET") ? Effect.NONE : Effect.IDEMPOTENT;
-    return new HttpCall<>(method, path, new byte[0], replyType, Duration.ZERO, effect, false);
+    return new HttpCall<>(
+        method, path, new byte[0], replyType, Duration.ZERO, effect, false, false);
   }
 
   /** URL parsers remove such a segment from a path, even if it is percent-encoded. */
@@ -60,11 +62,19 @@ public record HttpCall<T>(
     }
     String parameter = (target.contains("?") ? "&" : "?") + name + "=" + encodeComponent(value);
     return new HttpCall<>(
-        method, target + parameter, body, replyType, serviceTime, effect, mayAwaitUplink);
+        method,
+        target + parameter,
+        body,
+        replyType,
+        serviceTime,
+        effect,
+        mayAwaitUplink,
+        needsNodeState);
   }
 
   public HttpCall<T> withBody(byte[] json) {
-    return new HttpCall<>(method, target, json, replyType, serviceTime, effect, mayAwaitUplink);
+    return new HttpCall<>(
+        method, target, json, replyType, serviceTime, effect, mayAwaitUplink, needsNodeState);
   }
 
   public HttpCall<T> withWait(Duration wait) {
@@ -73,21 +83,41 @@ public record HttpCall<T>(
 
   public HttpCall<T> withServiceTime(Duration added) {
     return new HttpCall<>(
-        method, target, body, replyType, serviceTime.plus(added), effect, mayAwaitUplink);
+        method,
+        target,
+        body,
+        replyType,
+        serviceTime.plus(added),
+        effect,
+        mayAwaitUplink,
+        needsNodeState);
   }
 
   public HttpCall<T> withoutEffect() {
     return new HttpCall<>(
-        method, target, body, replyType, serviceTime, Effect.NONE, mayAwaitUplink);
+        method, target, body, replyType, serviceTime, Effect.NONE, mayAwaitUplink, needsNodeState);
   }
 
   public HttpCall<T> withoutRetries() {
     return new HttpCall<>(
-        method, target, body, replyType, serviceTime, Effect.NOT_IDEMPOTENT, mayAwaitUplink);
+        method,
+        target,
+        body,
+        replyType,
+        serviceTime,
+        Effect.NOT_IDEMPOTENT,
+        mayAwaitUplink,
+        needsNodeState);
   }
 
   public HttpCall<T> withUplinkWait() {
-    return new HttpCall<>(method, target, body, replyType, serviceTime, effect, true);
+    return new HttpCall<>(
+        method, target, body, replyType, serviceTime, effect, true, needsNodeState);
+  }
+
+  public HttpCall<T> withNodeState(boolean isNeeded) {
+    return new HttpCall<>(
+        method, target, body, replyType, serviceTime, effect, mayAwaitUplink, isNeeded);
   }
 
   @SuppressWarnings("JdkObsolete") // Android 8 lacks the overload that takes a Charset.

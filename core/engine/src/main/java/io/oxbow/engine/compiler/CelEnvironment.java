@@ -41,6 +41,15 @@ final class CelEnvironment {
           declareFunction("scan", ListType.create(DYN), STRING, STRING, INT),
           declareFunction(
               "lookup", ListType.create(DYN), STRING, STRING, ListType.create(DYN), INT),
+          declareFunction(
+              "lookup_range",
+              ListType.create(DYN),
+              STRING,
+              STRING,
+              ListType.create(DYN),
+              DYN,
+              DYN,
+              INT),
           declareFunction("first_gap", DYN, ListType.create(DYN), STRING, STRING, INT),
           declareFunction("get_field", DYN, DYN, STRING, DYN),
           declareFunction("set_field", DYN, DYN, STRING, DYN),

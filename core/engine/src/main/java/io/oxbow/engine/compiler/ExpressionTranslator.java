@@ -102,6 +102,10 @@ final class ExpressionTranslator {
       case "_+_", "_&&_", "_||_" -> flattenChain(name.replace("_", ""), operands);
       case "_-_", "_*_", "_/_", "_%_", "_==_", "_!=_", "_<_", "_<=_", "_>_", "_>=_" ->
           createOperation(name.replace("_", ""), operands);
+      case "lookup_range" -> {
+        requireFeature.accept(ProgramFeature.INDEX_RANGES);
+        yield createOperation(name, operands);
+      }
       case "is_name", "is_partition", "was_deleted" -> {
         requireFeature.accept(ProgramFeature.RULE_FUNCTIONS);
         yield createOperation(name, operands);

@@ -18,6 +18,7 @@ enum Inputs {
           "read",
           "scan",
           "lookup",
+          "lookup_range",
           "accept_time",
           "is_observed",
           "is_retry",

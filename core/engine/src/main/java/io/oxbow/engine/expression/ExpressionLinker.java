@@ -141,9 +141,9 @@ public final class ExpressionLinker {
       case "index", "get_field", "set_field", "has", "remove_fields" ->
           collectStrings(getOperands(node).get(1), fieldNames);
       case "in" -> collectStrings(getOperands(node).getFirst(), fieldNames);
-      case "scan", "lookup" -> {
+      case "scan", "lookup", "lookup_range" -> {
         hasRangeRead = true;
-        if (operator.equals("lookup")) {
+        if (!operator.equals("scan")) {
           collectStrings(getOperands(node).get(1), indexNames);
         }
       }

@@ -44,6 +44,7 @@ final class FunctionCall extends Expression {
     OVERLAPPING(3),
     SCAN(3),
     LOOKUP(4),
+    LOOKUP_RANGE(6),
     FIRST_GAP(4);
 
     final int arity;
@@ -91,7 +92,23 @@ final class FunctionCall extends Expression {
       case LOOKUP ->
           frame
               .getRecords()
-              .lookUp(first, second, operands[2].evaluate(frame), operands[3].evaluate(frame));
+              .lookUp(
+                  first,
+                  second,
+                  operands[2].evaluate(frame),
+                  Frame.NULL,
+                  Frame.NULL,
+                  operands[3].evaluate(frame));
+      case LOOKUP_RANGE ->
+          frame
+              .getRecords()
+              .lookUp(
+                  first,
+                  second,
+                  operands[2].evaluate(frame),
+                  operands[3].evaluate(frame),
+                  operands[4].evaluate(frame),
+                  operands[5].evaluate(frame));
       case FIRST_GAP ->
           TimeFunctions.findFirstGap(
               frame, first, second, operands[2].evaluate(frame), operands[3].evaluate(frame));

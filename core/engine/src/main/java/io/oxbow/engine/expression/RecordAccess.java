@@ -11,7 +11,7 @@ public interface RecordAccess {
   /**
    * Returns the list of the first records whose leading fields in an index equal {@code values}.
    */
-  int lookUp(int partition, int index, int values, int limit);
+  int lookUp(int partition, int index, int values, int from, int to, int limit);
 
   /** Puts a record, or deletes it if {@code value} is {@link Frame#NULL}. */
   void write(int partition, int key, int value);

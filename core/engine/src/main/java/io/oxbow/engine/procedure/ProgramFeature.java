@@ -17,6 +17,8 @@ public enum ProgramFeature {
   EXPLICIT_CHOICES(6),
   /** The functions {@code is_name}, {@code is_partition} and {@code was_deleted}. */
   RULE_FUNCTIONS(6),
+  /** The function {@code lookup_range}. */
+  INDEX_RANGES(6),
   /** The parameter {@code is_revert} of a record rule. */
   REVERT_PARAMETER(6);
 

@@ -4,9 +4,11 @@ import io.oxbow.engine.KeySlice;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.ScheduledCalls;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,11 @@ public final class Generation {
 
   public @Nullable PartitionChanges findPartition(String partition) {
     return partitions.get(partition);
+  }
+
+  /** Any thread may call it. */
+  public Set<String> getPartitionNames() {
+    return Collections.unmodifiableSet(partitions.keySet());
   }
 
   /** Returns the changed partitions in the order of their encoded keys. */

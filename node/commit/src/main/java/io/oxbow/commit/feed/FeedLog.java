@@ -9,10 +9,14 @@ import io.oxbow.runtime.ByteWriter;
 import io.oxbow.storage.Disk;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -43,11 +47,20 @@ public final class FeedLog implements AutoCloseable {
   /** Every change of one generation, and the index of the Raft log at which it ends. */
   public record GenerationChanges(long appliedIndex, List<byte[]> chunks) {}
 
+  /**
+   * Some partitions of one generation. It is valid during {@link #readGenerations}.
+   *
+   * @param chunkPositions ascending arguments of {@code readChunk}
+   */
+  public record LoggedGeneration(
+      long toCsn, List<Long> chunkPositions, LongFunction<byte[]> readChunk) {}
+
   private record Directory(long appliedIndex, Map<String, List<Long>> positionsByPartition) {}
 
   private final IndexedLog log;
   private final LogSettings settings;
   private final RetainedChanges retainedChanges;
+  private final Set<String> appendedPartitions = ConcurrentHashMap.newKeySet();
   private volatile long endCsn;
   private volatile long heldCsn = Long.MAX_VALUE;
 
@@ -108,6 +121,7 @@ public final class FeedLog implements AutoCloseable {
       long appliedIndex,
       long timeMillis,
       SequencedMap<String, List<byte[]>> chunksByPartition) {
+    appendedPartitions.addAll(chunksByPartition.keySet());
     long startPosition = log.getEndPosition();
     ByteWriter directory = new ByteWriter(32 * chunksByPartition.size() + 1);
     directory.writeByte(FORMAT_VERSION);
@@ -157,6 +171,41 @@ public final class FeedLog implements AutoCloseable {
             }
           }
           return range;
+        });
+  }
+
+  /** Returns the partitions of all generations that were appended since the log was opened. */
+  public Set<String> getAppendedPartitions() {
+    return Collections.unmodifiableSet(appendedPartitions);
+  }
+
+  /**
+   * Passes the generations that end after {@code afterCsn} to {@code reader}, until that returns
+   * false. Returns false, without a call, if the log lacks a change after that CSN.
+   */
+  public boolean readGenerations(
+      long afterCsn, Predicate<String> includesPartition, Predicate<LoggedGeneration> reader) {
+    return log.readBatches(
+        afterCsn,
+        batches -> {
+          if (afterCsn < getStartCsn()) {
+            return false;
+          }
+          for (Batch batch : batches) {
+            List<Long> positions = new ArrayList<>();
+            readDirectory(log, batch)
+                .positionsByPartition()
+                .forEach(
+                    (partition, chunks) -> {
+                      if (includesPartition.test(partition)) {
+                        positions.addAll(chunks);
+                      }
+                    });
+            if (!reader.test(new LoggedGeneration(batch.toCsn(), positions, log::readRecord))) {
+              break;
+            }
+          }
+          return true;
         });
   }
 

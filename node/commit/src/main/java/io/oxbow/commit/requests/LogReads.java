@@ -23,12 +23,10 @@ import io.oxbow.service.LogRequest;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
-import io.oxbow.service.RoundRobinQueue;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.SiteChange;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -51,17 +49,16 @@ public final class LogReads {
 
   private final Clock clock;
   private final EventLoop loop;
-  private final Executor threads;
+  private final FairPool pool;
   private final ViewReads reads;
   private final CommitState state;
-  private final RoundRobinQueue<Runnable> waitingScans = new RoundRobinQueue<>();
-  private int runningScanCount;
+
   private int waitingSearchCount;
 
   public LogReads(Environment environment, ViewReads reads, CommitState state) {
     this.clock = environment.getClock();
     this.loop = environment.getMainLoop();
-    this.threads = environment.createBackgroundPool("commit-log-reader", THREAD_COUNT);
+    this.pool = new FairPool(environment, "commit-log-reader", THREAD_COUNT);
     this.reads = reads;
     this.state = state;
   }
@@ -191,18 +188,7 @@ public final class LogReads {
       loop.schedule(POLL_MILLIS, () -> scheduleScan(principal, neededCsn, scan));
       return;
     }
-    waitingScans.add(
-        principal,
-        () -> {
-          Runnable continuation = scan.get();
-          loop.execute(
-              () -> {
-                runningScanCount--;
-                startScans();
-                continuation.run();
-              });
-        });
-    startScans();
+    pool.submitTask(principal, scan);
   }
 
   private long getReadableCsn() {
@@ -221,13 +207,6 @@ public final class LogReads {
     return filter.partition() == null
         ? null
         : CommittedReads.checkPartition(view, catalog, filter.partition());
-  }
-
-  private void startScans() {
-    while (runningScanCount < THREAD_COUNT && !waitingScans.isEmpty()) {
-      runningScanCount++;
-      threads.execute(waitingScans.remove());
-    }
   }
 
   /** A request whose token has been resolved. */

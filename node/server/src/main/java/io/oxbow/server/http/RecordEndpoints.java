@@ -1,18 +1,21 @@
 package io.oxbow.server.http;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Protocol;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.service.ChangePage;
+import io.oxbow.service.FleetChangePage;
+import io.oxbow.service.FleetChangeRequest;
+import io.oxbow.service.FleetCursor;
+import io.oxbow.service.FleetScanRequest;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.ScanRequest;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -32,9 +35,45 @@ final class RecordEndpoints {
     this.service = server.api().service();
   }
 
+  /** Returns whether the path of a read of records names all partitions. */
+  static boolean isFleetRead(Exchange exchange) {
+    return exchange.getPathParameter(0).equals(Protocol.ALL_PARTITIONS);
+  }
+
+  /** Returns whether the request reads a pinned view, which need not cover its session token. */
+  static boolean continuesFleetRead(Exchange exchange, Route route) {
+    return (route == Route.GET_RECORD
+            || route == Route.SCAN_RECORDS
+            || route == Route.LOOK_UP_RECORDS)
+        && isFleetRead(exchange)
+        && exchange.getQuery().getText("after") != null;
+  }
+
+  void listPartitions(Exchange exchange) {
+    exchange.<List<String>>callService(
+        responder -> service.getFleetReads().listPartitions(exchange.getContext(), responder),
+        names ->
+            exchange.sendJson(
+                HttpResponseStatus.OK, json -> RecordJson.writePartitions(json, names)));
+  }
+
   void getRecord(Exchange exchange) {
+    QueryParameters query = exchange.getQuery();
+    if (isFleetRead(exchange)) {
+      ScanRequest scan =
+          new ScanRequest(
+              Protocol.ALL_PARTITIONS,
+              checkKeyLength(exchange.getPathParameter(1), "key"),
+              query.getText("after"),
+              query.getLimit(),
+              query.getView());
+      serveFleetScan(exchange, new FleetScanRequest(scan, /* isExactKey= */ true));
+      return;
+    }
+    requireAbsent(query, "after");
+    requireAbsent(query, "limit");
     RecordKey key = parseRecordKey(exchange);
-    ReadView view = exchange.getQuery().getView();
+    ReadView view = query.getView();
     exchange.<RecordResult>callService(
         responder -> service.getRecord(exchange.getContext(), key, view, responder),
         record -> {
@@ -56,7 +95,7 @@ final class RecordEndpoints {
         new ScanRequest(
             checkPartition(exchange, exchange.getPathParameter(0)),
             parsePrefix(query),
-            after == null ? null : checkKeyLength(after, "after"),
+            after == null || isFleetRead(exchange) ? after : checkKeyLength(after, "after"),
             query.getLimit(),
             query.getView());
     serveScan(exchange, request);
@@ -72,13 +111,34 @@ final class RecordEndpoints {
             query.getText("after"),
             query.getLimit(),
             query.getView(),
-            checkKeyLength(exchange.getPathParameter(1), "name")));
+            checkKeyLength(exchange.getPathParameter(1), "name"),
+            query.getText("from"),
+            query.getText("to")));
+  }
+
+  private void serveFleetScan(Exchange exchange, FleetScanRequest request) {
+    if ("tentative".equals(exchange.getQuery().getText("view"))) {
+      throw ProblemException.createInvalid(
+          "view", "the view of a read across partitions must be committed or latest");
+    }
+    String after = request.scan().after();
+    if (after != null && FleetCursor.decode(after) == null) {
+      exchange.sendProblem(FleetCursor.createInvalidRefusal());
+      return;
+    }
+    exchange.<RecordPage>callService(
+        responder -> service.getFleetReads().readRecords(exchange.getContext(), request, responder),
+        page -> sendPage(exchange, page.records(), json -> RecordJson.writeFleetPage(json, page)));
   }
 
   private void serveScan(Exchange exchange, ScanRequest request) {
+    if (isFleetRead(exchange)) {
+      serveFleetScan(exchange, new FleetScanRequest(request, /* isExactKey= */ false));
+      return;
+    }
     exchange.<RecordPage>callService(
         responder -> service.scanRecords(exchange.getContext(), request, responder),
-        page -> sendPage(exchange, page.records(), json -> writeRecordPage(json, page)));
+        page -> sendPage(exchange, page.records(), json -> RecordJson.writeRecordPage(json, page)));
   }
 
   void listChanges(Exchange exchange) {
@@ -87,6 +147,20 @@ final class RecordEndpoints {
     long after = query.getAfter();
     int limit = query.getLimit();
     long waitMillis = query.getWaitMillis();
+    if (partition.equals(Protocol.ALL_PARTITIONS)) {
+      FleetChangeRequest request =
+          new FleetChangeRequest(after, query.getText("part"), limit, waitMillis);
+      exchange.<FleetChangePage>callService(
+          responder ->
+              service.getFleetReads().listChanges(exchange.getContext(), request, responder),
+          changes ->
+              sendPage(
+                  exchange,
+                  changes.page().changes(),
+                  json -> RecordJson.writeFleetChanges(json, changes)));
+      return;
+    }
+    requireAbsent(query, "part");
     exchange.<ChangePage>callService(
         responder ->
             service.listChanges(
@@ -99,7 +173,7 @@ final class RecordEndpoints {
                     ? responder
                     : new PollResponder<>(
                         responder, exchange.getCaller().principal(), server, pages)),
-        page -> sendPage(exchange, page.changes(), json -> writeChangePage(json, page)));
+        page -> sendPage(exchange, page.changes(), json -> RecordJson.writeChangePage(json, page)));
   }
 
   private void sendPage(Exchange exchange, List<RecordResult> records, JsonBody body) {
@@ -133,6 +207,13 @@ final class RecordEndpoints {
     return partition;
   }
 
+  private static void requireAbsent(QueryParameters query, String name) {
+    if (query.getText(name) != null) {
+      throw ProblemException.createInvalid(
+          name, "query parameter " + name + " needs the partition *");
+    }
+  }
+
   private static String checkKeyLength(String key, String field) {
     if (countBytes(key) > RecordKey.MAX_KEY_BYTES) {
       throw ProblemException.createInvalid(
@@ -143,35 +224,5 @@ final class RecordEndpoints {
 
   private static int countBytes(String text) {
     return text.getBytes(StandardCharsets.UTF_8).length;
-  }
-
-  private static void writeRecordPage(JsonGenerator json, RecordPage page) throws IOException {
-    json.writeStartObject();
-    json.writeArrayFieldStart("records");
-    for (RecordResult record : page.records()) {
-      ResponseJson.writeRecord(json, record);
-    }
-    json.writeEndArray();
-    json.writeStringField("next", page.next());
-    json.writeNumberField("csn", page.csn());
-    json.writeEndObject();
-  }
-
-  private static void writeChangePage(JsonGenerator json, ChangePage page) throws IOException {
-    json.writeStartObject();
-    json.writeNumberField("from_csn", page.fromCsn());
-    json.writeNumberField("to_csn", page.toCsn());
-    json.writeArrayFieldStart("changes");
-    for (RecordResult change : page.changes()) {
-      json.writeStartObject();
-      json.writeStringField("partition", change.key().getPartition());
-      json.writeStringField("key", change.key().getKey());
-      json.writeNumberField("version", change.version());
-      json.writeBooleanField("deleted", change.value() == null);
-      ResponseJson.writeValueField(json, "value", change.value());
-      json.writeEndObject();
-    }
-    json.writeEndArray();
-    json.writeEndObject();
   }
 }

@@ -168,10 +168,11 @@ final class RequestDispatcher {
       exchange.getForkGuard().requireCursor(exchange.getQuery().getAfter());
     } else if (route == Route.GET_RECORD
         || route == Route.SCAN_RECORDS
+        || route == Route.LIST_PARTITIONS
         || route == Route.LOOK_UP_RECORDS) {
       exchange.getForkGuard().requireReadGuarantees(ForkGuard.Requirement.BEFORE_AND_AFTER_SERVING);
     }
-    if (route.readsView()) {
+    if (route.readsView() && !RecordEndpoints.continuesFleetRead(exchange, route)) {
       exchange.markViewRead();
     }
     switch (route) {
@@ -185,6 +186,7 @@ final class RequestDispatcher {
       case GET_RECORD -> records.getRecord(exchange);
       case SCAN_RECORDS -> records.scanRecords(exchange);
       case LOOK_UP_RECORDS -> records.lookUpRecords(exchange);
+      case LIST_PARTITIONS -> records.listPartitions(exchange);
       case LIST_CHANGES -> records.listChanges(exchange);
       case WATCH_RECORDS -> watches.watchRecords(exchange);
       case READ_LOG -> writeLog.readLog(exchange);
@@ -228,6 +230,7 @@ final class RequestDispatcher {
   /** A request that waits reserves nothing meanwhile. Its page is charged when it is sent. */
   private static boolean isPageRequest(Exchange exchange, Route route) {
     return route == Route.DRY_RUN_WRITE
+        || (route == Route.GET_RECORD && RecordEndpoints.isFleetRead(exchange))
         || route == Route.SCAN_RECORDS
         || route == Route.LOOK_UP_RECORDS
         || route == Route.LIST_DEVICES

@@ -16,6 +16,7 @@ import io.oxbow.service.CallerVerifier;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.ChangeWindow;
 import io.oxbow.service.DryRun;
+import io.oxbow.service.FleetReadService;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.NodeStatus;
 import io.oxbow.service.QueryClient;
@@ -306,6 +307,16 @@ public final class SiteNode implements NodeService {
     if (admitRequest(responder)) {
       new QueryClient(parts.queries).listSiteChanges(context, windows, responder);
     }
+  }
+
+  @Override
+  public FleetReadService getFleetReads() {
+    return new QueryClient(
+        (payload, waitMillis, onReply, onFailure) -> {
+          if (admitRequest(Responders.create((_, _) -> {}, onFailure))) {
+            parts.queries.sendQuery(payload, waitMillis, onReply, onFailure);
+          }
+        });
   }
 
   @Override

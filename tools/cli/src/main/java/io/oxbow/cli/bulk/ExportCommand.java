@@ -2,6 +2,7 @@ package io.oxbow.cli.bulk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.oxbow.api.Protocol;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
@@ -26,12 +27,22 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code oxbow export}. */
-@Command(name = "export", description = "Writes a partition's committed records as of one CSN.")
+@Command(
+    name = "export",
+    description = "Writes the committed records of a partition, or of all, as of one CSN.")
 public final class ExportCommand implements Callable<Integer> {
   private record Summary(long recordCount, long csn, double seconds) {}
 
-  @Parameters(paramLabel = "PARTITION", description = "Such as region-01.")
-  private String partition;
+  private record FleetSummary(long recordCount, int partitionCount, long csn, double seconds) {}
+
+  @Parameters(arity = "0..1", paramLabel = "PARTITION", description = "Such as region-01.")
+  private String partition = "";
+
+  @Option(
+      names = "--all-partitions",
+      description =
+          "In place of PARTITION. --output then names a new directory, which gets a file for each.")
+  private boolean exportsAllPartitions;
 
   @Option(names = "--prefix", paramLabel = "P", description = "Only keys that start with P.")
   private String prefix = "";
@@ -57,27 +68,57 @@ public final class ExportCommand implements Callable<Integer> {
     if (!fields.isEmpty() && getFormat() != FileFormat.CSV) {
       throw new CommandException("--fields applies only to --format csv");
     }
+    if (exportsAllPartitions != partition.isEmpty() || partition.equals(Protocol.ALL_PARTITIONS)) {
+      throw new CommandException("name either one PARTITION or --all-partitions");
+    }
     ProgressMeter meter = new ProgressMeter(output);
+    if (exportsAllPartitions) {
+      FleetExport export =
+          new FleetExport(connection.createClient(), prefix, getFormat(), fields, output);
+      FleetExport.Totals totals =
+          outputFile == null
+              ? export.printRecords(new FileOutputStream(FileDescriptor.out))
+              : export.saveRecords(outputFile);
+      printSummary(
+          String.format(
+              Locale.ROOT,
+              "Exported %,d records of %,d partitions at CSN %d.",
+              totals.recordCount(),
+              totals.partitionCount(),
+              totals.csn()),
+          new FleetSummary(
+              totals.recordCount(),
+              totals.partitionCount(),
+              totals.csn(),
+              meter.getElapsedSeconds()));
+      return ExitCode.OK;
+    }
     try (PartitionSnapshot snapshot =
         new PartitionSnapshot(connection.createClient(), partition, prefix, getSpoolDirectory())) {
       long csn = snapshot.fetchRecords(count -> meter.reportProgress("Read %,d records", count));
       long recordCount =
           outputFile == null ? printRecords(snapshot) : saveRecords(snapshot, outputFile);
       String text = String.format(Locale.ROOT, "Exported %,d records at CSN %d.", recordCount, csn);
-      if (outputFile == null && !output.isJson()) {
-        output.printProgress(text);
-      } else {
-        output.printResult(text, new Summary(recordCount, csn, meter.getElapsedSeconds()));
-      }
+      printSummary(text, new Summary(recordCount, csn, meter.getElapsedSeconds()));
     }
     return ExitCode.OK;
+  }
+
+  private void printSummary(String text, Object summary) {
+    if (outputFile == null && !output.isJson()) {
+      output.printProgress(text);
+    } else {
+      output.printResult(text, summary);
+    }
   }
 
   private FileFormat getFormat() {
     if (format != null) {
       return format;
     }
-    return outputFile == null ? FileFormat.JSONL : FileFormat.fromFileName(outputFile);
+    return outputFile == null || exportsAllPartitions
+        ? FileFormat.JSONL
+        : FileFormat.fromFileName(outputFile);
   }
 
   private Path getSpoolDirectory() {

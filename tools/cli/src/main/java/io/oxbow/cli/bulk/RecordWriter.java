@@ -29,6 +29,17 @@ final class RecordWriter implements Consumer<PartitionSnapshot.Entry> {
   RecordWriter(
       Writer writer, FileFormat format, String clusterId, String partition, List<String> fields)
       throws IOException {
+    this(writer, format, clusterId, partition, fields, /* withHeader= */ true);
+  }
+
+  RecordWriter(
+      Writer writer,
+      FileFormat format,
+      String clusterId,
+      String partition,
+      List<String> fields,
+      boolean withHeader)
+      throws IOException {
     this.writer = writer;
     this.clusterId = clusterId;
     this.partition = partition;
@@ -39,7 +50,7 @@ final class RecordWriter implements Consumer<PartitionSnapshot.Entry> {
             .createGenerator(writer)
             .disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM)
             .setRootValueSeparator(null);
-    if (format == FileFormat.CSV) {
+    if (format == FileFormat.CSV && withHeader) {
       List<String> header = new ArrayList<>(ImportLayout.EXPORTED_ADDRESS);
       header.addAll(fields.isEmpty() ? List.of(ImportLayout.EXPORTED_VALUE) : fields);
       header.add(ExportedVersion.FIELD_NAME);

@@ -1,6 +1,10 @@
 package io.oxbow.cli.data;
 
+import io.oxbow.cli.Connection;
+import io.oxbow.cli.Output;
+import io.oxbow.client.FleetQuery;
 import io.oxbow.client.View;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of the commands that read one page of records. */
@@ -10,4 +14,14 @@ final class PageOptions {
 
   @Option(names = "--view", paramLabel = "V", description = "tentative, committed or latest.")
   View view = View.TENTATIVE;
+
+  void printFleetPage(
+      Connection connection, Output output, FleetQuery query, @Nullable String after) {
+    FleetOutput.printPage(
+        output,
+        connection
+            .createClient()
+            .getFleetReader()
+            .readPage(FleetOutput.applyView(query, view), after, limit));
+  }
 }

@@ -17,6 +17,7 @@ import io.oxbow.cli.data.HistoryCommand;
 import io.oxbow.cli.data.IndexCommand;
 import io.oxbow.cli.data.LogCommand;
 import io.oxbow.cli.data.LookupCommand;
+import io.oxbow.cli.data.PartitionsCommand;
 import io.oxbow.cli.data.ProcedureCommand;
 import io.oxbow.cli.data.ScanCommand;
 import io.oxbow.cli.data.VerdictCommand;
@@ -57,6 +58,7 @@ public final class OxbowCommand {
           WriteCommand.class,
           GetCommand.class,
           ScanCommand.class,
+          PartitionsCommand.class,
           WatchCommand.class,
           LookupCommand.class,
           IndexCommand.class,

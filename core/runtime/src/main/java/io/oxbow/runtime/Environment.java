@@ -31,6 +31,14 @@ public interface Environment {
     return createLoop(name);
   }
 
+  /**
+   * Like {@link #createLoop}, for a loop that also reads and writes the sockets of its links, so
+   * that their messages wake no other thread. A task that blocks delays those messages.
+   */
+  default EventLoop createLinkLoop(String name) {
+    return createLoop(name);
+  }
+
   /** Starts a pool whose tasks run in any order. An exception from a task stops the node. */
   Executor createWorkerPool(String name, int threadCount);
 

@@ -97,7 +97,7 @@ public final class RaftGroup {
             settings,
             name,
             List.copyOf(peerNames),
-            environment.createLoop("raft"),
+            environment.createLinkLoop("raft"),
             environment.createLoop("raft-sync"),
             environment.createLoop("checkpoint"),
             environment.createLoop("checkpoint-verify"),

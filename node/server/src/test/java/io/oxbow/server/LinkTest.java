@@ -35,6 +35,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class LinkTest extends FleetTestBase {
@@ -42,10 +43,13 @@ final class LinkTest extends FleetTestBase {
   private final RecordingListener connected = new RecordingListener();
   private FakeService commitNode;
   private EventLoop commitLoop;
+  private boolean usesLinkLoop;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void deliversMessagesOfAnySizeInOrderAndThenCloses(boolean isTls) throws Exception {
+  @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+  void deliversMessagesOfAnySizeInOrderAndThenCloses(boolean isTls, boolean usesLinkLoop)
+      throws Exception {
+    this.usesLinkLoop = usesLinkLoop;
     startCommitNode(isTls ? issueFiles(COMMIT_NODE) : null);
     FakeService site = fleet.startNode(SITE_NODE, isTls ? issueFiles(SITE_NODE) : null);
     Link outgoing = connectLink(site, Channel.FEED);
@@ -81,7 +85,29 @@ final class LinkTest extends FleetTestBase {
   }
 
   @Test
-  void stopsReadingWhileTheListenersLoopIsBlocked() throws Exception {
+  void linkLoopWritesTheSocketThatItHasAccepted() throws Exception {
+    usesLinkLoop = true;
+    startCommitNode(null);
+    connectLink(startSiteNode(), Channel.FEED);
+    connected.expectOpen();
+    Link incoming = accepted.expectOpen();
+    CompletableFuture<Long> queuedBytes = new CompletableFuture<>();
+
+    commitLoop.execute(
+        () -> {
+          incoming.send(new byte[] {1});
+          incoming.flush();
+          queuedBytes.complete(incoming.getQueuedBytes());
+        });
+
+    assertThat(queuedBytes.get()).isZero();
+    assertThat(connected.expectMessage()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsReadingWhileTheListenersLoopIsBlocked(boolean usesLinkLoop) throws Exception {
+    this.usesLinkLoop = usesLinkLoop;
     fleet.settings.put("transport.max_undelivered_bytes", "100000");
     startCommitNode(null);
     FakeService site = startSiteNode();
@@ -397,7 +423,10 @@ final class LinkTest extends FleetTestBase {
 
   private void startCommitNode(TlsFiles files) {
     commitNode = fleet.startNode(COMMIT_NODE, files);
-    commitLoop = commitNode.environment.createLoop("listener");
+    commitLoop =
+        usesLinkLoop
+            ? commitNode.environment.createLinkLoop("listener")
+            : commitNode.environment.createLoop("listener");
     commitNode.environment.getNetwork().listen(Channel.FEED, commitLoop, accepted);
     commitNode.environment.getNetwork().listen(Channel.CONSENSUS, commitLoop, accepted);
   }

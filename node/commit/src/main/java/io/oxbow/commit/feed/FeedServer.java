@@ -95,7 +95,7 @@ public final class FeedServer {
       SnapshotSettings snapshotSettings,
       Components components) {
     this.environment = environment;
-    this.loop = environment.createLoop("commit-feed");
+    this.loop = environment.createLinkLoop("commit-feed");
     this.settings = settings;
     this.components = components;
     source =

@@ -52,7 +52,7 @@ public final class HintExchange {
       SuppliedValues values) {
     this.values = values;
     this.environment = environment;
-    this.loop = environment.createLoop("commit-hints");
+    this.loop = environment.createLinkLoop("commit-hints");
     this.nodeName = nodeName;
     this.log = log;
     this.auditInterval = settings.hintAuditInterval();

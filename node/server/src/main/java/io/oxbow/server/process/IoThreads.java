@@ -3,9 +3,11 @@ package io.oxbow.server.process;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -62,6 +64,22 @@ public final class IoThreads {
           bound.cause());
     }
     return bound.channel();
+  }
+
+  /**
+   * Registers {@code channel} with {@code target} in place of its current thread, and then runs
+   * {@code onMoved} on {@code target}. A channel that cannot be moved is closed.
+   */
+  public static void moveChannel(Channel channel, IoEventLoop target, Runnable onMoved) {
+    ChannelFutureListener onRegistered =
+        registered -> {
+          if (registered.isSuccess()) {
+            onMoved.run();
+          }
+        };
+    // A failed registration closes the channel.
+    var _ =
+        channel.deregister().addListener(_ -> target.register(channel).addListener(onRegistered));
   }
 
   /**

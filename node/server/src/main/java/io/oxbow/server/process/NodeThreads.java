@@ -55,6 +55,11 @@ public final class NodeThreads {
     return new ThreadLoop(this, executor);
   }
 
+  /** Starts a loop on a socket thread of its own. */
+  public EventLoop createLinkLoop(String name) {
+    return new ThreadLoop(this, createIoGroup(name, 1).next());
+  }
+
   /** Returns a pool whose threads start on demand and end when idle. Callers bound its queue. */
   public Executor createWorkerPool(String name, int threadCount) {
     ThreadPoolExecutor pool =

@@ -72,6 +72,11 @@ public final class ProcessEnvironment implements Environment, Clock {
   }
 
   @Override
+  public EventLoop createLinkLoop(String name) {
+    return threads.createLinkLoop(name);
+  }
+
+  @Override
   public Executor createWorkerPool(String name, int threadCount) {
     return threads.createWorkerPool(name, threadCount);
   }

@@ -1,10 +1,12 @@
 package io.oxbow.server.process;
 
+import io.netty.channel.IoEventLoop;
 import io.netty.util.concurrent.EventExecutor;
 import io.oxbow.runtime.EventLoop;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An event loop on one Netty thread. Netty collects due timers once per turn, so a task that is
@@ -21,6 +23,11 @@ public final class ThreadLoop implements EventLoop {
 
   public boolean isCurrentThread() {
     return executor.inEventLoop();
+  }
+
+  /** Returns this loop's thread if sockets can be registered with it, and otherwise null. */
+  public @Nullable IoEventLoop findSocketThread() {
+    return executor instanceof IoEventLoop socketThread ? socketThread : null;
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.oxbow.runtime.MalformedDataException;
@@ -31,6 +32,7 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
   private long helloSentNanos = System.nanoTime();
   private boolean isOpen;
   private boolean isRefused;
+  private boolean hasReceivedHello;
   private boolean hasReceivedMessage;
 
   /** An accepted socket has neither {@code link} nor {@code outgoingHello}. */
@@ -74,6 +76,10 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
       return;
     }
     if (link == null) {
+      if (hasReceivedHello) {
+        throw new MalformedDataException("a message precedes the reply to the hello");
+      }
+      hasReceivedHello = true;
       handleHello(context, message);
     } else if (isOpen) {
       if (outgoingHello == null && !hasReceivedMessage) {
@@ -129,7 +135,20 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
               .addListener(ChannelFutureListener.CLOSE);
       return;
     }
-    int version = hello.negotiateVersion();
+    Runnable accept = () -> acceptLink(context, accepted, identity, hello.negotiateVersion());
+    IoEventLoop listenerThread = accepted.findListenerSocketThread();
+    if (listenerThread == null || listenerThread.inEventLoop()) {
+      accept.run();
+    } else {
+      IoThreads.moveChannel(context.channel(), listenerThread, accept);
+    }
+  }
+
+  private void acceptLink(
+      ChannelHandlerContext context,
+      SocketLink accepted,
+      @Nullable NodeIdentity identity,
+      int version) {
     var _ = writeMessage(context, HelloReply.createAcceptance(version).encode());
     // A listener must not get onClose for an accepted link that it never saw open.
     if (context.channel().isActive()) {

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.IoEventLoop;
 import io.netty.handler.ssl.SslHandler;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Invariants;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A link over one socket. The {@link Link} methods belong to the listener's loop and the others to
- * the socket's thread. On a site node both are the main loop, and messages skip the task queue.
+ * the socket's thread. If that loop can poll sockets, both are one thread, and messages skip the
+ * task queue.
  */
 final class SocketLink implements Link {
   /** Messages below this size are copied into a shared buffer, and so into one TLS record. */
@@ -199,6 +201,11 @@ final class SocketLink implements Link {
 
   boolean isClosed() {
     return isClosed;
+  }
+
+  /** Returns the thread of the listener's loop if it can poll the socket, and otherwise null. */
+  @Nullable IoEventLoop findListenerSocketThread() {
+    return loop instanceof ThreadLoop threadLoop ? threadLoop.findSocketThread() : null;
   }
 
   /** Gives the link its registered socket, and closes that if the link was closed meanwhile. */

@@ -28,6 +28,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -251,7 +252,7 @@ public final class SocketNetwork implements Network {
     }
     socket.pipeline().addLast(decoder, handler);
     var _ =
-        socketThreads
+        Objects.<EventLoopGroup>requireNonNullElse(link.findListenerSocketThread(), socketThreads)
             .register(socket)
             .addListener(
                 registered -> {

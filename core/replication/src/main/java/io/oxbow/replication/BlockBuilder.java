@@ -120,8 +120,9 @@ public final class BlockBuilder {
   private ByteString compressPayload() {
     byte[] output = new byte[(int) Zstd.compressBound(payload.getLength())];
     int length =
-        Blocks.CODEC.compressBytes(
-            payload.getBuffer(), payload.getLength(), output, 0, output.length);
+        Blocks.CODEC
+            .selectCodec(payload.getLength())
+            .compressBytes(payload.getBuffer(), payload.getLength(), output, 0, output.length);
     return ByteString.copyFrom(output, 0, length);
   }
 }

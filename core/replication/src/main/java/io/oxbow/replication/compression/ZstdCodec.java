@@ -16,6 +16,12 @@ import java.util.function.ToIntFunction;
  * is idle. Thread-safe.
  */
 public final class ZstdCodec {
+  /** Below this size, Huffman tables save under a tenth, and take most of the time at both ends. */
+  private static final int MAX_SMALL_INPUT_BYTES = 2 << 10;
+
+  /** A negative level leaves the literals uncompressed. */
+  private static final ZstdCodec SMALL_INPUT_CODEC = new ZstdCodec(/* level= */ -1);
+
   private final int level;
   private final Deque<ZstdCompressCtx> compressors = new ConcurrentLinkedDeque<>();
   private final Deque<ZstdDecompressCtx> decompressors = new ConcurrentLinkedDeque<>();
@@ -27,6 +33,11 @@ public final class ZstdCodec {
   /** Throws {@link LinkageError} if the native library cannot be loaded. */
   public static void loadLibrary() {
     Native.load();
+  }
+
+  /** Returns the codec for a message of {@code inputBytes}: this one, or a faster one if small. */
+  public ZstdCodec selectCodec(int inputBytes) {
+    return inputBytes <= MAX_SMALL_INPUT_BYTES ? SMALL_INPUT_CODEC : this;
   }
 
   /** Writes at most {@code maxBytes} at {@code outputOffset}, and returns their number. */

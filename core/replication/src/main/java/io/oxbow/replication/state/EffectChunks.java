@@ -278,7 +278,8 @@ public final class EffectChunks {
         int maxBytes = (int) Zstd.compressBound(rawBytes);
         body.reserveCapacity(maxBytes);
         byte[] buffer = body.getBuffer();
-        int compressedBytes = CODEC.compressBytes(buffer, rawBytes, buffer, rawBytes, maxBytes);
+        int compressedBytes =
+            CODEC.selectCodec(rawBytes).compressBytes(buffer, rawBytes, buffer, rawBytes, maxBytes);
         if (compressedBytes < rawBytes
             && rawBytes <= (long) compressedBytes * MAX_COMPRESSION_RATIO) {
           payloadOffset = rawBytes;

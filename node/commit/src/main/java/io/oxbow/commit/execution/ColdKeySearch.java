@@ -4,6 +4,7 @@ import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.cache.ValueBatch;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.engine.ArgumentKeys;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.Write;
@@ -20,8 +21,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs writes only to learn which of their keys miss the cache, and reads those from the store. A
- * miss counts as absent until the round's batched read, after which the writes that missed a
+ * Finds the keys of writes that miss the cache, and reads those from the store. The first round
+ * reads the keys that the arguments name. The writes that {@link UnpredictedReads} selects then
+ * run. A miss counts as absent until the round's batched read, after which the writes that missed a
  * present record run again. Effects are dropped: a key that an earlier write changes will be in
  * every member's cache. One thread at a time owns it.
  */
@@ -51,6 +53,7 @@ final class ColdKeySearch implements RecordReader {
   private final CommitState state;
   private final StoreFetcher fetcher;
   private final WriteExecutor executor;
+  private final UnpredictedReads unpredictedReads;
   private final AppliedState start;
   private final RecordCache cache;
   private final long endCostSteps;
@@ -61,7 +64,12 @@ final class ColdKeySearch implements RecordReader {
   private long remainingBytes = MAX_RECORD_BYTES;
   private int roundCount;
 
-  ColdKeySearch(CommitState state, StoreFetcher fetcher, WriteExecutor executor) {
+  ColdKeySearch(
+      CommitState state,
+      StoreFetcher fetcher,
+      WriteExecutor executor,
+      UnpredictedReads unpredictedReads) {
+    this.unpredictedReads = unpredictedReads;
     this.state = state;
     this.fetcher = fetcher;
     this.executor = executor;
@@ -73,14 +81,36 @@ final class ColdKeySearch implements RecordReader {
 
   /** It blocks on the disk, and {@code onFound} may run on another thread. */
   void findValues(List<Write> writes, Consumer<ValueBatch> onFound) {
+    List<RecordKey> predictedKeys = new ArrayList<>();
+    writes.forEach(write -> ArgumentKeys.predictReads(start.catalog(), write, predictedKeys::add));
+    cache.prefetchChains(predictedKeys.stream().mapToInt(RecordKey::getLocalityHash).toArray(), 0);
+    for (RecordKey key : predictedKeys) {
+      ColdKey cold = cache.findRecord(key) == null ? requestKey(key) : null;
+      if (cold != null) {
+        cold.isNeeded = true;
+      }
+    }
+    List<Write> selectedWrites = writes.stream().filter(unpredictedReads::selectWrite).toList();
+    fetchRequestedKeys(() -> runWrites(selectedWrites, onFound));
+  }
+
+  private void runWrites(List<Write> writes, Consumer<ValueBatch> onFound) {
     for (Write write : writes) {
       if (executor.getTotalCostSteps() < endCostSteps) {
         runningWrite = write;
         var _ = executor.execute(start.catalog(), write, this);
       }
     }
-    if (requestedKeys.isEmpty()) {
+    if (requestedKeys.isEmpty() || remainingBytes <= 0) {
       onFound.accept(createBatch());
+    } else {
+      fetchRequestedKeys(() -> runWrites(finishRound(), onFound));
+    }
+  }
+
+  private void fetchRequestedKeys(Runnable onFetched) {
+    if (requestedKeys.isEmpty()) {
+      onFetched.run();
       return;
     }
     requestedKeys.sort((left, right) -> left.key.compareTo(right.key));
@@ -91,7 +121,13 @@ final class ColdKeySearch implements RecordReader {
           ColdKey cold = requestedKeys.get(index);
           cold.record = record == null ? new Effect(cold.key, 0, null) : record;
         },
-        () -> findValues(finishRound(), onFound));
+        () -> {
+          for (ColdKey cold : requestedKeys) {
+            remainingBytes -= cold.record == null ? 0 : cold.record.getSizeBytes();
+          }
+          requestedKeys.clear();
+          onFetched.run();
+        });
   }
 
   @Override
@@ -100,15 +136,9 @@ final class ColdKeySearch implements RecordReader {
     if (cached != null) {
       return cached.value();
     }
-    ColdKey cold = coldKeys.get(key);
+    ColdKey cold = requestKey(key);
     if (cold == null) {
-      // An internal record can be stored with an earlier version than the CSN that changed it.
-      if (key.isInternal() || coldKeys.size() >= MAX_KEY_COUNT) {
-        return null;
-      }
-      cold = new ColdKey(key);
-      coldKeys.put(key, cold);
-      requestedKeys.add(cold);
+      return null;
     }
     if (cold.record != null) {
       cold.isNeeded = true;
@@ -116,15 +146,25 @@ final class ColdKeySearch implements RecordReader {
     }
     if (runningWrite != null) {
       misses.add(new Miss(runningWrite, cold));
+      unpredictedReads.recordMiss(runningWrite);
     }
     return null;
   }
 
+  /** Returns the entry of {@code key}, a cache miss, or null if this search does not read it. */
+  private @Nullable ColdKey requestKey(RecordKey key) {
+    ColdKey cold = coldKeys.get(key);
+    // An internal record can be stored with an earlier version than the CSN that changed it.
+    if (cold == null && !key.isInternal() && coldKeys.size() < MAX_KEY_COUNT) {
+      cold = new ColdKey(key);
+      coldKeys.put(key, cold);
+      requestedKeys.add(cold);
+    }
+    return cold;
+  }
+
   /** Returns the writes that the records of this round may lead to further keys. */
   private List<Write> finishRound() {
-    for (ColdKey cold : requestedKeys) {
-      remainingBytes -= cold.record == null ? 0 : cold.record.getSizeBytes();
-    }
     List<Write> writes = new ArrayList<>();
     Set<Write> repeatedWrites = Collections.newSetFromMap(new IdentityHashMap<>());
     if (++roundCount < MAX_ROUND_COUNT && remainingBytes > 0) {
@@ -136,7 +176,6 @@ final class ColdKeySearch implements RecordReader {
       }
     }
     misses.forEach(miss -> miss.key().isNeeded |= !repeatedWrites.contains(miss.write()));
-    requestedKeys.clear();
     misses.clear();
     return writes;
   }

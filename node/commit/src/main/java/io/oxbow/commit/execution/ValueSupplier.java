@@ -57,6 +57,7 @@ final class ValueSupplier {
   private final Metrics.Counter droppedBatches;
   private final Deque<WriteExecutor> idleExecutors = new ConcurrentLinkedDeque<>();
   private final AtomicInteger runningCount = new AtomicInteger();
+  private final UnpredictedReads unpredictedReads = new UnpredictedReads();
   private List<byte[]> payloads = new ArrayList<>();
   private long lastBatchMillis;
   private long batchCount;
@@ -110,7 +111,7 @@ final class ValueSupplier {
   private void supplyValues(List<Write> writes) {
     WriteExecutor executor =
         Objects.requireNonNullElseGet(idleExecutors.poll(), WriteExecutor::createForCommitGroup);
-    new ColdKeySearch(state, fetcher, executor)
+    new ColdKeySearch(state, fetcher, executor, unpredictedReads)
         .findValues(
             writes,
             batch -> {

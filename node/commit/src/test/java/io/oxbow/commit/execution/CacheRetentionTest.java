@@ -40,7 +40,11 @@ final class CacheRetentionTest {
 
   private WeakReference<ColdKeySearch> runSearch(WriteExecutor executor) {
     ColdKeySearch search =
-        new ColdKeySearch(member.state, new StoreFetcher(member.state, Runnable::run, 1), executor);
+        new ColdKeySearch(
+            member.state,
+            new StoreFetcher(member.state, Runnable::run, 1),
+            executor,
+            new UnpredictedReads());
     search.findValues(site.buildReceipts(range(0, 10)).decodeWrites(), _ -> {});
     return new WeakReference<>(search);
   }

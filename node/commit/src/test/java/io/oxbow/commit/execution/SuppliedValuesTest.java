@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.commit.cache.SuppliedValues;
 import io.oxbow.commit.cache.ValueBatch;
+import io.oxbow.commit.execution.TestBlocks.Call;
 import io.oxbow.commit.hints.HintStore.HeldHint;
 import io.oxbow.commit.log.Command;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.StartRecord;
+import io.oxbow.engine.Write;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.testkit.SimulatedDisk;
@@ -31,6 +33,7 @@ final class SuppliedValuesTest {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final TestMember supplier = createMember();
   private final TestMember receiver = createMember();
+  private final UnpredictedReads unpredictedReads = new UnpredictedReads();
   private final TestBlocks site = new TestBlocks("a");
   private final TestBlocks otherSite = new TestBlocks("b");
 
@@ -50,6 +53,41 @@ final class SuppliedValuesTest {
 
     // The origin's timestamp and the session's record.
     assertThat(receiver.takeCount("commit_store_reads")).isEqualTo(2);
+  }
+
+  @Test
+  void aSearchFindsPredictedKeysWithoutRunningEveryWrite() {
+    commitBlock(site.buildReceipts(range(0, 50)));
+    evictCaches();
+    Command.Section block = site.buildReceipts(range(0, 50));
+    range(0, UnpredictedReads.RUNS_AFTER_MISS / 50 + 1).forEach(_ -> findValues(block));
+
+    assertThat(findValues(block).records()).filteredOn(record -> !record.isDeletion()).hasSize(50);
+    assertThat(ValueSupplier.decodeWrites(List.of(block.payload())))
+        .filteredOn(unpredictedReads::selectWrite)
+        .hasSizeLessThan(5);
+  }
+
+  @Test
+  void aSampledWriteWithAnUnpredictedKeyMakesTheSearchRunItsProcedure() {
+    commitBlock(site.buildPredictedCalls(List.of(Call.createReceipt("a", 1), createReservation("r-1"))));
+    evictCaches();
+    Command.Section release =
+        site.buildPredictedCalls(
+            List.of(
+                new Call("release_stock", Map.of("partition", "a", "reservation_id", "r-1"), 0)));
+    Write write = ValueSupplier.decodeWrites(List.of(release.payload())).getFirst();
+    range(0, UnpredictedReads.RUNS_AFTER_MISS).forEach(_ -> unpredictedReads.selectWrite(write));
+    RecordKey stockKey = RecordKey.of("a", "stock/1-sku");
+
+    List<Boolean> hasStock =
+        range(0, 2 * UnpredictedReads.SAMPLING_INTERVAL)
+            .mapToObj(_ -> findValues(release).records())
+            .map(records -> records.stream().anyMatch(record -> record.key().equals(stockKey)))
+            .toList();
+
+    assertThat(hasStock.indexOf(true)).isEqualTo(UnpredictedReads.SAMPLING_INTERVAL - 1);
+    assertThat(hasStock.lastIndexOf(false)).isEqualTo(UnpredictedReads.SAMPLING_INTERVAL - 2);
   }
 
   @Test
@@ -176,6 +214,13 @@ final class SuppliedValuesTest {
     assertThat(values.takeValue(createKey(999), 0, 5, receiver.state.getCache())).isNotNull();
   }
 
+  private static Call createReservation(String id) {
+    return new Call(
+        "reserve_stock",
+        Map.of("partition", "a", "sku", "1-sku", "reservation_id", id, "quantity", 1L),
+        0);
+  }
+
   private static ValueBatch createBatch(int number) {
     return new ValueBatch(
         0,
@@ -196,7 +241,7 @@ final class SuppliedValuesTest {
   private ValueBatch findValues(Command.Section block) {
     List<ValueBatch> batches = new ArrayList<>();
     supplier
-        .createSearch()
+        .createSearch(unpredictedReads)
         .findValues(ValueSupplier.decodeWrites(List.of(block.payload())), batches::add);
     runTasks();
     return batches.getFirst();

@@ -82,8 +82,9 @@ final class TestMember implements Metrics, AutoCloseable {
     return new HintProducer(state, fetcher, metrics, hint -> onHint.accept(hint.build()));
   }
 
-  ColdKeySearch createSearch() {
-    return new ColdKeySearch(state, fetcher, WriteExecutor.createForCommitGroup());
+  ColdKeySearch createSearch(UnpredictedReads unpredictedReads) {
+    return new ColdKeySearch(
+        state, fetcher, WriteExecutor.createForCommitGroup(), unpredictedReads);
   }
 
   /** The catalog is entry 1, so the first block has index 2. */

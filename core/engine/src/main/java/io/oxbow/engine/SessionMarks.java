@@ -65,7 +65,7 @@ public final class SessionMarks {
     ByteWriter key = new ByteWriter(1 + session.getEncoded().length);
     key.writeByte(KEY_PREFIX);
     key.writeRaw(session.getEncoded());
-    return RecordKey.of(partition, key.toByteArray());
+    return RecordKey.of(partition, key.getBuffer());
   }
 
   public static boolean isMark(RecordKey key) {

@@ -18,6 +18,8 @@ public final class SuppliedValues {
   /** An estimate of the heap that an entry takes besides its key and value. */
   private static final int ENTRY_OVERHEAD_BYTES = 192;
 
+  private static final int MAX_TAKEN_ENTRY_COUNT = 1024;
+
   /** A record, the interval of its {@link ValueBatch}, and the member that read it. */
   public static final class Entry {
     private final long branchId;
@@ -76,6 +78,10 @@ public final class SuppliedValues {
       evictionQueue.add(entry);
       sizeBytes += entry.sizeBytes;
     }
+    // Behind one unused record, the taken entries would survive several young collections.
+    if (evictionQueue.size() > 2 * entriesByKey.size() + MAX_TAKEN_ENTRY_COUNT) {
+      dropTakenEntries();
+    }
     for (Entry oldest; (oldest = evictionQueue.peek()) != null; evictionQueue.remove()) {
       Effect record = oldest.record;
       if (record != null) {
@@ -85,6 +91,18 @@ public final class SuppliedValues {
         entriesByKey.remove(record.key(), oldest);
       }
       sizeBytes -= oldest.sizeBytes;
+    }
+  }
+
+  private void dropTakenEntries() {
+    for (int count = evictionQueue.size(); count > 0; count--) {
+      Entry entry = evictionQueue.remove();
+      Effect record = entry.record;
+      if (record != null && entry.equals(entriesByKey.get(record.key()))) {
+        evictionQueue.add(entry);
+      } else {
+        sizeBytes -= entry.sizeBytes;
+      }
     }
   }
 

@@ -33,9 +33,10 @@ final class CommandJob {
   private static final int MAX_HINTED_PASSES = 8;
 
   /** For sizing only. */
-  private static final int COMPRESSED_BYTES_PER_WRITE = 24;
-
   private static final int HINTED_WRITES_PER_EXECUTION = 8;
+
+  private static final int SESSIONS_PER_SECTION = 32;
+  private static final int KEYS_PER_SESSION = 4;
   private static final int KEYS_PER_WRITE = 2;
   private static final int MAX_EXPECTED_WRITES = 8192;
 
@@ -80,7 +81,14 @@ final class CommandJob {
     this.timeMillis = command.timeMillis();
     this.formatVersion = command.formatVersion();
     int expectedWrites = estimateExecutedWrites(command, hints.keySet());
-    records = new WorkingSet(state, predecessors, budget, KEYS_PER_WRITE * expectedWrites);
+    int expectedSessions =
+        Math.min(expectedWrites, SESSIONS_PER_SECTION * command.sections().size());
+    records =
+        new WorkingSet(
+            state,
+            predecessors,
+            budget,
+            KEYS_PER_WRITE * expectedWrites + KEYS_PER_SESSION * expectedSessions);
     runner = new CommandWriteRunner(records, executor, expectedWrites, formatVersion);
     sessions = new CommandSessions(state, records, formatVersion);
     this.command = command;
@@ -105,15 +113,15 @@ final class CommandJob {
   }
 
   private static int estimateExecutedWrites(Command command, Set<Integer> hintedSectionIndexes) {
-    long bytes = 0;
+    long writeCount = 0;
     for (int index = 0; index < command.sections().size(); index++) {
-      int payloadBytes = command.sections().get(index).payload().length;
-      bytes +=
+      long declaredCount = command.sections().get(index).estimateCsnCount();
+      writeCount +=
           hintedSectionIndexes.contains(index)
-              ? payloadBytes / HINTED_WRITES_PER_EXECUTION
-              : payloadBytes;
+              ? declaredCount / HINTED_WRITES_PER_EXECUTION
+              : declaredCount;
     }
-    return (int) Math.min(MAX_EXPECTED_WRITES, bytes / COMPRESSED_BYTES_PER_WRITE);
+    return (int) Math.min(MAX_EXPECTED_WRITES, writeCount);
   }
 
   /** Makes the speculation a {@link ProvisionalPass} that follows {@code csn}. */

@@ -135,8 +135,13 @@ final class CommandLogger {
   /** Returns the writes of {@code section} in order, without copying those of an entry. */
   static List<List<PendingWrite>> listWriteGroups(DecodedSection section) {
     return switch (section) {
-      case DecodedSection.Upload upload ->
-          upload.entries().stream().map(DecodedSection.StampedWrites::writes).toList();
+      case DecodedSection.Upload upload -> {
+        List<List<PendingWrite>> groups = new ArrayList<>(upload.entries().size());
+        for (DecodedSection.StampedWrites entry : upload.entries()) {
+          groups.add(entry.writes());
+        }
+        yield groups;
+      }
       case DecodedSection.Direct direct -> List.of(direct.writes());
       case SequentialSection sequential -> List.of(sequential.listWrites());
       case HintedUpload _ ->

@@ -1,6 +1,7 @@
 package io.oxbow.commit.log;
 
 import io.oxbow.replication.state.Effect;
+import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.Invariants;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ public final class BatchWriter {
   private final long startPosition;
   private final BatchDirectory directory;
   private final Map<Long, Effect> referencesByVersion = new HashMap<>();
+  private final ByteWriter recordBody = new ByteWriter(4 << 10);
   private @Nullable SectionRecords openRecord;
   private final Postings.Builder openPostings;
   private final List<Postings> publishedPostings = new ArrayList<>();
@@ -51,7 +53,7 @@ public final class BatchWriter {
         section.getFromCsn(),
         toCsn);
     if (openRecord == null) {
-      openRecord = new SectionRecords(toCsn);
+      openRecord = new SectionRecords(toCsn, recordBody);
     }
     openRecord.addSection(section);
     toCsn = section.getToCsn();

@@ -12,6 +12,7 @@ import io.oxbow.replication.wire.RecoveryStep;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +111,8 @@ public record Command(
           && (payload.length >= minBytes || Blocks.peekRawBytes(payload) >= minBytes);
     }
 
-    private long estimateCsnCount() {
+    /** Returns the CSNs that the section takes if its writes are new and as many as it declares. */
+    public long estimateCsnCount() {
       return switch (kind) {
         case UPLOAD -> Blocks.peekWriteCount(payload);
         case DIRECT -> countDirectWrites(new ByteReader(payload));
@@ -161,8 +163,29 @@ public record Command(
   }
 
   public byte[] encode() {
-    ByteWriter output =
-        new ByteWriter(sections.stream().mapToInt(section -> section.payload().length + 48).sum());
+    ByteWriter output = new ByteWriter(computeEncodedLength());
+    writeTo(output);
+    return output.getBuffer();
+  }
+
+  /** Returns the number of bytes that {@link #writeTo} writes. */
+  int computeEncodedLength() {
+    int length =
+        1
+            + ByteWriter.computeVarintLength(timeMillis)
+            + ByteWriter.computeVarintLength(memoryBytes);
+    for (Section section : sections) {
+      length +=
+          1
+              + ByteWriter.computeBytesLength(
+                  section.replicaSet().getBytes(StandardCharsets.UTF_8).length)
+              + ByteWriter.computeVarintLength(section.submitterId())
+              + ByteWriter.computeBytesLength(section.payload().length);
+    }
+    return length;
+  }
+
+  void writeTo(ByteWriter output) {
     output.writeByte(formatVersion);
     output.writeVarint(timeMillis);
     output.writeVarint(memoryBytes);
@@ -172,7 +195,6 @@ public record Command(
       output.writeVarint(section.submitterId());
       output.writeBytes(section.payload());
     }
-    return output.toByteArray();
   }
 
   /** Decodes a log entry. An empty one, which is Raft's own, has no sections. */

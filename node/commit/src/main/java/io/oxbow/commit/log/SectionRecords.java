@@ -20,12 +20,15 @@ final class SectionRecords {
   /** A smaller block still shrinks when it is compressed again together with others. */
   private static final int MIN_VERBATIM_BYTES = 4 << 10;
 
-  private final ByteWriter body = new ByteWriter(4 << 10);
+  private final ByteWriter body;
   private final List<byte[]> verbatimPayloads = new ArrayList<>(1);
   private int verbatimBytes;
   private final long fromCsn;
 
-  SectionRecords(long fromCsn) {
+  /** Collects the sections in {@code body}, which the caller may reuse after {@link #encode}. */
+  SectionRecords(long fromCsn, ByteWriter body) {
+    body.truncate(0);
+    this.body = body;
     this.fromCsn = fromCsn;
   }
 
@@ -74,7 +77,8 @@ final class SectionRecords {
     } else {
       body.writeVarint(0);
     }
-    body.writeBytes(command.encode());
+    body.writeVarint(command.computeEncodedLength());
+    command.writeTo(body);
     body.writeBytes(section.getVerdictDeltas());
   }
 
@@ -83,16 +87,21 @@ final class SectionRecords {
   }
 
   byte[] encode() {
-    byte[] compressed = new byte[Math.toIntExact(Zstd.compressBound(body.getLength()))];
+    // The compressed form follows the raw one in the same buffer.
+    int maxBytes = Math.toIntExact(Zstd.compressBound(body.getLength()));
+    body.reserveCapacity(maxBytes);
+    byte[] buffer = body.getBuffer();
     int compressedBytes =
-        CODEC.compressBytes(body.getBuffer(), body.getLength(), compressed, 0, compressed.length);
+        CODEC.compressBytes(buffer, body.getLength(), buffer, body.getLength(), maxBytes);
     ByteWriter header = new ByteWriter(32);
     header.writeByte(FORMAT_VERSION);
     header.writeVarint(fromCsn);
     header.writeVarint(body.getLength());
     header.writeVarint(compressedBytes);
     ByteBuffer record = ByteBuffer.allocate(header.getLength() + compressedBytes + verbatimBytes);
-    record.put(header.getBuffer(), 0, header.getLength()).put(compressed, 0, compressedBytes);
+    record
+        .put(header.getBuffer(), 0, header.getLength())
+        .put(buffer, body.getLength(), compressedBytes);
     verbatimPayloads.forEach(record::put);
     return record.array();
   }

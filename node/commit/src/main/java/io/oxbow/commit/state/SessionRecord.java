@@ -35,6 +35,9 @@ public final class SessionRecord {
    */
   private static final int FORMAT_VERSION = 2;
 
+  /** For sizing only: a name, or all of the counters. */
+  private static final int BYTES_PER_FIELD = 16;
+
   private static final int WINDOW_WORDS = Write.MAX_REQUIRES_DISTANCE / Long.SIZE;
   private static final byte[] SESSION_PREFIX = RecordKey.of(PARTITION, "s").getEncoded();
   private static final byte[] ORIGIN_PREFIX = RecordKey.of(PARTITION, "o").getEncoded();
@@ -109,15 +112,17 @@ public final class SessionRecord {
   }
 
   public byte[] encode() {
-    ByteWriter output = new ByteWriter(192);
-    int version = openSequences.isEmpty() && markedPartitions.isEmpty() ? 1 : FORMAT_VERSION;
-    output.writeByte(version);
-    output.writeVarint(highWaterMark);
-    output.writeVarint(acknowledgedSequence);
     long nonZeroWords = 0;
     for (int index = 0; index < WINDOW_WORDS; index++) {
       nonZeroWords |= rejectedWindow[index] == 0 ? 0 : 1L << index;
     }
+    int fieldCount = 1 + markedPartitions.size() + replicaSets.size();
+    ByteWriter output =
+        new ByteWriter(Long.BYTES * Long.bitCount(nonZeroWords) + BYTES_PER_FIELD * fieldCount);
+    int version = openSequences.isEmpty() && markedPartitions.isEmpty() ? 1 : FORMAT_VERSION;
+    output.writeByte(version);
+    output.writeVarint(highWaterMark);
+    output.writeVarint(acknowledgedSequence);
     output.writeVarint(nonZeroWords);
     for (long word : rejectedWindow) {
       if (word != 0) {

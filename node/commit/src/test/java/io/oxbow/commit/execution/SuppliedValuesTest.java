@@ -70,7 +70,8 @@ final class SuppliedValuesTest {
 
   @Test
   void aSampledWriteWithAnUnpredictedKeyMakesTheSearchRunItsProcedure() {
-    commitBlock(site.buildPredictedCalls(List.of(Call.createReceipt("a", 1), createReservation("r-1"))));
+    commitBlock(
+        site.buildPredictedCalls(List.of(Call.createReceipt("a", 1), createReservation("r-1"))));
     evictCaches();
     Command.Section release =
         site.buildPredictedCalls(

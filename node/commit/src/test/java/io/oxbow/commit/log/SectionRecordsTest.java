@@ -2,6 +2,7 @@ package io.oxbow.commit.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -11,7 +12,7 @@ final class SectionRecordsTest {
   @Test
   void recordKeepsVerbatimAndCompressedPayloadsInOrder() {
     Random random = new Random(1);
-    SectionRecords record = new SectionRecords(7);
+    SectionRecords record = new SectionRecords(7, new ByteWriter(16));
     List<LoggedSection> expected = new ArrayList<>();
     for (int payloadBytes : new int[] {0, 4096, 100, 70_000, 4095, 5000}) {
       for (Command.Kind kind : List.of(Command.Kind.UPLOAD, Command.Kind.DIRECT)) {

@@ -5,7 +5,7 @@ import java.util.TreeMap;
 
 /** The caches and threads of a commit node that has a machine to itself. */
 final class CommitNodeSizing {
-  /** Makes the heap, which is twice the cache and 1 GiB, about a quarter of the machine. */
+  /** Makes the least heap, which is twice the cache and 1 GiB, about a quarter of the machine. */
   private static final int MEMORY_PER_CACHE_BYTE = 10;
 
   private static final long MIN_CACHE_BYTES = 1L << 30;

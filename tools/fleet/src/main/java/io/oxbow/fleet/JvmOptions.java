@@ -14,6 +14,15 @@ public final class JvmOptions {
   private static final long MIN_COMMIT_HEAP_MEGABYTES = 3072;
   private static final long MIN_MEMORY_PER_RESIDENT_HEAP = 4;
 
+  /** A storm allocates this much in about a second. */
+  private static final long MAX_EXTRA_HEAP_MEGABYTES = 3072;
+
+  private static final long MIN_MEMORY_PER_ENLARGED_HEAP = 3;
+  private static final int MAX_COLLECTOR_THREAD_COUNT = 8;
+
+  /** The occupancy of the old generation at which marking starts. */
+  private static final int MARKING_PERCENT = 87;
+
   private static final List<String> COMMON =
       List.of(
           // Memory exhaustion must stop a node. It is never a verdict.
@@ -62,18 +71,12 @@ public final class JvmOptions {
       List.of(
           "-XX:+UseG1GC",
           "-XX:MaxGCPauseMillis=20",
-          // A pause copies the commands in flight, however small the young generation is. On a slow
-          // machine G1 would shrink it to meet its goal, and only pause ten times as often.
           "-XX:+UnlockExperimentalVMOptions",
-          "-XX:G1NewSizePercent=25",
           // What survives one pause stays until its generation is flushed, so it is copied only
           // twice.
           "-XX:MaxTenuringThreshold=1",
           // Pauses are short, and more threads only wait for one another on a busy machine.
           "-XX:ParallelGCThreads=4",
-          // The cache fills half of the heap. G1's own threshold is lower, so it would always mark.
-          "-XX:-G1UseAdaptiveIHOP",
-          "-XX:InitiatingHeapOccupancyPercent=65",
           "-XX:+UseTransparentHugePages",
           // Less inlining halves the recompilation when a backlog arrives, and runs as fast.
           "-XX:InlineSmallCode=800",
@@ -114,22 +117,58 @@ public final class JvmOptions {
    * The heap limit follows the write-back cache, which {@code settings} may enlarge. If {@code
    * memoryShareBytes}, this node's share of its machine, is ample, the heap is resident from the
    * start: growing it during a storm puts page faults into the collector's pauses.
+   *
+   * <p>A node that {@code hasOwnMachine} also gets more collector threads, and a larger young
+   * generation, which makes pauses rarer and no longer.
    */
   public static List<String> forCommitNode(
-      Map<String, String> settings, long memoryShareBytes, List<String> overrides) {
+      Map<String, String> settings,
+      long memoryShareBytes,
+      boolean hasOwnMachine,
+      List<String> overrides) {
     String cacheBytes = settings.getOrDefault("pipeline.cache_bytes", "");
     long cacheMegabytes = cacheBytes.matches("\\d{1,15}") ? Long.parseLong(cacheBytes) >> 20 : 0;
     List<String> options = new ArrayList<>(COMMIT);
-    long heapMegabytes = Math.max(MIN_COMMIT_HEAP_MEGABYTES, 2 * cacheMegabytes + 1024);
-    options.add("-Xmx" + heapMegabytes + "m");
+    long baseMegabytes = Math.max(MIN_COMMIT_HEAP_MEGABYTES, 2 * cacheMegabytes + 1024);
+    long memoryMegabytes = memoryShareBytes >> 20;
     boolean isResident =
-        memoryShareBytes >> 20 >= MIN_MEMORY_PER_RESIDENT_HEAP * heapMegabytes
+        memoryMegabytes >= MIN_MEMORY_PER_RESIDENT_HEAP * baseMegabytes
             && overrides.stream().noneMatch(HEAP_SIZE.asPredicate());
+    long extraMegabytes =
+        isResident && hasOwnMachine
+            ? Math.min(
+                MAX_EXTRA_HEAP_MEGABYTES,
+                memoryMegabytes / MIN_MEMORY_PER_ENLARGED_HEAP - baseMegabytes)
+            : 0;
+    long heapMegabytes = baseMegabytes + extraMegabytes;
+    options.add("-Xmx" + heapMegabytes + "m");
+    options.addAll(
+        listGenerationOptions((25 * baseMegabytes + 75 * extraMegabytes) / heapMegabytes));
+    if (hasOwnMachine) {
+      // During a pause, nothing else needs the processors.
+      options.add(
+          "-XX:ParallelGCThreads="
+              + Math.min(MAX_COLLECTOR_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+    }
     options.addAll(
         isResident
             ? List.of("-Xms" + heapMegabytes + "m", "-XX:+AlwaysPreTouch")
             : List.of(GROWING_COMMIT_HEAP));
     return combineOptions(options, overrides);
+  }
+
+  /**
+   * Fixes the young generation at {@code youngPercent} of the heap. A pause copies the commands in
+   * flight, however small that generation is, so shrinking it only makes pauses more frequent. If
+   * it grew, the cache's next segments would find no free region, and cause a full collection.
+   */
+  private static List<String> listGenerationOptions(long youngPercent) {
+    return List.of(
+        "-XX:G1NewSizePercent=" + youngPercent,
+        "-XX:G1MaxNewSizePercent=" + youngPercent,
+        // The cache exceeds G1's own threshold, so it would always mark.
+        "-XX:-G1UseAdaptiveIHOP",
+        "-XX:InitiatingHeapOccupancyPercent=" + (100 - youngPercent) * MARKING_PERCENT / 100);
   }
 
   public static List<String> forWitness(List<String> overrides) {

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the command that runs a node with the JVM options of its role. */
 public final class NodeLauncher {
-  private static final int MAX_COLLECTOR_THREAD_COUNT = 8;
 
   private NodeLauncher() {}
 
@@ -29,7 +28,8 @@ public final class NodeLauncher {
             ? JvmOptions.forCommitNode(
                 NodeConfiguration.read(configurationFile).settings(),
                 computeMemoryShareBytes(machineNodes),
-                machineNodes.size() == 1 ? addCollectorThreads(extraJvmOptions) : extraJvmOptions)
+                /* hasOwnMachine= */ machineNodes.size() == 1,
+                extraJvmOptions)
             : node.isWitness()
                 ? JvmOptions.forWitness(extraJvmOptions)
                 : JvmOptions.forSiteNode(addCacheOptions(extraJvmOptions));
@@ -44,14 +44,6 @@ public final class NodeLauncher {
     // only two, a commit node's parallel reads wait for one another.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", node.isCommitNode() ? "16" : "2");
     return builder.redirectErrorStream(true);
-  }
-
-  /** During a pause, nothing else needs the processors of a node's own machine. */
-  private static List<String> addCollectorThreads(List<String> overrides) {
-    int threadCount =
-        Math.min(MAX_COLLECTOR_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
-    return Stream.concat(Stream.of("-XX:ParallelGCThreads=" + threadCount), overrides.stream())
-        .toList();
   }
 
   private static List<String> addCacheOptions(List<String> overrides) {

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class CommitNodeSizingTest {
   @ParameterizedTest
-  @CsvSource({"4, 1, 3072, 2", "30, 8, 7168, 8", "512, 96, 17408, 8"})
+  @CsvSource({"4, 1, 3072, 2", "30, 8, 10240, 8", "512, 96, 20480, 8"})
   void heapAndWorkersFollowTheMachineWithinBounds(
       long memoryGibibytes, int processorCount, int expectedHeapMegabytes, String expectedWorkers) {
     long memoryBytes = memoryGibibytes << 30;
@@ -20,8 +20,23 @@ final class CommitNodeSizingTest {
 
     NodeMain.checkSettings(settings);
     assertThat(settings).containsEntry("pipeline.worker_thread_count", expectedWorkers);
-    assertThat(JvmOptions.forCommitNode(settings, memoryBytes, List.of()))
+    assertThat(
+            JvmOptions.forCommitNode(settings, memoryBytes, /* hasOwnMachine= */ true, List.of()))
         .contains("-Xmx" + expectedHeapMegabytes + "m");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 5120, 25, 65", "true, 8192, 43, 49"})
+  void spareMemoryOfANodesOwnMachineGoesToTheYoungGeneration(
+      boolean hasOwnMachine, int heapMegabytes, int youngPercent, int markingPercent) {
+    Map<String, String> settings = Map.of("pipeline.cache_bytes", Long.toString(2L << 30));
+
+    assertThat(JvmOptions.forCommitNode(settings, 32L << 30, hasOwnMachine, List.of()))
+        .contains(
+            "-Xms" + heapMegabytes + "m",
+            "-XX:G1NewSizePercent=" + youngPercent,
+            "-XX:G1MaxNewSizePercent=" + youngPercent,
+            "-XX:InitiatingHeapOccupancyPercent=" + markingPercent);
   }
 
   @Test

@@ -17,16 +17,16 @@ Measured on the members' machines, with nothing else running:
 | Random reads of the disk | 68,000 to 98,000 a second, at a depth of 64 | A fifth of 19,700,000 cold keys, if each takes one read | 40 to 58 |
 | Sequential writes | 780 to 1,300 MB/s | 48,000,000 writes of 135 bytes | 5 to 8 |
 | Network | 611 MB/s to four others, for 1.5 cores | At the leader, 48,000,000 writes of 24 bytes to seven nodes | 13 |
-| Processors | 8 cores, less about one for the kernel and the tunnel | See below | 31 |
+| Processors | 8 cores, less about one for the kernel and the tunnel | See below | 34 |
 
-The processors' figure counts only the work that no design here avoids, at today's measured cost. One member executes each write (14 µs, so 2.8 at each), and every member orders it (0.6) and sorts and stores its effects (1.1).
-That is 4.5 µs, or 216 s of CPU time. With the live writes at that cost too, the seven cores need 31 s. Keys that share a block share a read, so the disk's figure is a limit only for a design that reads keys one by one.
+The processors' figure counts only the work that no design here avoids, at today's measured cost. One member executes each write (13.5 µs, so 2.7 at each), and every member orders it (0.6) and sorts and stores its effects (1.5).
+That is 4.8 µs, or 230 s of CPU time. With the live writes at that cost too, the seven cores need 34 s. Keys that share a block share a read, so the disk's figure is a limit only for a design that reads keys one by one.
 
-**The limit is thus about 31 s, and 40 to 58 s with one read for each cold key.** The target of 60 s is within twice of it.
+**The limit is thus about 34 s, and 40 to 58 s with one read for each cold key.** The target of 60 s is within twice of it.
 
 ## Before the redesign
 
-At 50ba19ad, with an outage of 90 s. One run, with every answer checked. It healed in **202 s, or 6.5 times the limit**.
+At 50ba19ad, with an outage of 90 s. One run, with every answer checked. It healed in **202 s, or 5.9 times the limit**.
 
 | Phase, in seconds from the reconnection | Half of the sites | 90% | The last | Long tail |
 | --- | --- | --- | --- | --- |

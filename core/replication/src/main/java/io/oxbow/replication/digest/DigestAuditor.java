@@ -69,6 +69,7 @@ public final class DigestAuditor {
   private final Supplier<List<String>> memberNames;
   private final Metrics.Counter matches;
   private final Metrics.Counter mismatches;
+  private final Metrics.Counter comparedRecords;
 
   /** The members that differ from this replica on the range that starts at {@link #nextKey}. */
   private final Set<String> differingMembers = new TreeSet<>();
@@ -97,6 +98,7 @@ public final class DigestAuditor {
     matches = metrics.getCounter("digest_matches", "Key ranges that equal a commit node's");
     mismatches =
         metrics.getCounter("digest_mismatches", "Key ranges that differ from a commit node's");
+    comparedRecords = metrics.getCounter("digest_records", "Records in the matching key ranges");
     memberIndex = environment.getRandom().nextInt(Integer.MAX_VALUE);
   }
 
@@ -242,6 +244,7 @@ public final class DigestAuditor {
       nextKey = compared.endKey();
       long comparedCount =
           scan.hashes().keySet().stream().filter(compared::contains).count() + changedKeys.size();
+      comparedRecords.add(comparedCount);
       long shareMillis = settings.getShareMillis(Math.max(1, comparedCount), storedCount);
       long elapsedMillis = environment.getClock().getMonotonicMillis() - startMillis;
       delayMillis =

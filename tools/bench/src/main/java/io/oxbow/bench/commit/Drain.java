@@ -122,7 +122,10 @@ final class Drain {
       countersAfter.reportSince(countersBefore, verdictCount, report);
     }
     if (plan.settleTime().isPositive()) {
-      Thread.sleep(plan.settleTime());
+      Path file = timelineFile.resolveSibling("settle-" + timelineFile.getFileName());
+      try (var _ = new DrainTimeline(file, fleet::findHighestCsn, liveLatencyMicros)) {
+        Thread.sleep(plan.settleTime());
+      }
       MemberCounters settled = MemberCounters.fetchCounters(group);
       settled
           .subtractCounters(countersAfter)

@@ -10,7 +10,7 @@ The write is lost, which the command warns of. But its CSN then named another wr
 - Every consensus message carries the latest override, so a leader that needs the overriding member knows of it. It logs a start record before it admits a write. No member serves until it has executed that record.
 - The override raises the term by 65,536. An old disk has forgotten terms, and two different entries with one index and term would pass Raft's log matching.
 - A member that has executed an entry which the group replaced stops as damaged, and joins as with an empty disk. Rebuilding only its state failed, because its log marks the lost entry as committed.
-- A checkpoint can arrive before any request shows that conflict. A full one replaces the state. An incremental one is refused by its sender if the durable position is lost, and by its receiver if the applied one is. No test has reached the last check, which needs a download to win that race within a minute of the lost commit.
+- A checkpoint can arrive before any request shows that conflict. A full one replaces the state. An incremental one is refused by its sender if the durable position is lost, and by its receiver if the applied one is. No fleet in a test has reached the last check, which needs a download to win that race within a minute of the lost commit. `CommitStateTest` calls it directly.
 
 | Option | Result |
 | --- | --- |

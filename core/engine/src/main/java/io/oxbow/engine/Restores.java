@@ -105,6 +105,15 @@ public final class Restores {
         .orElse(null);
   }
 
+  /** Returns how many CSNs this history has after {@code afterCsn}, through {@code throughCsn}. */
+  public long countCsns(long afterCsn, long throughCsn) {
+    return throughCsn
+        - afterCsn
+        - recordsByStartCsn.subMap(afterCsn, false, throughCsn, true).values().stream()
+            .mapToLong(record -> record.getStartCsn() - record.forkCsn())
+            .sum();
+  }
+
   /** Returns the restore that lost the commit at {@code csn}, or null if the history holds it. */
   public @Nullable RestoreRecord findFork(long csn) {
     RestoreRecord restore = findFirstAfter(csn);

@@ -9,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.CommitSettings;
+import io.oxbow.commit.restore.RestoreReport;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.consensus.ConsensusSettings;
 import io.oxbow.engine.Histories;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RestoreRecord;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.WriteStatus;
@@ -43,6 +45,7 @@ final class RestartRuleOverrideTest {
   private WitnessedFleet steps;
   private RecoveryCluster fleet;
   private Path backup;
+  private long backupCsn;
   private Path archive;
 
   @BeforeEach
@@ -62,6 +65,7 @@ final class RestartRuleOverrideTest {
     steps = new WitnessedFleet(directory, settings, WitnessSettings.DEFAULTS);
     fleet = steps.fleet;
     backup = steps.takeBackup();
+    backupCsn = fleet.getStatus("hq-1").csn();
   }
 
   @Test
@@ -82,7 +86,10 @@ final class RestartRuleOverrideTest {
     steps.waitUntilProtected();
     fleet.simulation.runFor(3000);
 
-    assertThat(steps.destroyAndRestoreGroup(backup).isExact()).isTrue();
+    long csnCount = countCsnsSince(backupCsn);
+    RestoreReport report = steps.destroyAndRestoreGroup(backup);
+    assertThat(report.isExact()).isTrue();
+    assertThat(report.replay().csnCount()).isEqualTo(csnCount);
     assertThat(Histories.getGeneration(steps.addStock(NODE_A, 8).csn())).isEqualTo(2);
     assertThat(steps.destroyAndRestoreGroup(laterBackup).isExact()).isTrue();
     assertThat(steps.waitForCommonStock()).isEqualTo(115);
@@ -196,6 +203,13 @@ final class RestartRuleOverrideTest {
     assertThat(IntStream.range(0, 6).mapToObj(index -> readVerdictCsn("ordered-" + index)))
         .isSorted()
         .doesNotContainAnyElementsOf(lostCsns);
+  }
+
+  /** Expects one override since {@code csn}. */
+  private long countCsnsSince(long csn) {
+    RestoreRecord override =
+        fleet.cluster.findService("hq-1").getCatalog().getRestores().findLatest();
+    return override.forkCsn() - csn + fleet.getStatus("hq-1").csn() - override.getStartCsn();
   }
 
   private void commitManyEntries() {

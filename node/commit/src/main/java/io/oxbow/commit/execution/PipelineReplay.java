@@ -192,7 +192,8 @@ public final class PipelineReplay implements PipelineHost {
     pipeline.runAfterFlush(
         () -> {
           state.getStore().flush();
-          long csnCount = state.getApplied().csn() - start.getCsn();
+          AppliedState end = state.getApplied();
+          long csnCount = end.catalog().getRestores().countCsns(start.getCsn(), end.csn());
           closeState(() -> completion.complete(new Totals(csnCount, digestCount.get())));
         });
   }

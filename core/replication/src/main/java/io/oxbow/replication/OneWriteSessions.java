@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +87,27 @@ public record OneWriteSessions(String partition) {
     return bits.toByteArray();
   }
 
+  /** Returns the sessions that {@code page}, the value of {@code pageKey}, marks as used. */
+  public static List<SessionKey> listSessions(RecordKey pageKey, byte[] page) {
+    byte[] key = pageKey.getEncoded();
+    int start = pageKey.getPartitionLength() + 2;
+    return BitSet.valueOf(page).stream()
+        .filter(bitIndex -> bitIndex % 2 == 0)
+        .mapToObj(
+            bitIndex -> {
+              ByteWriter session = new ByteWriter(key.length - start + PAGE_DIGITS);
+              session.writeRaw(key, start, key.length - start);
+              String digits = HexFormat.of().toHexDigits(bitIndex / 2, PAGE_DIGITS);
+              session.writeRaw(digits.getBytes(StandardCharsets.UTF_8));
+              return SessionKey.wrap(session.toByteArray());
+            })
+        .toList();
+  }
+
+  public RecordKey getPagePrefix() {
+    return RecordKey.of(partition, new byte[] {KEY_TAG});
+  }
+
   public RecordKey createPageKey(SessionKey session) {
     ByteWriter key = new ByteWriter(1 + session.getEncoded().length);
     key.writeByte(KEY_TAG);
@@ -94,7 +116,7 @@ public record OneWriteSessions(String partition) {
   }
 
   public RecordKey createPrincipalPrefix(String principal) {
-    return SessionKey.appendPrincipal(RecordKey.of(partition, new byte[] {KEY_TAG}), principal);
+    return SessionKey.appendPrincipal(getPagePrefix(), principal);
   }
 
   private static int getBitIndex(SessionKey session) {

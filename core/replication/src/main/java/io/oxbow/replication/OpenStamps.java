@@ -23,7 +23,7 @@ public record OpenStamps(List<Range> ranges) {
   public record Range(long originId, long afterTimestamp, long lastTimestamp) {}
 
   public static RecordKey createKey(String replicaSet) {
-    return RecordKey.of(Catalog.getSetPartition(replicaSet), "w");
+    return RecordKey.of(Catalog.getSetPartition(replicaSet), "z");
   }
 
   public boolean containsStamp(long originId, long timestamp) {

@@ -40,6 +40,8 @@ import java.util.Arrays;
  *   <li>{@code 'v' session 0x00 lastSequence}: a {@link VerdictRun}.
  *   <li>{@code 'w' page}: the expired {@link OneWriteSessions}.
  *   <li>{@code 'x' session 0x00}: a {@link io.oxbow.replication.state.VerdictFloor}.
+ *   <li>{@code 'y' session 0x00 sequence}: one of the {@link GapListings}.
+ *   <li>{@code 'z'}: the set's {@link OpenStamps}.
  * </ul>
  *
  * Numbers in keys are 8 bytes, big-endian.

@@ -16,6 +16,7 @@ import io.oxbow.replication.Entry;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.GapListings;
 import io.oxbow.replication.LaterCopies;
+import io.oxbow.replication.OneWriteSessions;
 import io.oxbow.replication.OpenStamps;
 import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.ResubmissionCodec;
@@ -59,6 +60,9 @@ import org.jspecify.annotations.Nullable;
 final class ResubmissionScan implements AutoCloseable {
   /** Bounds the time for which a slice holds the store's loop. */
   private static final int SLICE_BYTES = 1 << 20;
+
+  /** Bounds a slice's batch too, since one byte of a page stands for four items. */
+  private static final int SLICE_ITEM_COUNT = 1 << 16;
 
   /** The releases that accepted earlier formats kept no {@link UnpredictedVerdicts}. */
   private static final int MIN_TRACKED_WRITE_VERSION = 3;
@@ -107,6 +111,7 @@ final class ResubmissionScan implements AutoCloseable {
   private final Map<String, List<Long>> formerCsnsById = new HashMap<>();
   private @Nullable RecordKey lastKey;
   private long lastExpiredCsn;
+  private int itemCount;
 
   ResubmissionScan(Disk disk, SiteStorage storage, ResubmissionRequest request, StoreBatch output) {
     this.output = output;
@@ -134,6 +139,8 @@ final class ResubmissionScan implements AutoCloseable {
     if (isLost(prefix.getCsn())) {
       // An item with the write later replaces that of its verdict, so the verdicts are first.
       recordScans.add(new RecordScan(set.getVerdictPrefix(), this::addVerdictRun));
+      recordScans.add(
+          new RecordScan(new OneWriteSessions(set.getPartition()).getPagePrefix(), this::addPage));
       recordScans.add(new RecordScan(set.createFormerCsnPrefix(), this::addFormerCsn));
       recordScans.add(new RecordScan(set.getExceptionPrefix(), this::addException));
       recordScans.add(new RecordScan(new GapListings(replicaSet).getPrefix(), this::addListing));
@@ -179,7 +186,8 @@ final class ResubmissionScan implements AutoCloseable {
     try (StateCursor cursor =
         state.openCursor(
             lastKey == null ? range : range.startAfter(lastKey), StateCursor.Direction.ASCENDING)) {
-      for (long bytes = 0; bytes < SLICE_BYTES; ) {
+      int firstItemCount = itemCount;
+      for (long bytes = 0; bytes < SLICE_BYTES && itemCount - firstItemCount < SLICE_ITEM_COUNT; ) {
         Effect record = cursor.readNext();
         if (record == null) {
           recordScans.remove();
@@ -201,11 +209,7 @@ final class ResubmissionScan implements AutoCloseable {
         VerdictRun.decode(SetRecords.getKeyNumber(record.key()), record.getLiveValue());
     if (run.isExpired()) {
       // Only the session's last sequence remains.
-      long sequence = run.lastSequence();
-      addItem(
-          createVerdictOnlyKey(Rank.WITHOUT_VERDICT, record.version(), session, sequence),
-          createVerdictOnlyItem(createPlaceholder(session, sequence, run.commitTimeMillis()))
-              .setIsExpired(true));
+      addExpiredWrite(record.version(), session, run.lastSequence(), run.commitTimeMillis());
     }
     for (Verdict verdict : run.verdicts()) {
       if (isLost(verdict.csn())) {
@@ -216,6 +220,19 @@ final class ResubmissionScan implements AutoCloseable {
                 .setVerdict(ReportCodec.encodeVerdict(verdict)));
       }
     }
+  }
+
+  /** A page keeps no time, and does not show which of its sessions the history has too. */
+  private void addPage(Effect record) {
+    for (SessionKey session : OneWriteSessions.listSessions(record.key(), record.getLiveValue())) {
+      addExpiredWrite(record.version(), session, /* sequence= */ 1, /* timeMillis= */ 0);
+    }
+  }
+
+  private void addExpiredWrite(long version, SessionKey session, long sequence, long timeMillis) {
+    addItem(
+        createVerdictOnlyKey(Rank.WITHOUT_VERDICT, version, session, sequence),
+        createVerdictOnlyItem(createPlaceholder(session, sequence, timeMillis)).setIsExpired(true));
   }
 
   private void addFormerCsn(Effect record) {
@@ -399,6 +416,7 @@ final class ResubmissionScan implements AutoCloseable {
   }
 
   private void addItem(byte[] key, ResubmittedWrite.Builder item) {
+    itemCount++;
     output.put(key, item.build().toByteArray());
   }
 

@@ -29,6 +29,9 @@ Reusing `expiring` was rejected, because canceling a revert could then remove a 
 **The run drives the phases, not scheduled calls.** A scheduled call would finish without the admin. But reverts depend on one another's order across replica sets, and their queues have none.
 The run announces all reverts at once, so thousands need one seal. The price is that a waiting revert needs a second run.
 
+**Bookings and claims need no mark.** A pick consumes goods, so a reservation's site must refuse it once its seal has passed. A cancellation, rescheduling or release can be rejected like any write that loses to headquarters.
+`RevertTest.writeAfterTheSealIsRejectedAndChangesNoLaterHolding` checks that it is, also if the id or the pallet is held again. A change before the seal makes the revert a conflict.
+
 ## Limits
 
 - The replay is sequential, and a plan that exceeds its memory replays once for each part.

@@ -125,6 +125,61 @@ final class RevertTest {
     assertThat(site.commitWrites(cut)).containsExactly("APPLIED");
   }
 
+  /** Bookings and claims have no mark, so the site accepts these after its seal. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "cancel_booking | 'booking_id':'a' | false | unknown_booking",
+        "cancel_booking | 'booking_id':'a' | true | holding_changed",
+        "release_pallet | 'pallet_id':'P','holder':'h' | false | pallet_not_held",
+        "release_pallet | 'pallet_id':'P','holder':'h' | true | holding_changed",
+        "move_pallet | 'pallet_id':'P','holder':'h','from':'A','to':'B' | true | holding_changed"
+      })
+  void writeAfterTheSealIsRejectedAndChangesNoLaterHolding(
+      String procedure, String arguments, boolean isHeldAgain, String expectedVerdict)
+      throws Exception {
+    commit("create_pallet", "'pallet_id':'P','location':'A'");
+    Commit booking = commit("book_dock", describeSlot("a", 9));
+    Commit claim = commit("claim_pallet", "'pallet_id':'P','holder':'h'");
+    FreightStore cut = site.cutSite("site");
+    cut.assertApplied(procedure, arguments);
+    assertThat(List.of(revert(claim), revert(booking)))
+        .containsOnly("APPLIED holding_overridden@site");
+    if (isHeldAgain) {
+      commit("book_dock", describeSlot("a", 9));
+      commit("claim_pallet", "'pallet_id':'P','holder':'h'");
+    }
+    Map<String, ?> expected = readRecords();
+
+    assertThat(site.commitWrites(cut)).containsExactly(expectedVerdict);
+    assertThat(readRecords()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void bookingOrClaimStaysWithASiteThatChangedItBeforeItsSeal(boolean isBooking) throws Exception {
+    commit("create_pallet", "'pallet_id':'P','location':'A'");
+    RevertStep step =
+        planStep(
+            isBooking
+                ? commit("book_dock", describeSlot("a", 9))
+                : commit("claim_pallet", "'pallet_id':'P','holder':'h'"));
+    FreightStore cut = site.cutSite("site");
+    if (isBooking) {
+      cut.assertApplied("reschedule_booking", describeSlot("a", 11));
+    } else {
+      cut.assertApplied("move_pallet", "'pallet_id':'P','holder':'h','from':'A','to':'B'");
+    }
+
+    assertThat(runPhase(step, Phase.ANNOUNCE)).isEqualTo("APPLIED");
+    assertThat(runPhase(step, Phase.APPLY)).isEqualTo("seal_pending");
+    assertThat(site.commitWrites(cut)).containsExactly("APPLIED");
+    endSeals(step);
+    assertThat(runPhase(step, Phase.APPLY)).isEqualTo("record_changed");
+  }
+
   @Test
   void restoredReservationExpiresAlthoughItsExpiryHasRun() throws Exception {
     commit("receive_stock", "'sku':'A','quantity':10");

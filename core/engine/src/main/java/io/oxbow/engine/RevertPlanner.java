@@ -27,10 +27,11 @@ public final class RevertPlanner {
   /** Leaves room for the other arguments within {@link Write#MAX_ARGUMENT_BYTES}. */
   private static final int MAX_OPERATION_BYTES = Write.MAX_ARGUMENT_BYTES - (64 << 10);
 
-  /** Writes that take part in a protocol, and that no user made. */
+  /** Writes that take part in a protocol, and change nothing that a user has stored. */
   private static final Set<String> BOOKKEEPING_PROCEDURES =
       Set.of(
           Seal.MARKER_PROCEDURE,
+          GapConfirmation.PROCEDURE,
           RevertProcedures.ANNOUNCE,
           RevertProcedures.APPLY,
           RevertProcedures.CANCEL);

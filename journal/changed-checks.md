@@ -238,3 +238,15 @@ A site now moves a slow link only to a member that has proved faster ([resumable
 - `omit-writes-in-flight-from-report` is deleted with the file that it altered, and has no replacement. `miss-a-replay` and `no-invalidation-of-contended-keys` were rewritten for the present `FrameApplier`, and have not been shown to be caught again.
 - `RetryChangeTest` resets the other site's links, and `RestartRuleOverrideTest` and `VerdictCompactorTest` have other set-ups. Their assertions are as strict.
 - `PartitionModel`, `BulkImportTest`, `RevertTest`, `ScheduledRightRecoveryTest` and `RecoveryEnvironmentTest` were read by a model that wrote none of them, and found as strict or stricter.
+
+## Withheld details and a gap's listings
+
+| Check | Before | Now |
+| --- | --- | --- |
+| `Verdict.mayHideDetail` | It accepted any rejection after a restore whose message said that its details were lost | It does not read the message. `RestoreLedger` marks such a verdict as unreadable only if it is listed as `details_lost`, or another replica set has the details |
+| The same | A withheld rejection without records, or `dependency_rejected`, was accepted from any write | `WriteLedger` also requires that the write was sent to two replica sets |
+| `RestoreCheck.repeatsRejection` | Any withheld rejection with the lost one's code skipped the model | Only one that `mayHideDetail` accepts |
+| `RestoreScenario` | A listing of any kind excused any change of the verdict | `details_lost` excuses only the details, and `unknown` only in seeds whose verdicts expire |
+| `RestoreCheck.checkRecovery` | A verdict whose details returned needed a listing | It needs none, since the listing disappears then. The outcome and the code must be equal |
+
+`RestoreLedger` still leaves out a lost verdict that no site node held. No surviving disk has it, so no restore could compare it. Its write must take effect once like any other.

@@ -7,7 +7,6 @@ import io.oxbow.checker.history.HistoryEvent.Verdict;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -56,18 +55,22 @@ final class RestoreCheck {
   static boolean repeatsRejection(Verdict lost, Verdict surviving) {
     return !lost.isCommitted()
         && !surviving.isCommitted()
-        && (lost.detail().equals(surviving.detail())
-            || (surviving.isWithheld()
-                && Objects.equals(lost.detail().get("code"), surviving.detail().get("code")))
+        && (haveSameDetail(lost, surviving)
+            || surviving.mayHideDetail(lost.detail())
             || "rejected_before_restore".equals(surviving.detail().get("code")));
   }
 
-  void checkRecovery(Verdict lost, @Nullable Verdict surviving) {
+  private static boolean haveSameDetail(Verdict first, Verdict second) {
+    return first.detail().equals(second.detail())
+        || first.isUnreadableFormOf(second.detail())
+        || second.isUnreadableFormOf(first.detail());
+  }
 
+  void checkRecovery(Verdict lost, @Nullable Verdict surviving) {
     if (surviving == null) {
       result.addViolation(
           Check.ACKNOWLEDGED_WRITE_SURVIVES, "no recovery ran the write of " + lost);
-    } else if ((lost.outcome() != surviving.outcome() || !lost.detail().equals(surviving.detail()))
+    } else if ((lost.outcome() != surviving.outcome() || !haveSameDetail(lost, surviving))
         && !listedWrites.contains(new ListedWrite(lost.session(), lost.sequence()))) {
       result.addViolation(
           Check.COMMIT_IS_DURABLE,

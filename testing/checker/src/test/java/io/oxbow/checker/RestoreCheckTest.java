@@ -56,6 +56,33 @@ final class RestoreCheckTest {
   }
 
   @Test
+  void detectsLostDetailsUnlessTheyAreMarkedAsUnreadable() {
+    Map<String, Object> reason = Map.of("code", "empty", "details", Map.of("key", "a"));
+    Map<String, Object> lostReason =
+        Map.of(
+            "code",
+            "empty",
+            "message",
+            "a restore lost the details",
+            "details",
+            Map.of("withheld", true));
+    HistoryEvent.Verdict lost = createRejection(11, reason);
+    HistoryEvent.Verdict surviving = createRejection(START_CSN + 1, lostReason);
+
+    assertThat(surviving.mayHideDetail(reason)).isFalse();
+    assertThat(RestoreCheck.repeatsRejection(lost, surviving)).isFalse();
+    assertThat(RestoreCheck.repeatsRejection(lost, surviving.markUnreadable())).isTrue();
+    assertThat(
+            RestoreCheck.repeatsRejection(
+                createRejection(11, Map.of("code", "other")), surviving.markUnreadable()))
+        .isFalse();
+  }
+
+  private static HistoryEvent.Verdict createRejection(long csn, Map<String, Object> reason) {
+    return new HistoryEvent.Verdict("ann", 1, csn, false, RecordedOutcome.CONFLICT, reason, false);
+  }
+
+  @Test
   void detectsAWriteThatRanTwice() {
     assertThat(
             checkEvents(

@@ -47,8 +47,13 @@ final class Recorder implements AutoCloseable {
   }
 
   void recordVerdict(WriteStatus status, boolean isRetryResponse) {
+    recordVerdict(status, isRetryResponse, /* isUnreadable= */ false);
+  }
+
+  /** {@code isUnreadable} says that the details of {@code status} are rightly withheld. */
+  void recordVerdict(WriteStatus status, boolean isRetryResponse, boolean isUnreadable) {
     highestVerdictCsn = Math.max(highestVerdictCsn, status.csn());
-    checker.accept(
+    HistoryEvent.Verdict verdict =
         new HistoryEvent.Verdict(
             status.session(),
             status.sequence(),
@@ -57,7 +62,8 @@ final class Recorder implements AutoCloseable {
             RecordedOutcome.valueOf(status.outcome().name()),
             getDetail(status),
             isRetryResponse,
-            toChange(status.change())));
+            toChange(status.change()));
+    checker.accept(isUnreadable ? verdict.markUnreadable() : verdict);
   }
 
   void recordPrediction(WriteStatus status) {

@@ -20,6 +20,7 @@ import io.oxbow.service.Refusal;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,8 +57,11 @@ final class RestoreLedger {
   /** The CSN at which each generation, of any history, left the previous one. */
   private final Map<Integer, Long> forkCsns = new HashMap<>();
 
+  private final Set<WriteId> idsListedWithoutDetails = new HashSet<>();
+
   /** {@code version} is that of the verdict's run, from which a node holds it. */
-  private record StoredVerdict(String replicaSet, long version, WriteStatus status) {
+  private record StoredVerdict(
+      String replicaSet, long version, WriteStatus status, boolean hasLostDetails) {
     @Override
     public boolean equals(Object other) {
       return other instanceof StoredVerdict stored
@@ -141,9 +145,30 @@ final class RestoreLedger {
   void finishHistory(Restores restores) {
     for (StoredVerdict stored : storedVerdicts) {
       if (restores.containsCsn(stored.status().csn()) || isHeld(stored)) {
-        run.recorder().recordVerdict(stored.status(), false);
+        run.recorder()
+            .recordVerdict(
+                stored.status(), /* isRetryResponse= */ false, mayLackDetails(stored, restores));
       }
     }
+  }
+
+  /** Records that the last history lists {@code id} as {@code details_lost}. */
+  void recordLostDetails(WriteId id) {
+    idsListedWithoutDetails.add(id);
+  }
+
+  /** A rejection may lack its details only while it is listed so, or once another set has them. */
+  private boolean mayLackDetails(StoredVerdict stored, Restores restores) {
+    WriteId id = WriteLedger.getId(stored.status());
+    return stored.hasLostDetails()
+        && (idsListedWithoutDetails.contains(id)
+            || storedVerdicts.stream()
+                .map(StoredVerdict::status)
+                .anyMatch(
+                    other ->
+                        WriteLedger.getId(other).equals(id)
+                            && restores.containsCsn(other.csn())
+                            && !Verdict.isWithheld(other.outcome(), other.detail())));
   }
 
   /** Returns whether a site held the verdict that {@code id} had before the first restore. */
@@ -182,7 +207,10 @@ final class RestoreLedger {
       if (record != null && verdict != null) {
         storedVerdicts.add(
             new StoredVerdict(
-                replicaSet, record.version(), WriteStatus.fromVerdict(id.session(), verdict)));
+                replicaSet,
+                record.version(),
+                WriteStatus.fromVerdict(id.session(), verdict),
+                verdict.hasLostDetails()));
         verdictCsns.replace(id, verdict.csn());
         if (verdict.hasReason("rejected_before_restore")) {
           checkExpiry(id, "has lost its reason");

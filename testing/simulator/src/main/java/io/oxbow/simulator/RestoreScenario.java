@@ -205,7 +205,13 @@ final class RestoreScenario implements Participant {
         GapListing listing = GapListings.decodeListing(record.getLiveValue());
         String session = SetRecords.getKeySession(record.key()).getSession();
         long sequence = SetRecords.getKeyNumber(record.key());
-        run.recorder().recordEvent(new HistoryEvent.ListedWrite(session, sequence));
+        if (listing.getKind() == GapListing.Kind.DETAILS_LOST) {
+          ledger.recordLostDetails(new WriteId(session, sequence));
+        } else if (listing.getKind() != GapListing.Kind.UNKNOWN
+            || run.ledger().hasShortRetention()) {
+          // Unless it has expired, a verdict that a site held is known, and so is its change.
+          run.recorder().recordEvent(new HistoryEvent.ListedWrite(session, sequence));
+        }
         run.recorder().incrementCount("gap_" + listing.getKind().name().toLowerCase(Locale.ROOT));
         boolean hasException =
             view.get(new SetRecords(set).createExceptionKey(listing.getExceptionCsn())) != null;

@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** One content that was sent under a write id, and what the nodes have said about it. */
@@ -30,6 +32,9 @@ final class SentWrite {
 
   /** The predictions in the replies to its submissions, by site. */
   final Map<String, List<WriteStatus>> repliesBySite = new TreeMap<>();
+
+  /** The replica sets to which it was sent. */
+  final Set<String> replicaSets = new TreeSet<>();
 
   @Nullable WriteStatus verdict;
   int sendCount;

@@ -59,7 +59,7 @@ final class WriteApi {
       Consumer<Answer<List<WriteResult>>> onAnswer) {
     List<SentWrite> writes =
         submissions.stream()
-            .map(submission -> ledger.recordSubmission(context.caller(), submission))
+            .map(submission -> ledger.recordSubmission(node, context.caller(), submission))
             .toList();
     BooleanSupplier wasCovered =
         submissions.getFirst().writesFollowReads() ? probeCoverage(node, context) : () -> false;

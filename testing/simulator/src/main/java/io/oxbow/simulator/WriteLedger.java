@@ -10,6 +10,7 @@ import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
 import io.oxbow.engine.WriteLink;
 import io.oxbow.engine.WriteRequest;
+import io.oxbow.replication.Verdict;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
@@ -105,8 +106,9 @@ final class WriteLedger {
     return Long.MAX_VALUE;
   }
 
-  SentWrite recordSubmission(Caller caller, WriteSubmission submission) {
+  SentWrite recordSubmission(String node, Caller caller, WriteSubmission submission) {
     SentWrite write = recordSubmission(caller, submission.request());
+    write.replicaSets.add(cluster.getReplicaSet(getSite(node)));
     boolean hasObservations = submission.firstAcceptance() != null;
     boolean followsConflict = submission.attempt() == WriteSubmission.Attempt.AFTER_CONFLICT;
     write.wasResentAfterConflict |= followsConflict;
@@ -239,6 +241,11 @@ final class WriteLedger {
         && ErrorCode.SEQUENCE_REUSED.getCode().equals(Recorder.getDetail(status).get("code"))) {
       recorder.incrementCount("sequence_reused_verdicts");
     } else {
+      if (Verdict.isWithheld(status.outcome(), status.detail()) && write.replicaSets.size() < 2) {
+        recorder.addViolation(
+            Check.EXACTLY_ONE_VERDICT,
+            status + " is withheld, but no other replica set had a copy");
+      }
       if (undecidedWrites.remove(id) != null) {
         write.verdict = status;
         addToHistory(write);

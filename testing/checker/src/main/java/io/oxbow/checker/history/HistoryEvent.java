@@ -104,7 +104,6 @@ public sealed interface HistoryEvent {
       @Nullable Change change)
       implements HistoryEvent {
     private static final String UNREADABLE = "unreadable";
-    private static final long FIRST_RESTORED_CSN = 1L << 45;
 
     public Verdict(
         String session,
@@ -132,23 +131,30 @@ public sealed interface HistoryEvent {
     }
 
     /**
+     * Returns whether this verdict is marked as unreadable, and can stand for {@code fullDetail}.
+     */
+    public boolean isUnreadableFormOf(Map<String, Object> fullDetail) {
+      return detail.containsKey(UNREADABLE) && (isCommitted || hasCodeOf(fullDetail));
+    }
+
+    /**
      * Returns whether this verdict may rightly hide {@code fullDetail}: it is marked as unreadable,
-     * says that a restore lost its details, or is a rejection that shows no record and was withheld
-     * together with its prediction.
+     * or is a rejection that shows no record and was withheld together with its prediction.
      */
     public boolean mayHideDetail(Map<String, Object> fullDetail) {
       boolean hidesOnlyPrediction =
-          isWithheld()
+          !isCommitted
+              && isWithheld()
+              && hasCodeOf(fullDetail)
               && change != null
               && change.predictedResult().containsKey("withheld")
               && (Map.of().equals(fullDetail.get("details"))
                   || "dependency_rejected".equals(fullDetail.get("code")));
-      boolean hasLostDetails =
-          isWithheld()
-              && csn >= FIRST_RESTORED_CSN
-              && String.valueOf(detail.get("message")).startsWith("a restore lost the details");
-      return (detail.containsKey(UNREADABLE) || hidesOnlyPrediction || hasLostDetails)
-          && (isCommitted || Objects.equals(detail.get("code"), fullDetail.get("code")));
+      return hidesOnlyPrediction || isUnreadableFormOf(fullDetail);
+    }
+
+    private boolean hasCodeOf(Map<String, Object> reason) {
+      return Objects.equals(detail.get("code"), reason.get("code"));
     }
   }
 

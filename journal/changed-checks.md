@@ -250,3 +250,5 @@ A site now moves a slow link only to a member that has proved faster ([resumable
 | `RestoreCheck.checkRecovery` | A verdict whose details returned needed a listing | It needs none, since the listing disappears then. The outcome and the code must be equal |
 
 `RestoreLedger` still leaves out a lost verdict that no site node held. No surviving disk has it, so no restore could compare it. Its write must take effect once like any other.
+
+`LostCatalogChangesTest` expected a lost finalization to be repeated after the resubmission. It now expects it before, which is [the fix](bug-gap-loses-finalization.md).

@@ -24,7 +24,8 @@ public final class FeatureVersion {
   /** The reason code of a write that needs {@link #CURRENT}. */
   public static final String NOT_FINALIZED = "upgrade_not_finalized";
 
-  static final String KEY = "feature_version";
+  /** The name of its record in the catalog. */
+  public static final String KEY = "feature_version";
 
   private static final String REQUIREMENT =
       "needs feature version " + CURRENT + ": run 'oxbow admin upgrade finalize' first";

@@ -19,7 +19,7 @@ public final class LostCatalogChanges {
     MISSING,
     /** A procedure version has the lost one's number, but another definition. */
     DIFFERENT,
-    /** The change would exclude a node that may have writes to resubmit, or needs every node. */
+    /** The change would exclude a node that may have writes to resubmit. */
     REPEAT_AFTERWARDS;
 
     public boolean blocksResubmission() {
@@ -86,7 +86,6 @@ public final class LostCatalogChanges {
   private static Status getOpenStatus(Catalog catalog, String name) {
     String site = name.substring(name.indexOf('/') + 1);
     return name.startsWith(REVOKED_NODE_PREFIX)
-            || name.equals(FeatureVersion.KEY)
             || (name.startsWith(Catalog.RETIRED_SITE_PREFIX) && catalog.getSite(site) != null)
         ? Status.REPEAT_AFTERWARDS
         : Status.MISSING;

@@ -23,10 +23,10 @@ final class LostCatalogChangesTest {
   }
 
   @Test
-  void lostFinalizationIsRepeatedAfterTheResubmission() {
+  void lostFinalizationPrecedesTheResubmission() {
     byte[] finalized = Values.fromJava(Map.of("version", FeatureVersion.CURRENT));
 
-    assertThat(getStatus(FeatureVersion.KEY, finalized, null)).isEqualTo(Status.REPEAT_AFTERWARDS);
+    assertThat(getStatus(FeatureVersion.KEY, finalized, null)).isEqualTo(Status.MISSING);
     assertThat(getStatus(FeatureVersion.KEY, finalized, finalized)).isEqualTo(Status.REPEATED);
   }
 

@@ -9,8 +9,11 @@ import io.oxbow.api.WriteReply;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.client.View;
+import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.Role;
+import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.freight.FreightPack;
 import io.oxbow.server.config.Topology;
@@ -111,6 +114,31 @@ public final class CatalogAdmin {
                     record.version(),
                     Values.fromJson(record.value().toString())));
     return builder.build();
+  }
+
+  /**
+   * Commits {@code registrations}, which are separate writes. It first runs several on a copy of
+   * the catalog, so that it sends none if one would fail.
+   */
+  public List<WriteReply> registerProcedures(List<ProcedureCall> registrations) {
+    if (registrations.size() > 1) {
+      String session = "rehearsal-" + UUID.randomUUID();
+      Caller caller = new Caller(session, session, Role.ADMIN, Caller.ANY_SITE);
+      Catalog catalog = readCatalog(View.LATEST);
+      for (ProcedureCall call : registrations) {
+        JsonNode arguments = ApiJson.MAPPER.valueToTree(call.toBody(session, 1, 0).args());
+        WriteRequest request =
+            WriteRequest.createCall(
+                session, 1, "register_procedure", Values.fromJson(arguments.toString()));
+        String source =
+            "nothing was registered, because of " + arguments.at("/definition/name").asText();
+        catalog =
+            catalog.withEffects(
+                OfflineCalls.executeCall(catalog, _ -> null, caller, request, source),
+                Long.MAX_VALUE);
+      }
+    }
+    return commitCalls(registrations);
   }
 
   /** Returns the verdict of one call, and throws if it does not commit. */

@@ -8,6 +8,7 @@ import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.OxbowException;
+import io.oxbow.engine.FeatureVersion;
 import io.oxbow.engine.GapConfirmation;
 import io.oxbow.fleet.CatalogAdmin;
 import java.time.Duration;
@@ -149,7 +150,10 @@ final class GapCommands {
           case "repeated" -> "has been repeated";
           case "different" -> "was registered again with another definition";
           case "repeat_afterwards" -> "is to be repeated once its nodes have resubmitted";
-          default -> "has not been repeated";
+          default ->
+              change.path("key").asText().equals(FeatureVersion.KEY)
+                  ? "has not been repeated; run `oxbow admin upgrade finalize` before the others"
+                  : "has not been repeated";
         };
     return "catalog change _system/%s of CSN %d %s"
         .formatted(change.path("key").asText(), change.path("csn").asLong(), advice);

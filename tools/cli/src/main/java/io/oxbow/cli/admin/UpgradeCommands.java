@@ -64,7 +64,7 @@ final class UpgradeCommands {
               .filter(node -> !excludedSites.contains(node.site()))
               .toList();
       if (!progress.catalog().isUpgradeFinalized()) {
-        if (!blockers.isEmpty()) {
+        if (!blockers.isEmpty() && !hasGapLostFinalization(client)) {
           throw new CommandException(
               "%d site nodes have not reported this release; upgrade them, or pass --exclude SITE%n%s"
                   .formatted(blockers.size(), UpgradeProgress.formatTable(blockers)));
@@ -76,6 +76,15 @@ final class UpgradeCommands {
       }
       UpgradeProgress finalized = UpgradeProgress.fetch(client);
       output.printResult(finalized.formatText(), finalized.describe());
+    }
+
+    /** The nodes were checked for the lost one, and report nothing while they are forked. */
+    private static boolean hasGapLostFinalization(OxbowClient client) {
+      return client
+          .runAdminCommand("gap-status", Map.of())
+          .path("catalog_changes")
+          .valueStream()
+          .anyMatch(change -> change.path("key").asText().equals(FeatureVersion.KEY));
     }
   }
 }

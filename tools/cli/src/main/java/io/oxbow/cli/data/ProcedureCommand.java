@@ -77,7 +77,8 @@ public final class ProcedureCommand {
       }
       TextTable table = new TextTable("PROCEDURE", "VERSION");
       List<JsonNode> results = new ArrayList<>();
-      for (WriteReply verdict : new CatalogAdmin(connection.createClient()).commitCalls(calls)) {
+      for (WriteReply verdict :
+          new CatalogAdmin(connection.createClient()).registerProcedures(calls)) {
         JsonNode result = Objects.requireNonNull(verdict.result());
         table.addRow(result.path("name").asText(), result.path("version"));
         results.add(result);

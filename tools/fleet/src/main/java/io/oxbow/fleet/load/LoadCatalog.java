@@ -10,14 +10,11 @@ import io.oxbow.engine.PutRecords;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.Role;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteExecutor;
-import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.WriteRequest;
-import io.oxbow.engine.WriteValidator;
 import io.oxbow.engine.value.Values;
 import io.oxbow.fleet.CatalogAdmin;
 import io.oxbow.fleet.ClusterException;
+import io.oxbow.fleet.OfflineCalls;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.server.config.Topology;
@@ -101,20 +98,9 @@ public final class LoadCatalog {
 
   /** The time is constant, so that a resumed load has the same catalog. */
   private Execution executeCall(String source, String procedure, byte[] arguments) {
-    try {
-      WriteRequest request =
-          WriteRequest.createCall("catalog", csn + 1, procedure, arguments).withCsns(csn, 0);
-      Write write =
-          new WriteValidator().validate(catalog, request, CALLER, Catalog.HEADQUARTERS, 0);
-      Execution execution = WriteExecutor.createForCommitGroup().execute(catalog, write, reader);
-      byte[] reason = execution.getReason();
-      if (reason != null) {
-        throw new ClusterException(source + ": " + Values.toJavaMap(reason).get("message"));
-      }
-      return execution;
-    } catch (WriteRefusedException e) {
-      throw new ClusterException(source + ": " + e.getMessage(), e);
-    }
+    WriteRequest request =
+        WriteRequest.createCall("catalog", csn + 1, procedure, arguments).withCsns(csn, 0);
+    return OfflineCalls.executeCall(catalog, reader, CALLER, request, source);
   }
 
   private void applyEffects(Execution execution) {

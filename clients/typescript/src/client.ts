@@ -114,7 +114,7 @@ export class OxbowClient {
     }
     const outbox = await Outbox.open(name, store, this.#pool);
     this.#outboxes.set(name, outbox);
-    return new Session(outbox, this.#pool, listener);
+    return new Session(outbox, store, this.#pool, listener);
   }
 
   /** Returns the record, or undefined if it does not exist. `Value` is not checked at run time. */

@@ -15,21 +15,30 @@ export class CredentialSource {
   /** Called when `principal` has changed. */
   readonly changeListeners = new Set<() => void>();
 
+  #subject: string | undefined;
+
   constructor(private readonly source: BearerTokenSource) {}
 
   async readCredential(): Promise<Credential> {
     const { source } = this;
     const bearerToken = (typeof source === "string" ? source : await source()).trim();
+    this.#subject = findSubject(bearerToken);
     // The error of `fetch` would print the token.
     if (!/^[!-~]+$/.test(bearerToken)) {
       throw new TypeError("bearerToken must be one line of printable ASCII");
     }
-    const principal = findSubject(bearerToken) ?? this.principal;
+    const principal = this.#subject ?? this.principal;
     if (principal !== this.principal) {
       this.principal = principal;
       this.changeListeners.forEach((listener) => listener());
     }
     return { bearerToken, principal };
+  }
+
+  /** Like `refreshPrincipal`, but returns undefined while the token names nobody. */
+  async readSubject(): Promise<string | undefined> {
+    await this.refreshPrincipal();
+    return this.#subject;
   }
 
   /** Keeps the last principal if the source fails, as a renewal does during an outage. */

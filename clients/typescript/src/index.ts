@@ -5,6 +5,7 @@ export {
   type ScanOptions,
   type WatchOptions,
 } from "./client.js";
+export { CopyTooLargeError } from "./copy-state.js";
 export {
   OutboxInUseError,
   OutcomeUnknownError,
@@ -24,6 +25,7 @@ export type {
 export * from "./freight.js";
 export { IndexedDbStore } from "./indexed-db-store.js";
 export { Decimal, formatJson, parseJson, type Integer, type Json } from "./json.js";
+export type { CopyOptions, LocalCopy, LocalRead, LocalScanOptions } from "./local-copy.js";
 export type { ClientOptions } from "./node-pool.js";
 export type * from "./outbox-store.js";
 export type { SubmittedWrite } from "./pending-write.js";

@@ -18,6 +18,13 @@ export class OutboxContent {
     }
   }
 
+  createCopy(): OutboxContent {
+    const copy = new OutboxContent();
+    copy.state = this.state;
+    this.writes.forEach((write, sequence) => copy.writes.set(sequence, write));
+    return copy;
+  }
+
   /** Returns the change that gives an empty store this content, or undefined if there is none. */
   createSnapshot(): OutboxChange | undefined {
     const { state } = this;

@@ -1,4 +1,7 @@
-/** Durable storage for outboxes. Implement it to keep them in a native shell's database. */
+/**
+ * Durable storage for outboxes. Implement it to keep them in a native shell's database. A local copy
+ * uses it too, under a name that extends its session's.
+ */
 export interface OutboxStore {
   /**
    * Takes exclusive ownership of the outbox of `session`, until it is closed or its owner dies.
@@ -30,4 +33,6 @@ export interface OutboxChange {
   finishedSequence: number;
   /** Later writes to delete. A store that keeps them only wastes space. */
   removedSequences?: number[];
+  /** Set if what this change replaces is secret or large, so that a log should not keep it. */
+  erasesHistory?: true;
 }

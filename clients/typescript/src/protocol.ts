@@ -170,6 +170,22 @@ export interface WatchReply<Value = Json> {
   csn: number;
 }
 
+/** One page of a local copy: the next edits of its committed and its tentative layer. */
+export interface CopyReply {
+  /** The layers to empty first. */
+  reset: "none" | "tentative" | "all";
+  /** Each replaces both layers of its key. */
+  entries: {
+    key: string;
+    committed?: { value: Json; version: number };
+    tentative?: { deleted: boolean; value?: Json };
+  }[];
+  /** Whether the copy then equals the node's views. */
+  current: boolean;
+  next: string;
+  csn: number;
+}
+
 /** The committed changes of the CSNs after `from_csn` through `to_csn`, to be applied together. */
 export interface ChangesReply<Value = Json> {
   from_csn: number;

@@ -1,5 +1,15 @@
 import type { Problem, WriteBody, WriteReply } from "./protocol.js";
 
+/** A write of any principal in the outbox. */
+export interface OutboxEntry {
+  principal: string;
+  write: Readonly<WriteBody>;
+  /** Set if a node refuses this write, which another node may hold. Later writes wait for it. */
+  blockingProblem?: Problem;
+  /** Whether a site has accepted it, so that it no longer waits for this device. */
+  acknowledged: boolean;
+}
+
 /**
  * Receives the events of a session, one at a time; a returned promise is awaited.
  *

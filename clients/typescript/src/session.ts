@@ -1,3 +1,6 @@
+import { CopyState } from "./copy-state.js";
+import { LocalCopy, type CopyOptions } from "./local-copy.js";
+import type { OutboxStore } from "./outbox-store.js";
 import { CallbackDispatcher } from "./callback-dispatcher.js";
 import { ChainRunner } from "./chain-runner.js";
 import { Notifier, sleep } from "./concurrency.js";
@@ -5,22 +8,14 @@ import { OxbowError, UnavailableError } from "./errors.js";
 import type { NodePool } from "./node-pool.js";
 import type { Outbox } from "./outbox.js";
 import type { SubmittedWrite } from "./pending-write.js";
-import type { Problem, ProcedureCall, WriteBody } from "./protocol.js";
-import type { SessionListener } from "./session-listener.js";
+import type { ProcedureCall } from "./protocol.js";
+import type { OutboxEntry, SessionListener } from "./session-listener.js";
 import type { WriteQueue } from "./write-queue.js";
 import { WriteWindow } from "./write-window.js";
 
-export type { SessionListener };
+export type { OutboxEntry, SessionListener };
 
 const PRINCIPAL_CHECK_INTERVAL_MILLIS = 1000;
-
-/** A write of any principal in the outbox. */
-export interface OutboxEntry {
-  principal: string;
-  write: Readonly<WriteBody>;
-  /** Set if a node refuses this write, which another node may hold. Later writes wait for it. */
-  blockingProblem?: Problem;
-}
 
 /**
  * A sequence of writes with a durable outbox.
@@ -34,12 +29,15 @@ export class Session {
   readonly #emptyWaiters = new Map<Notifier, WriteQueue>();
   readonly #runners = new Set<ChainRunner>();
   readonly #outbox: Outbox;
+  readonly #store: OutboxStore;
+  readonly #copies = new Set<LocalCopy>();
   readonly #pool: NodePool;
   readonly #callbacks: CallbackDispatcher;
   #closing: Promise<void> | undefined;
 
-  constructor(outbox: Outbox, pool: NodePool, listener: SessionListener) {
+  constructor(outbox: Outbox, store: OutboxStore, pool: NodePool, listener: SessionListener) {
     this.#outbox = outbox;
+    this.#store = store;
     this.#pool = pool;
     this.#callbacks = new CallbackDispatcher(listener, outbox, this.#lifetime.signal);
     // The listener may use the session, so it is not called before `openSession` has returned it.
@@ -60,9 +58,7 @@ export class Session {
 
   /** Submits separate writes with consecutive sequences, with one sync of the outbox. */
   async submitWrites(calls: readonly ProcedureCall<unknown>[]): Promise<SubmittedWrite<unknown>[]> {
-    if (this.#closing) {
-      throw new UnavailableError(`session ${this.#outbox.name} is closed`);
-    }
+    this.#checkOpen();
     const writes = await this.#outbox.addCalls(calls);
     this.#resumeWork();
     return writes.map((write) => write.handle);
@@ -80,13 +76,29 @@ export class Session {
 
   /** Returns what is waiting for whom: the writes of all principals. */
   listPendingWrites(): OutboxEntry[] {
-    return [...this.#outbox.queues].flatMap(([principal, queue]) =>
-      Array.from(queue.writes.values(), ({ sequence, body }) => ({
-        principal,
-        write: body,
-        blockingProblem: queue.findBlockingProblem(sequence),
-      })),
-    );
+    return [...this.#outbox.queues.keys()].flatMap((principal) => this.#listWrites(principal));
+  }
+
+  /**
+   * Opens the durable copy of the records under `options.prefix`, in the store that has the outbox,
+   * and keeps it current until it or the session is closed. It needs no node.
+   */
+  async openCopy(partition: string, options: CopyOptions = {}): Promise<LocalCopy> {
+    const range = [partition, options.prefix ?? ""].map(encodeURIComponent).join("#");
+    const stored = await this.#store.openOutbox(`${this.#outbox.name}#copy#${range}`);
+    try {
+      this.#checkOpen();
+      const owner = {
+        listPendingWrites: (principal: string) => this.#listWrites(principal),
+        removeCopy: (copy: LocalCopy) => this.#copies.delete(copy),
+      };
+      const copy = new LocalCopy(owner, this.#pool, new CopyState(stored), partition, options);
+      this.#copies.add(copy);
+      return copy;
+    } catch (error) {
+      await stored.close();
+      throw error;
+    }
   }
 
   /**
@@ -123,12 +135,29 @@ export class Session {
     return (this.#closing ??= this.#callbacks
       .removeDeliveredWrites()
       .finally(() => this.#outbox.close())
+      .finally(() => Promise.all(Array.from(this.#copies, (copy) => copy.close())))
       .finally(() => {
         const error = new UnavailableError("the session was closed; the write stays in the outbox");
         for (const queue of this.#outbox.queues.values()) {
           queue.writes.forEach((write) => write.rejectPromises(error));
         }
       }));
+  }
+
+  #checkOpen(): void {
+    if (this.#closing) {
+      throw new UnavailableError(`session ${this.#outbox.name} is closed`);
+    }
+  }
+
+  #listWrites(principal: string): OutboxEntry[] {
+    const queue = this.#outbox.queues.get(principal);
+    return Array.from(queue?.writes.values() ?? [], (write) => ({
+      principal,
+      write: write.body,
+      blockingProblem: queue!.findBlockingProblem(write.sequence),
+      acknowledged: write.acknowledged || write.observations !== undefined,
+    }));
   }
 
   readonly #resumeWork = (): void => {

@@ -78,6 +78,13 @@ class OutboxFile implements StoredOutbox {
   }
 
   async commitChange(change: OutboxChange): Promise<void> {
+    if (change.erasesHistory) {
+      const content = this.#content.createCopy();
+      content.applyChange(change);
+      await this.#compactFile("", content);
+      this.#content.applyChange(change);
+      return;
+    }
     const line = formatLine(change);
     const addsWrites = change.addedWrites.length > 0;
     try {
@@ -124,10 +131,10 @@ class OutboxFile implements StoredOutbox {
   }
 
   /** Replaces the file by its live content, followed by `line`. */
-  async #compactFile(line = ""): Promise<FileHandle> {
+  async #compactFile(line = "", live = this.#content): Promise<FileHandle> {
     await this.#file?.close();
     this.#file = undefined;
-    const snapshot = this.#content.createSnapshot() ?? { addedWrites: [], finishedSequence: 0 };
+    const snapshot = live.createSnapshot() ?? { addedWrites: [], finishedSequence: 0 };
     const content = Buffer.from(HEADER + formatLine(snapshot) + line);
     this.#spareBytes = 0;
     // Truncating the file first would give its blocks to other programs.

@@ -4,6 +4,8 @@ import {
   RefusedError,
   formatJson,
   parseJson,
+  type LocalCopy,
+  type LocalRead,
   type OutboxStore,
   type ProcedureCall,
   type RecordReply,
@@ -23,6 +25,13 @@ type Command =
     }
   | { command: "submit" | "write" | "commit"; calls: ProcedureCall[] }
   | { command: "read" | "scan"; partition: string; key: string; view: View }
+  | {
+      command: "open-copy" | "read-copy" | "scan-copy";
+      partition: string;
+      key: string;
+      view: Exclude<View, "latest">;
+    }
+  | { command: "refresh-copy" }
   | { command: "measure"; count: number; measured: Command }
   | { command: "export" | "import"; session: string; content?: string }
   | { command: "set-token"; token: string }
@@ -41,6 +50,7 @@ export class CommandHandler {
   #client!: OxbowClient;
   #sessionName = "";
   #session!: Session;
+  #copy!: LocalCopy;
   #lastWrite: SubmittedWrite<unknown> | undefined;
   #events: string[] = [];
   #errors = new Set<string>();
@@ -145,6 +155,17 @@ export class CommandHandler {
         }
         return records;
       }
+      case "open-copy":
+        this.#copy = await this.#session.openCopy(command.partition, { prefix: command.key });
+        return null;
+      case "refresh-copy":
+        return this.#copy.waitForRefresh();
+      case "read-copy":
+        return formatRead(await this.#copy.getRecord(command.key, command.view));
+      case "scan-copy":
+        return formatRead(
+          await this.#copy.scanRecords({ prefix: command.key, view: command.view }),
+        );
       case "measure": {
         const durationsMillis: number[] = [];
         while (durationsMillis.length < command.count) {
@@ -158,6 +179,10 @@ export class CommandHandler {
         return this.#session?.close();
     }
   }
+}
+
+function formatRead({ records, ageMillis, listPendingWrites }: LocalRead): object {
+  return { records, age_ms: ageMillis, pending_count: listPendingWrites().length };
 }
 
 function formatError(error: unknown): string {

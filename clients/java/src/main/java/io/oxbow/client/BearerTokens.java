@@ -7,7 +7,7 @@ import java.util.Base64;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the principal of the application's current token. Guarded by the {@link CoreLock}. */
+/** Reads the principal of the application's current token. Thread-safe. */
 final class BearerTokens implements Supplier<BearerCredential> {
   private final Supplier<String> tokens;
   private BearerCredential latest = new BearerCredential(null, "");
@@ -17,7 +17,7 @@ final class BearerTokens implements Supplier<BearerCredential> {
   }
 
   @Override
-  public BearerCredential get() {
+  public synchronized BearerCredential get() {
     String token = tokens.get().trim();
     if (!token.equals(latest.bearerToken())) {
       // The HTTP client's own error could print the token.
@@ -27,6 +27,15 @@ final class BearerTokens implements Supplier<BearerCredential> {
       latest = new BearerCredential(findSubject(token), token);
     }
     return latest;
+  }
+
+  /** Returns null for an unreadable token, and the last principal while the supplier fails. */
+  synchronized @Nullable String findPrincipal() {
+    try {
+      return get().principal();
+    } catch (RuntimeException e) {
+      return latest.principal();
+    }
   }
 
   private static @Nullable String findSubject(String token) {

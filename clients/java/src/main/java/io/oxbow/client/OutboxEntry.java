@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A write in an outbox.
  *
- * @param principal the write is sent only with this principal's token
+ * @param principal whose write it is
  * @param blockingProblem a node's refusal of this write, which another node may hold
+ * @param acknowledged whether a site has accepted it, so that it no longer waits for this device
  */
-public record OutboxEntry(String principal, WriteBody write, @Nullable Problem blockingProblem) {}
+public record OutboxEntry(
+    String principal, WriteBody write, @Nullable Problem blockingProblem, boolean acknowledged) {}

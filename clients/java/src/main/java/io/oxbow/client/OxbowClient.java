@@ -65,6 +65,7 @@ public final class OxbowClient {
   private static final int MAX_REMEMBERED_SESSIONS = 1024;
 
   private final CoreLock lock = new CoreLock();
+  private final BearerTokens tokens;
   private final NodePool pool;
   private final DirectWrites directWrites;
   private final @Nullable String legacyOutboxPrincipal;
@@ -74,12 +75,13 @@ public final class OxbowClient {
 
   public OxbowClient(ClientOptions options) {
     List<URI> nodeUrls = options.getNodeUrls();
+    tokens = new BearerTokens(options.getBearerToken());
     pool =
         new NodePool(
             nodeUrls.stream().map(URI::toString).collect(Collectors.toList()),
             new OkHttpTransport(nodeUrls, options.getOrCreateHttpClient(), lock),
             lock,
-            new BearerTokens(options.getBearerToken()),
+            tokens,
             options.getFailoverTimeout(),
             options.getRequestTimeout());
     legacyOutboxPrincipal = options.findLegacyOutboxPrincipal();
@@ -98,7 +100,7 @@ public final class OxbowClient {
       FileOutbox outbox =
           new FileOutbox(outboxFile, pool.fetchCredential().principal(), legacyOutboxPrincipal);
       try {
-        Session session = new Session(name, outbox, pool, lock, listener);
+        Session session = new Session(name, outbox, pool, lock, tokens, listener);
         sessions.remove(name);
         sessions.put(name, session);
         if (sessions.size() > MAX_REMEMBERED_SESSIONS) {

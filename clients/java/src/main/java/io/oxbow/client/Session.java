@@ -1,5 +1,7 @@
 package io.oxbow.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.oxbow.api.Problem;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReference;
@@ -13,15 +15,18 @@ import io.oxbow.client.core.StoredWrite;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +41,9 @@ public final class Session implements Closeable {
 
   private final CoreLock lock;
   private final FileOutbox outbox;
+  private final NodePool pool;
+  private final BearerTokens tokens;
+  private final List<LocalCopy> copies = new ArrayList<>();
   private final CallbackDispatcher callbacks;
 
   /**
@@ -49,10 +57,18 @@ public final class Session implements Closeable {
   private boolean isClosed;
 
   /** The caller holds {@code lock}. */
-  Session(String name, FileOutbox outbox, NodePool pool, CoreLock lock, SessionListener listener)
+  Session(
+      String name,
+      FileOutbox outbox,
+      NodePool pool,
+      CoreLock lock,
+      BearerTokens tokens,
+      SessionListener listener)
       throws IOException {
     this.lock = lock;
     this.outbox = outbox;
+    this.pool = pool;
+    this.tokens = tokens;
     this.completions = CoreLock.createSerialExecutor("oxbow-futures-" + name);
     this.core = SessionCore.open(name, outbox, pool, RANDOM::nextLong, new Observer());
     this.callbacks =
@@ -99,16 +115,51 @@ public final class Session implements Closeable {
 
   /** Returns the writes in the outbox, including those that wait for another principal's token. */
   public List<OutboxEntry> listPendingWrites() {
+    return listPendingWrites(principal -> true);
+  }
+
+  List<OutboxEntry> listPendingWrites(Predicate<String> isSelected) {
     List<SessionCore.Entry> entries;
     synchronized (lock) {
       entries = core.listPendingWrites();
     }
     return entries.stream()
+        .filter(entry -> isSelected.test(entry.write().principal()))
         .map(
             entry ->
                 new OutboxEntry(
-                    entry.write().principal(), entry.write().toBody(), entry.blockingProblem()))
+                    entry.write().principal(),
+                    entry.write().toBody(),
+                    entry.blockingProblem(),
+                    entry.isAcknowledged()))
         .collect(Collectors.toList());
+  }
+
+  /**
+   * Opens the durable copy of the records under {@code prefix}, in a file beside the outbox, and
+   * keeps it current until it or the session is closed. It needs no node.
+   *
+   * @throws IOException if that copy is already open, or its file cannot be written
+   */
+  public LocalCopy openCopy(String partition, String prefix, CopyListener listener)
+      throws IOException {
+    UUID id = UUID.nameUUIDFromBytes((partition + '\0' + prefix).getBytes(UTF_8));
+    Path file = outbox.getSiblingPath(".copy-" + id);
+    LocalCopy copy =
+        new LocalCopy(this, pool, lock, tokens::findPrincipal, file, partition, prefix, listener);
+    synchronized (lock) {
+      if (!isClosed) {
+        copies.add(copy);
+        return copy;
+      }
+    }
+    copy.close();
+    throw new IllegalStateException("the session of " + outbox + " is closed");
+  }
+
+  /** The caller holds {@code lock}. */
+  void removeCopy(LocalCopy copy) {
+    copies.remove(copy);
   }
 
   /**
@@ -152,6 +203,10 @@ public final class Session implements Closeable {
       handles.clear();
       try (outbox) {
         core.close();
+      } finally {
+        for (LocalCopy copy : List.copyOf(copies)) {
+          copy.close();
+        }
       }
     }
   }

@@ -1,11 +1,8 @@
 package io.oxbow.service;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.RestoreRecord;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +69,7 @@ final class ChangeFeedWatch {
         cursor.isCurrent() ? request.waitMillis() : 0,
         Responders.create(
             (page, token) -> {
-              List<RecordResult> records = listLastChanges(page);
+              List<RecordResult> records = page.listLastChanges(request.prefix());
               WatchCursor next =
                   new WatchCursor(sourceId, page.toCsn(), null, page.toCsn() >= requiredCsn);
               responder.respond(new WatchPage(false, records, next, page.toCsn()), token);
@@ -84,16 +81,5 @@ final class ChangeFeedWatch {
                 responder.refuse(refusal);
               }
             }));
-  }
-
-  /** Returns the newest change of each watched key in {@code page}. */
-  private List<RecordResult> listLastChanges(ChangePage page) {
-    Map<RecordKey, RecordResult> lastChanges = new LinkedHashMap<>();
-    for (RecordResult change : page.changes()) {
-      if (change.key().startsWith(request.prefix())) {
-        lastChanges.put(change.key(), change);
-      }
-    }
-    return List.copyOf(lastChanges.values());
   }
 }

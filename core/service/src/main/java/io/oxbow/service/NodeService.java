@@ -94,6 +94,12 @@ public interface NodeService extends ReadService, AutoCloseable {
     new ChangeFeedWatch(this, context, request, responder).start();
   }
 
+  /** Responds with the next page of a device's local copy. */
+  default void copyRecords(
+      RequestContext context, CopyRequest request, Responder<CopyPage> responder) {
+    responder.refuse(new Refusal(ErrorCode.FAILED_PRECONDITION, "this node serves no local copy"));
+  }
+
   /**
    * Responds with a page of the write log, as {@code encoder} returns it on a background thread.
    * Refuses with {@code expired} if the node no longer has the writes after the cursor.

@@ -12,6 +12,7 @@ import io.oxbow.commit.feed.FeedServer;
 import io.oxbow.commit.hints.HintExchange;
 import io.oxbow.commit.requests.CallScheduler;
 import io.oxbow.commit.requests.ChangeReads;
+import io.oxbow.commit.requests.CommitCopyRead;
 import io.oxbow.commit.requests.CommitReads;
 import io.oxbow.commit.requests.CommitWrites;
 import io.oxbow.commit.requests.FleetReads;
@@ -42,6 +43,8 @@ import io.oxbow.runtime.Metrics;
 import io.oxbow.service.CallerVerifier;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.ChangeWindow;
+import io.oxbow.service.CopyPage;
+import io.oxbow.service.CopyRequest;
 import io.oxbow.service.DryRun;
 import io.oxbow.service.FleetReadService;
 import io.oxbow.service.HistoryPage;
@@ -91,6 +94,7 @@ public final class CommitNode implements NodeService {
   private final ExecutionPipeline pipeline;
   private final Admission admission;
   private final WriteForwarder forwarder;
+  private final ViewReads viewReads;
   private final CommitReads reads;
   private final CommitWrites writes;
   private final ChangeReads changes;
@@ -209,8 +213,7 @@ public final class CommitNode implements NodeService {
                 pipeline::getExecutionDelayMicros,
                 feed::redirectSites));
     forwarder = new WriteForwarder(environment, settings.requests(), admission.getLeaderLink());
-    ViewReads viewReads =
-        new ViewReads(environment, readers, settings.requests(), state, log, readiness);
+    viewReads = new ViewReads(environment, readers, settings.requests(), state, log, readiness);
     reads = new CommitReads(viewReads);
     writes = new CommitWrites(environment, state, reads, forwarder, readiness);
     changes = new ChangeReads(environment, readers, viewReads, feed);
@@ -334,6 +337,12 @@ public final class CommitNode implements NodeService {
   public void scanRecords(
       RequestContext context, ScanRequest request, Responder<RecordPage> responder) {
     reads.scanRecords(context, request, responder);
+  }
+
+  @Override
+  public void copyRecords(
+      RequestContext context, CopyRequest request, Responder<CopyPage> responder) {
+    new CommitCopyRead(this, viewReads, context, request, responder).start();
   }
 
   @Override

@@ -16,6 +16,8 @@ public enum Check {
   OWNED_OUTCOME_STANDS("OwnedOutcomeStands"),
   CHOICE_IS_KEPT("ChoiceIsKept"),
   CHANGE_IS_REPORTED("ChangeIsReported"),
+  /** The devices check it themselves. */
+  LOCAL_COPY("LocalCopy"),
   CONVERGENCE("Convergence");
 
   private final String displayName;

@@ -3,6 +3,7 @@ package io.oxbow.simulator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.ApiJson;
 import io.oxbow.api.BatchReply;
+import io.oxbow.api.CopyReply;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
 import io.oxbow.api.Reason;
@@ -17,11 +18,16 @@ import io.oxbow.engine.WriteLink;
 import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ResultChange;
+import io.oxbow.service.CopyPage;
+import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.SessionStatus;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -102,6 +108,38 @@ final class ApiConversions {
                       case Refusal refusal -> new BatchReply.Result(null, toProblem(refusal));
                     })
             .toList());
+  }
+
+  static CopyReply toCopyReply(CopyPage page) {
+    List<CopyReply.Entry> entries = new ArrayList<>();
+    for (CopyPage.Entry entry : page.entries()) {
+      JsonNode committed = toJson(entry.committed());
+      JsonNode tentative = toJson(entry.tentative());
+      entries.add(
+          new CopyReply.Entry(
+              entry.committed().key().getKey(),
+              committed == null
+                  ? null
+                  : new CopyReply.Committed(committed, entry.committed().version()),
+              entry.tentative() == null
+                  ? null
+                  : new CopyReply.Tentative(tentative == null, tentative)));
+    }
+    return new CopyReply(
+        CopyReply.Reset.valueOf(page.reset().name()),
+        entries,
+        page.cursor().watch().isCurrent(),
+        page.cursor().encode(),
+        page.csn());
+  }
+
+  static @Nullable JsonNode toJson(@Nullable RecordResult record) {
+    byte[] value = record == null ? null : record.value();
+    try {
+      return value == null ? null : ApiJson.MAPPER.readTree(Values.toJson(value));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   static SessionReply toSessionReply(String session, SessionStatus status) {

@@ -40,6 +40,7 @@ final class RestoreScenario implements Participant {
   private final RestoreLedger ledger;
   private final SequentialWriters writers;
   private final List<RestoreReader> readers;
+  private final CopyAudit copy;
 
   private @Nullable String removedNode;
 
@@ -55,6 +56,7 @@ final class RestoreScenario implements Participant {
     writers = new SequentialWriters(run, ledger);
     readers =
         SimulatedCluster.SITES.stream().map(site -> new RestoreReader(run, ledger, site)).toList();
+    copy = new CopyAudit(run);
     operator = new RestoreOperator(run, directory);
     pollGroup();
   }
@@ -153,6 +155,7 @@ final class RestoreScenario implements Participant {
   public void stop() {
     operator.stopFaults();
     writers.stop();
+    copy.stop();
     readers.forEach(RestoreReader::stop);
     if (removedNode != null) {
       operator.stopRemovedNode(removedNode);
@@ -170,6 +173,7 @@ final class RestoreScenario implements Participant {
   public boolean isFinished() {
     long historyCsn = operator.findLatestMember().getStatus().csn();
     return writers.isFinished()
+        && copy.isFinished()
         && readers.stream().allMatch(RestoreReader::isFinished)
         && cluster.getNodes().stream()
             .map(node -> cluster.findService(node.getName()))

@@ -10,7 +10,11 @@ import io.oxbow.client.core.Response;
 import io.oxbow.client.core.Scheduler;
 import io.oxbow.client.core.Transport;
 import io.oxbow.engine.FirstAcceptance;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteId;
+import io.oxbow.service.CopyCursor;
+import io.oxbow.service.CopyPage;
+import io.oxbow.service.CopyRequest;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
@@ -22,6 +26,7 @@ import io.oxbow.service.WriteSubmission;
 import io.oxbow.simulator.SimulatedCluster.Answer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -44,6 +49,7 @@ final class SimulatedTransport implements Transport, Scheduler {
   private final RandomGenerator random;
   private final List<String> nodeNames;
   private final int failurePercent;
+  private BiConsumer<String, Answer<CopyPage>> pageListener = (_, _) -> {};
   private boolean closed;
 
   SimulatedTransport(RunContext run, List<String> nodeNames) {
@@ -51,6 +57,11 @@ final class SimulatedTransport implements Transport, Scheduler {
     this.random = run.getRandom();
     this.nodeNames = nodeNames;
     failurePercent = random.nextBoolean() ? 2 : 30;
+  }
+
+  /** {@code listener} gets each node's name with every page of a local copy that it serves. */
+  void setPageListener(BiConsumer<String, Answer<CopyPage>> listener) {
+    pageListener = listener;
   }
 
   /** Ends the process: no timer or response reaches it any more. */
@@ -163,6 +174,24 @@ final class SimulatedTransport implements Transport, Scheduler {
               context,
               (service, _, responder) -> service.getSession(context, session, responder),
               convertAnswer(status -> ApiConversions.toSessionReply(session, status), deliver));
+      case Request.GetCopyPage page -> {
+        CopyRequest copy =
+            new CopyRequest(
+                RecordKey.of(page.partition(), page.prefix()),
+                page.cursor() == null ? null : CopyCursor.decode(page.cursor()),
+                // A longer wait would exceed the timeout of sendRead.
+                Math.min(page.waitMillis(), WriteApi.TIMEOUT_MILLIS / 2));
+        this.<CopyPage>sendRead(
+            node,
+            context,
+            (service, _, responder) -> service.copyRecords(context, copy, responder),
+            answer -> {
+              if (answer.value() != null) {
+                pageListener.accept(node, answer);
+              }
+              convertAnswer(ApiConversions::toCopyReply, deliver).accept(answer);
+            });
+      }
       case Request.GetStatus(boolean dropsReadGuarantees) ->
           requestToken(node, context, dropsReadGuarantees, deliver);
       case Request.DropReadGuarantees _ -> requestToken(node, context, true, deliver);

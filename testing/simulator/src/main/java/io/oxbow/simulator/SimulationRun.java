@@ -325,6 +325,7 @@ public final class SimulationRun {
     participants.add(new ChangeFeedConsumer(run, /* meanPauseMillis= */ 150));
     participants.add(new ChangeFeedConsumer(run, /* meanPauseMillis= */ 4000));
     participants.addAll(WatchAudit.startWatchers(run));
+    participants.add(new CopyAudit(run));
     participants.add(new WriteLogConsumer(run));
     participants.add(new PermissionChanges(run, administrator));
     participants.add(new LargeRecordEditor(run, administrator));

@@ -1,9 +1,11 @@
 package io.oxbow.client.core;
 
 import io.oxbow.api.BatchReply;
+import io.oxbow.api.CopyReply;
 import io.oxbow.api.SessionReply;
 import io.oxbow.api.WriteReply;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +99,18 @@ public interface Request<T> {
 
   /** Looks up a session's pending writes. */
   record GetSession(String session) implements Request<SessionReply> {}
+
+  /** Fetches the page of a local copy that follows {@code cursor}. */
+  record GetCopyPage(String partition, String prefix, @Nullable String cursor, long waitMillis)
+      implements Request<CopyReply> {
+    /** A node serves copies at low priority. A hedged page would start another pass. */
+    private static final long SERVICE_MILLIS = 1000;
+
+    @Override
+    public long getServiceNanos() {
+      return TimeUnit.MILLISECONDS.toNanos(waitMillis + SERVICE_MILLIS);
+    }
+  }
 
   /** Succeeds if the node is ready. */
   record CheckReady() implements Request<Object> {}

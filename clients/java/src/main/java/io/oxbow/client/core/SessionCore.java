@@ -27,7 +27,8 @@ public final class SessionCore {
   private static final long MIN_COMPACTION_BYTES = 256 << 10;
 
   /** A write in the outbox, and the refusal that blocks its chain, if it is the blocked one. */
-  public record Entry(StoredWrite write, @Nullable Problem blockingProblem) {}
+  public record Entry(
+      StoredWrite write, @Nullable Problem blockingProblem, boolean isAcknowledged) {}
 
   final String name;
   final NodePool pool;
@@ -135,7 +136,8 @@ public final class SessionCore {
     List<Entry> entries = new ArrayList<>();
     for (WriteQueue queue : queues.values()) {
       for (StoredWrite write : queue.state.getWrites()) {
-        entries.add(new Entry(write, queue.findBlockingProblem(write)));
+        entries.add(
+            new Entry(write, queue.findBlockingProblem(write), queue.wasAcknowledged(write)));
       }
     }
     return entries;

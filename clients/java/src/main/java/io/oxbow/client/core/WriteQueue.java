@@ -199,6 +199,13 @@ final class WriteQueue {
     return pending == null ? null : pending.blockingProblem;
   }
 
+  /** Returns whether a site has acknowledged {@code write}, in this opening or an earlier one. */
+  boolean wasAcknowledged(StoredWrite write) {
+    WriteChain chain = chains.get(write.link().chain());
+    ChainedWrite pending = chain == null ? null : chain.findWriteAfter(write.sequence() - 1);
+    return pending != null && pending.sequence == write.sequence() && pending.wasEverAcknowledged();
+  }
+
   /** Confirmations of one turn of the host's loop share one record. */
   void confirmDelivery(StoredWrite write) {
     confirmedWrites.add(write);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.oxbow.api.ApiJson;
 import io.oxbow.api.BatchReply;
+import io.oxbow.api.CopyReply;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
 import io.oxbow.api.Protocol;
@@ -37,6 +38,12 @@ public final class HttpCodec {
               WriteReply.class, "GET", "/v1/writes/%s/%s", lookup.session(), lookup.sequence());
     } else if (request instanceof Request.GetSession lookup) {
       call = HttpCall.create(SessionReply.class, "GET", "/v1/sessions/%s", lookup.session());
+    } else if (request instanceof Request.GetCopyPage page) {
+      call =
+          HttpCall.create(CopyReply.class, "GET", "/v1/copy/%s", page.partition())
+              .withParameter("prefix", page.prefix().isEmpty() ? null : page.prefix())
+              .withParameter("after", page.cursor())
+              .withParameter("wait_ms", page.waitMillis());
     } else if (request instanceof Request.CheckReady) {
       call = HttpCall.create(Object.class, "GET", "/health/ready");
     } else if (request instanceof Request.GetStatus status) {

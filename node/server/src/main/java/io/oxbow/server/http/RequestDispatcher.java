@@ -26,6 +26,7 @@ final class RequestDispatcher {
   private final RecordEndpoints records;
   private final LogEndpoint writeLog;
   private final WatchEndpoint watches;
+  private final CopyEndpoint copies;
   private final ExceptionEndpoints exceptions;
   private final OperatorEndpoints operators;
   private final StaticFiles staticFiles;
@@ -48,6 +49,7 @@ final class RequestDispatcher {
     records = new RecordEndpoints(context, pages, encoder);
     writeLog = new LogEndpoint(api, authenticator);
     watches = new WatchEndpoint(api, authenticator, encoder);
+    copies = new CopyEndpoint(api, encoder);
     exceptions = new ExceptionEndpoints(api, encoder);
     operators = new OperatorEndpoints(api, authenticator);
     staticFiles = new StaticFiles(api);
@@ -189,6 +191,7 @@ final class RequestDispatcher {
       case LIST_PARTITIONS -> records.listPartitions(exchange);
       case LIST_CHANGES -> records.listChanges(exchange);
       case WATCH_RECORDS -> watches.watchRecords(exchange);
+      case COPY_RECORDS -> copies.copyRecords(exchange);
       case READ_LOG -> writeLog.readLog(exchange);
       case READ_HISTORY -> writeLog.readHistory(exchange);
       case LIST_EXCEPTIONS -> exceptions.listExceptions(exchange);

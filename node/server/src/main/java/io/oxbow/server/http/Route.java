@@ -26,6 +26,7 @@ enum Route {
       "view"),
   LIST_PARTITIONS("GET", "/v1/partitions", Role.READER),
   WATCH_RECORDS("GET", "/v1/watch/{partition}", Role.READER, "prefix", "view", "after", "wait_ms"),
+  COPY_RECORDS("GET", "/v1/copy/{partition}", Role.READER, "prefix", "after", "wait_ms"),
   GET_WRITE("GET", "/v1/writes/{session}/{sequence}", Role.READER, "wait_ms", "content_hash"),
   GET_SESSION("GET", "/v1/sessions/{session}", Role.READER),
   LIST_VERDICTS("GET", "/v1/sessions/{session}/verdicts", Role.READER, "after", "limit", "wait_ms"),
@@ -95,6 +96,7 @@ enum Route {
           SCAN_RECORDS,
           LOOK_UP_RECORDS,
           WATCH_RECORDS,
+          COPY_RECORDS,
           DRY_RUN_WRITE,
           LIST_EXCEPTIONS,
           LIST_EXCEPTION_GROUPS ->

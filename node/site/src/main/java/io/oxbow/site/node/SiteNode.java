@@ -15,6 +15,8 @@ import io.oxbow.runtime.Metrics;
 import io.oxbow.service.CallerVerifier;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.ChangeWindow;
+import io.oxbow.service.CopyPage;
+import io.oxbow.service.CopyRequest;
 import io.oxbow.service.DryRun;
 import io.oxbow.service.FleetReadService;
 import io.oxbow.service.NodeService;
@@ -211,6 +213,15 @@ public final class SiteNode implements NodeService {
       RequestContext context, ScanRequest request, Responder<RecordPage> responder) {
     if (admitViewRequest(responder)) {
       recordReads.scanRecords(context, request, responder);
+    }
+  }
+
+  @Override
+  public void copyRecords(
+      RequestContext context, CopyRequest request, Responder<CopyPage> responder) {
+    if (admitViewRequest(responder)) {
+      watchReads.copyRecords(
+          context, request, parts.longPolls.registerRead(request.waitMillis(), responder));
     }
   }
 

@@ -27,8 +27,11 @@ public final class PeerRetention {
   /** Frames are held only while the free space is this many times site.disk_reserve_bytes. */
   private static final int FREE_SPACE_FACTOR = 4;
 
-  /** Tombstones outlast the log by this long in any case, for other sites and for old disks. */
-  private static final long MAX_GRACE_MILLIS = 600_000;
+  /**
+   * Tombstones outlast the log in any case, for devices' local copies, other sites and old disks,
+   * by retention.tombstone_millis divided by this. The default gives a day.
+   */
+  private static final int GRACE_DIVISOR = 14;
 
   private static final long SAVE_INTERVAL_MILLIS = 3_600_000;
 
@@ -46,14 +49,26 @@ public final class PeerRetention {
         nextCsn = logStartCsn;
       }
     }
+
+    void readFrom(ByteReader input) {
+      csn = input.readVarint();
+      nextCsn = input.readVarint();
+      ageMillis = input.readVarint();
+    }
+
+    void writeTo(ByteWriter output) {
+      output.writeVarint(csn);
+      output.writeVarint(nextCsn);
+      output.writeVarint(ageMillis);
+    }
   }
 
   private final Disk disk;
   private final SiteSettings settings;
   private final long quotaBytes;
-  private final DelayedCsn grace = new DelayedCsn();
 
-  /** Saved regularly, so that restarts do not postpone the expiry without limit. */
+  // Both are saved regularly, so that restarts do not postpone a sweep without limit.
+  private final DelayedCsn grace = new DelayedCsn();
   private final DelayedCsn expiry = new DelayedCsn();
 
   private long unsavedMillis;
@@ -68,23 +83,24 @@ public final class PeerRetention {
     byte[] stored = disk.readSmallFile(FILE, FORMAT_VERSION);
     if (stored != null) {
       ByteReader input = new ByteReader(stored);
-      expiry.csn = input.readVarint();
-      expiry.nextCsn = input.readVarint();
-      expiry.ageMillis = input.readVarint();
+      expiry.readFrom(input);
+      // The file of release 0.6.0 ends here.
+      if (input.hasRemaining()) {
+        grace.readFrom(input);
+      }
     }
   }
 
   void advanceTime(long elapsedMillis, long logStartCsn, Executor storeLoop) {
     grace.advanceTime(
-        elapsedMillis, Math.min(settings.logRetentionMillis(), MAX_GRACE_MILLIS), logStartCsn);
+        elapsedMillis, settings.retentionTombstoneMillis() / GRACE_DIVISOR, logStartCsn);
     expiry.advanceTime(elapsedMillis, settings.retentionTombstoneMillis(), logStartCsn);
     unsavedMillis += elapsedMillis;
     if (unsavedMillis >= Math.min(SAVE_INTERVAL_MILLIS, settings.retentionTombstoneMillis())) {
       unsavedMillis = 0;
       ByteWriter output = new ByteWriter(32);
-      output.writeVarint(expiry.csn);
-      output.writeVarint(expiry.nextCsn);
-      output.writeVarint(expiry.ageMillis);
+      expiry.writeTo(output);
+      grace.writeTo(output);
       storeLoop.execute(() -> disk.replaceSmallFile(FILE, FORMAT_VERSION, output.toByteArray()));
     }
   }

@@ -19,8 +19,12 @@ public final class PageReader {
   private int openReadCount;
 
   public PageReader(Environment environment) {
+    this(environment, "page-reader");
+  }
+
+  PageReader(Environment environment, String workerName) {
     mainLoop = environment.getMainLoop();
-    worker = environment.createWorkerPool("page-reader", 1);
+    worker = environment.createWorkerPool(workerName, 1);
   }
 
   boolean isBusy() {

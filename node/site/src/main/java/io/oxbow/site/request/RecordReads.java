@@ -27,7 +27,6 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +79,7 @@ public final class RecordReads {
 
   public void scanRecords(
       RequestContext context, ScanRequest request, Responder<RecordPage> responder) {
-    this.<PendingPage>serveRead(
+    this.<PendingPage<RecordPage>>serveRead(
         context,
         request.partition(),
         /* key= */ null,
@@ -93,7 +92,7 @@ public final class RecordReads {
                 context,
                 request,
                 Responders.create(
-                    (page, token) -> peerResponder.respond(new PendingPage(page), token),
+                    (page, token) -> peerResponder.respond(new PendingPage<>(page), token),
                     peerResponder::refuse)),
         Responders.create(
             (pending, token) -> pending.awaitPage(page -> responder.respond(page, token)),
@@ -145,6 +144,7 @@ public final class RecordReads {
       RequestContext context,
       String partition,
       ReadView view,
+      Supplier<@Nullable Refusal> check,
       Supplier<T> read,
       Responder<T> responder) {
     serveRead(
@@ -152,7 +152,7 @@ public final class RecordReads {
         partition,
         /* key= */ null,
         view,
-        () -> null,
+        check,
         read,
         () -> responder.refuse(ChangeFeed.createPartitionNotHeld(partition)),
         /* readAtPeer= */ null,
@@ -160,10 +160,10 @@ public final class RecordReads {
   }
 
   /** Reads a small page at once, and a large one on the worker, from the view as it is now. */
-  private PendingPage startScan(ScanRequest request) {
+  private PendingPage<RecordPage> startScan(ScanRequest request) {
     RecordPage smallPage = scanLocally(request.withMaxLimit(MAX_SMALL_PAGE_RECORDS));
     if (smallPage.next() == null || request.limit() <= MAX_SMALL_PAGE_RECORDS) {
-      return new PendingPage(smallPage);
+      return new PendingPage<>(smallPage);
     }
     CommittedPrefix prefix = published.getPrefix();
     DetachedScan scan =
@@ -177,9 +177,9 @@ public final class RecordReads {
                     : _ -> Collections.emptyIterator(),
                 this::findOverlayRow);
     if (scan == null) {
-      return new PendingPage(scanLocally(request.withMaxLimit(MAX_LOOP_PAGE_RECORDS)));
+      return new PendingPage<>(scanLocally(request.withMaxLimit(MAX_LOOP_PAGE_RECORDS)));
     }
-    PendingPage pending = new PendingPage(null);
+    PendingPage<RecordPage> pending = new PendingPage<>(null);
     support.pageReader().readPage(prefix, scan::readPage, pending::setPage);
     return pending;
   }
@@ -271,28 +271,6 @@ public final class RecordReads {
         return new Effect(value.key(), 0, value.value());
       }
     };
-  }
-
-  /** A page that the worker may still be reading when its view has become durable. */
-  private static final class PendingPage {
-    private @Nullable RecordPage page;
-    private Consumer<RecordPage> onPage = _ -> {};
-
-    PendingPage(@Nullable RecordPage page) {
-      this.page = page;
-    }
-
-    void setPage(RecordPage readPage) {
-      page = readPage;
-      onPage.accept(readPage);
-    }
-
-    void awaitPage(Consumer<RecordPage> consumer) {
-      onPage = consumer;
-      if (page != null) {
-        consumer.accept(page);
-      }
-    }
   }
 
   /** A read that waits until the view covers its token. */

@@ -4,8 +4,12 @@ import io.oxbow.engine.RecordKey;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Metrics;
+import io.oxbow.service.CopyPage;
+import io.oxbow.service.CopyRequest;
+import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
+import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
 import io.oxbow.service.Responders;
@@ -18,15 +22,17 @@ import io.oxbow.site.replica.ViewChanges;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the pages of watches from the published view. All their work runs in slices with pauses
- * between them, so more watchers get fewer and more coalesced pages, and do not delay other
- * requests. Owned by the main loop.
+ * Serves the pages of watches and local copies from the published view. All their work runs in
+ * slices with pauses between them, so more watchers get fewer and more coalesced pages, and do not
+ * delay other requests. Owned by the main loop.
  */
 public final class WatchReads {
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -36,9 +42,6 @@ public final class WatchReads {
 
   /** The pages that have been read, and wait for a second disk or for their turn to be sent. */
   private static final int MAX_OPEN_PAGES = 64;
-
-  /** A page of changes ends once it holds this much. */
-  private static final int MAX_PAGE_BYTES = 256 << 10;
 
   private static final int KEYS_PER_STEP = 256;
 
@@ -55,7 +58,8 @@ public final class WatchReads {
   private final Metrics.Counter recordCounter;
   private final WatchedRanges ranges = new WatchedRanges();
   private final WatchedRecords recentRecords;
-  private final RoundRobinQueue<PageRead> readyReads = new RoundRobinQueue<>();
+  private final CopyPages copyPages;
+  private final RoundRobinQueue<PageRead<?>> readyReads = new RoundRobinQueue<>();
   private final Queue<Runnable> readyResponses = new ArrayDeque<>();
   private int openPageCount;
   private boolean isSliceScheduled;
@@ -68,6 +72,7 @@ public final class WatchReads {
     this.changes = changes;
     this.originId = originId;
     recentRecords = new WatchedRecords(reads);
+    copyPages = new CopyPages(support, this::readChangedRecord);
     published = support.published();
     loop = support.environment().getMainLoop();
     clock = support.environment().getClock();
@@ -81,26 +86,51 @@ public final class WatchReads {
 
   public void watchRecords(
       RequestContext context, WatchRequest request, Responder<WatchPage> responder) {
-    PageRead read = new PageRead(context, request, responder);
+    startRead(
+        new PageRead<>(
+            context,
+            request,
+            () -> null,
+            (watched, onPage) -> onPage.accept(readWatchPage(request, watched)),
+            responder));
+  }
+
+  public void copyRecords(
+      RequestContext context, CopyRequest request, Responder<CopyPage> responder) {
+    startRead(
+        new PageRead<>(
+            context,
+            request.toWatchRequest(),
+            () -> copyPages.checkCursor(request),
+            (watched, onPage) -> copyPages.readPage(request, watched, onPage),
+            responder));
+  }
+
+  private void startRead(PageRead<?> read) {
+    WatchRequest request = read.request;
     WatchCursor cursor = request.cursor();
     if (cursor == null || !cursor.isCurrent() || request.waitMillis() == 0) {
       read.enqueue();
       return;
     }
-    WatchedRanges.Range range = openRange(request);
-    if (canContinue(request, range, cursor) && range.getChangesAfter(cursor.position()).isEmpty()) {
-      read.awaitChange(range);
+    WatchedChanges watched = openRange(request);
+    if (watched.canContinue(cursor)
+        && watched.range().getChangesAfter(cursor.position()).isEmpty()) {
+      read.awaitChange(watched.range());
     } else {
       read.enqueue();
     }
   }
 
-  private WatchedRanges.Range openRange(WatchRequest request) {
+  private WatchedChanges openRange(WatchRequest request) {
     if (ranges.getRangeCount() == 0) {
       changes.startRecording(this::scheduleSlice);
       loop.schedule(RANGE_RETENTION_MILLIS, this::removeUnusedRanges);
     }
-    return ranges.openRange(request.prefix(), request.view(), clock.getMonotonicMillis());
+    WatchedRanges.Range range =
+        ranges.openRange(request.prefix(), request.view(), clock.getMonotonicMillis());
+    return new WatchedChanges(
+        range, request.computeSourceId(originId), ranges.getPosition(), changes.isEmpty());
   }
 
   private void removeUnusedRanges() {
@@ -113,9 +143,38 @@ public final class WatchReads {
     }
   }
 
-  private boolean canContinue(WatchRequest request, WatchedRanges.Range range, WatchCursor cursor) {
-    return cursor.sourceId() == request.computeSourceId(originId)
-        && range.hasAllChangesAfter(cursor.position());
+  private WatchPage readWatchPage(WatchRequest request, WatchedChanges watched) {
+    WatchCursor cursor = request.cursor();
+    WatchPage page;
+    if (cursor == null || !watched.canContinue(cursor)) {
+      resetCounter.add(cursor == null ? 0 : 1);
+      page = scanRecords(request, watched, watched.createStartCursor());
+    } else if (cursor.scanAfter() != null) {
+      page = scanRecords(request, watched, cursor);
+    } else {
+      List<RecordResult> records = new ArrayList<>();
+      WatchCursor next =
+          watched.readChanges(
+              cursor.position(),
+              key -> {
+                RecordResult record = readChangedRecord(key, request.view());
+                records.add(record);
+                return record.value() == null ? 0 : record.value().length;
+              });
+      page = new WatchPage(false, records, next, published.getCsn());
+    }
+    recordCounter.add(page.records().size());
+    return page;
+  }
+
+  private WatchPage scanRecords(WatchRequest request, WatchedChanges watched, WatchCursor cursor) {
+    RecordPage page = reads.scanLocally(request.createScan(cursor.scanAfter()));
+    WatchCursor next = watched.createCursor(cursor.position(), page.next());
+    return new WatchPage(cursor.scanAfter() == null, page.records(), next, page.csn());
+  }
+
+  private RecordResult readChangedRecord(RecordKey key, ReadView view) {
+    return changes.isEmpty() ? recentRecords.readRecord(key, view) : reads.readRecord(key, view);
   }
 
   private void scheduleSlice() {
@@ -156,14 +215,24 @@ public final class WatchReads {
   }
 
   /** One request for a page. */
-  private final class PageRead {
+  private final class PageRead<T> {
     private final RequestContext context;
     private final WatchRequest request;
-    private final Responder<WatchPage> responder;
+    private final Supplier<@Nullable Refusal> check;
+    private final BiConsumer<WatchedChanges, Consumer<T>> reader;
+    private final Responder<T> responder;
     private EventLoop.@Nullable Timer timer;
     private boolean isOpen;
 
-    PageRead(RequestContext context, WatchRequest request, Responder<WatchPage> responder) {
+    /** {@code reader} passes on the page, possibly after a worker has read it. */
+    PageRead(
+        RequestContext context,
+        WatchRequest request,
+        Supplier<@Nullable Refusal> check,
+        BiConsumer<WatchedChanges, Consumer<T>> reader,
+        Responder<T> responder) {
+      this.check = check;
+      this.reader = reader;
       this.context = context;
       this.request = request;
       this.responder = responder;
@@ -194,9 +263,11 @@ public final class WatchReads {
           context,
           request.prefix().getPartition(),
           request.view(),
+          check,
           this::readPage,
           Responders.create(
-              (page, token) -> enqueueResponse(() -> responder.respond(page, token)),
+              (pending, token) ->
+                  pending.awaitPage(page -> enqueueResponse(() -> responder.respond(page, token))),
               refusal -> enqueueResponse(() -> responder.refuse(refusal))));
     }
 
@@ -209,55 +280,12 @@ public final class WatchReads {
       scheduleSlice();
     }
 
-    private WatchPage readPage() {
+    private PendingPage<T> readPage() {
       isOpen = true;
       openPageCount++;
-      WatchedRanges.Range range = openRange(request);
-      WatchCursor cursor = request.cursor();
-      WatchPage page;
-      if (cursor == null || !canContinue(request, range, cursor)) {
-        resetCounter.add(cursor == null ? 0 : 1);
-        page = scanRecords(range, ranges.getPosition(), null);
-      } else if (cursor.scanAfter() != null) {
-        page = scanRecords(range, cursor.position(), cursor.scanAfter());
-      } else {
-        page = readChanges(range, cursor.position());
-      }
-      recordCounter.add(page.records().size());
-      return page;
-    }
-
-    private WatchPage scanRecords(
-        WatchedRanges.Range range, long position, @Nullable String afterKey) {
-      RecordPage page = reads.scanLocally(request.createScan(afterKey));
-      return new WatchPage(
-          afterKey == null, page.records(), createCursor(range, position, page.next()), page.csn());
-    }
-
-    private WatchPage readChanges(WatchedRanges.Range range, long afterPosition) {
-      List<RecordResult> records = new ArrayList<>();
-      long position = afterPosition;
-      long byteCount = 0;
-      for (Map.Entry<Long, RecordKey> change : range.getChangesAfter(position).entrySet()) {
-        if (records.size() == WatchRequest.PAGE_SIZE || byteCount >= MAX_PAGE_BYTES) {
-          break;
-        }
-        RecordResult record =
-            changes.isEmpty()
-                ? recentRecords.readRecord(change.getValue(), request.view())
-                : reads.readRecord(change.getValue(), request.view());
-        records.add(record);
-        byteCount += record.value() == null ? 0 : record.value().length;
-        position = change.getKey();
-      }
-      return new WatchPage(false, records, createCursor(range, position, null), published.getCsn());
-    }
-
-    private WatchCursor createCursor(
-        WatchedRanges.Range range, long position, @Nullable String scanAfter) {
-      boolean isCurrent =
-          scanAfter == null && changes.isEmpty() && range.getChangesAfter(position).isEmpty();
-      return new WatchCursor(request.computeSourceId(originId), position, scanAfter, isCurrent);
+      PendingPage<T> pending = new PendingPage<>(null);
+      reader.accept(openRange(request), pending::setPage);
+      return pending;
     }
   }
 }

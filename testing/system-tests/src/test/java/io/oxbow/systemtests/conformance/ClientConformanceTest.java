@@ -48,6 +48,9 @@ class ClientConformanceTest extends ClientScenarios {
   class Devices extends DeviceScenarios {}
 
   @Nested
+  class Copies extends CopyScenarios {}
+
+  @Nested
   class Networks extends NetworkScenarios {}
 
   @BeforeAll

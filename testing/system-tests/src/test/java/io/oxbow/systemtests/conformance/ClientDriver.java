@@ -36,6 +36,10 @@ import java.util.Map;
  *   <li>{@code export}: gives a copy of the stored outbox of {@code session}
  *   <li>{@code import}: closes the session, and replaces that outbox by {@code content} or deletes
  *       it
+ *   <li>{@code open-copy}: opens the session's local copy of the prefix {@code key}
+ *   <li>{@code refresh-copy}: waits until that copy has caught up
+ *   <li>{@code read-copy}, {@code scan-copy}: give its {@code records}, {@code age_ms} and {@code
+ *       pending_count}
  *   <li>{@code close}: closes the session
  * </ul>
  */

@@ -8,6 +8,8 @@ import io.oxbow.api.Problem;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReply;
 import io.oxbow.client.ClientOptions;
+import io.oxbow.client.LocalCopy;
+import io.oxbow.client.LocalRead;
 import io.oxbow.client.OutboxEntry;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
@@ -42,6 +44,7 @@ final class JavaDriver {
   private OxbowClient client;
   private String sessionName;
   private Session session;
+  private LocalCopy copy;
   private SubmittedWrite lastWrite;
 
   private JavaDriver(Path directory) {
@@ -99,6 +102,13 @@ final class JavaDriver {
       }
       case "read" -> client.getRecord(partition, key, view).orElse(null);
       case "scan" -> client.scanRecords(partition, key, view).toList();
+      case "open-copy" -> {
+        copy = session.openCopy(partition, key, () -> {});
+        yield null;
+      }
+      case "refresh-copy" -> copy.awaitRefresh(ClientDriver.TIMEOUT);
+      case "read-copy" -> formatRead(copy.getRecord(key, view));
+      case "scan-copy" -> formatRead(copy.scanRecords(key, null, Integer.MAX_VALUE, view));
       case "measure" -> measureCommand(command.path("measured"), command.path("count").asInt());
       case "close" -> {
         closeSession();
@@ -164,6 +174,16 @@ final class JavaDriver {
       durationsMillis[index] = (System.nanoTime() - startNanos) / 1e6;
     }
     return durationsMillis;
+  }
+
+  private static Map<String, ?> formatRead(LocalRead read) {
+    return Map.of(
+        "records",
+        read.getRecords(),
+        "age_ms",
+        read.getAge().toMillis(),
+        "pending_count",
+        read.listPendingWrites().size());
   }
 
   private static String formatEntry(OutboxEntry entry) {

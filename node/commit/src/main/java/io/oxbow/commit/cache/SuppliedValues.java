@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,31 +21,41 @@ public final class SuppliedValues {
 
   private static final int MAX_TAKEN_ENTRY_COUNT = 1024;
 
-  /** A record, the interval of its {@link ValueBatch}, and the member that read it. */
-  public static final class Entry {
-    private final long branchId;
-    private final long fromCsn;
-    private final long toCsn;
-    private final String supplierName;
-    private final boolean isAudited;
+  /** The interval of a {@link ValueBatch}. */
+  private record Interval(long branchId, long fromCsn, long toCsn) {
+    /**
+     * A member that lags may not have reached the interval, and one that is ahead of it may have
+     * changed the record since.
+     */
+    boolean coversState(Effect record, long stateBranchId, long appliedCsn, RecordCache cache) {
+      long startCsn = record.isDeletion() ? fromCsn : Math.min(fromCsn, record.version());
+      return branchId == stateBranchId
+          && startCsn <= appliedCsn
+          && cache.holdsAllChangesAfter(toCsn);
+    }
+  }
+
+  private static final class Entry {
+    private final Interval interval;
     private final long sizeBytes;
 
     /** Null once it has been taken, so that the eviction queue does not keep it alive. */
     private volatile @Nullable Effect record;
 
-    private Entry(ValueBatch batch, Effect record, String supplierName, boolean isAudited) {
-      branchId = batch.branchId();
-      fromCsn = batch.fromCsn();
-      toCsn = batch.toCsn();
-      this.supplierName = supplierName;
-      this.isAudited = isAudited;
+    private Entry(Interval interval, Effect record) {
+      this.interval = interval;
       this.record = record;
       sizeBytes = ENTRY_OVERHEAD_BYTES + (long) record.getSizeBytes();
     }
   }
 
-  /** A record that is valid at the member that took it, and whether that member verifies it. */
-  public record Value(Effect record, String supplierName, boolean isAudited) {
+  /** A record that this member should verify, and the member that read it. */
+  public record Sample(ValueBatch batch, Effect record, String supplierName) {
+    /** Returns whether {@link #takeValue} would accept the record. */
+    public boolean isCurrent(long branchId, long appliedCsn, RecordCache cache) {
+      return getInterval(batch).coversState(record, branchId, appliedCsn, cache);
+    }
+
     /** A difference from {@code stored} means that one of the two members is faulty. */
     public void checkRecord(@Nullable Effect stored) {
       Invariants.check(
@@ -64,16 +75,29 @@ public final class SuppliedValues {
   private final Queue<Entry> evictionQueue = new ArrayDeque<>();
   private long sizeBytes;
   private long addedCount;
+  private Consumer<Sample> auditor = _ -> {};
 
-  /** One in {@code auditInterval} records is marked for an audit. */
+  /** One in {@code auditInterval} records is sampled. With 1, no record is kept. */
   public SuppliedValues(long maxBytes, int auditInterval) {
     this.maxBytes = maxBytes;
     this.auditInterval = auditInterval;
   }
 
+  /** {@code auditor} must not block. */
+  public synchronized void setAuditor(Consumer<Sample> auditor) {
+    this.auditor = auditor;
+  }
+
   public synchronized void addBatch(ValueBatch batch, String supplierName) {
+    Interval interval = getInterval(batch);
     for (Effect record : batch.records()) {
-      Entry entry = new Entry(batch, record, supplierName, ++addedCount % auditInterval == 0);
+      if (++addedCount % auditInterval == 0) {
+        auditor.accept(new Sample(batch, record, supplierName));
+      }
+      if (auditInterval == 1) {
+        continue;
+      }
+      Entry entry = new Entry(interval, record);
       entriesByKey.put(record.key(), entry);
       evictionQueue.add(entry);
       sizeBytes += entry.sizeBytes;
@@ -108,12 +132,11 @@ public final class SuppliedValues {
 
   /**
    * Removes the record of {@code key}, and returns it if it is the state at {@code appliedCsn} of
-   * the branch {@code branchId}. A member that lags may not have reached the batch's interval, and
-   * one that is ahead of it may have changed the record since.
+   * the branch {@code branchId}.
    *
    * @param cache in which a lookup has just missed {@code key}
    */
-  public @Nullable Value takeValue(
+  public @Nullable Effect takeValue(
       RecordKey key, long branchId, long appliedCsn, RecordCache cache) {
     Entry entry = entriesByKey.remove(key);
     Effect record = entry == null ? null : entry.record;
@@ -121,12 +144,11 @@ public final class SuppliedValues {
       return null;
     }
     entry.record = null;
-    long fromCsn = record.isDeletion() ? entry.fromCsn : Math.min(entry.fromCsn, record.version());
-    return entry.branchId == branchId
-            && fromCsn <= appliedCsn
-            && cache.holdsAllChangesAfter(entry.toCsn)
-        ? new Value(record, entry.supplierName, entry.isAudited)
-        : null;
+    return entry.interval.coversState(record, branchId, appliedCsn, cache) ? record : null;
+  }
+
+  private static Interval getInterval(ValueBatch batch) {
+    return new Interval(batch.branchId(), batch.fromCsn(), batch.toCsn());
   }
 
   /** Drops all records, whose CSNs mean nothing in the history of a new state. */

@@ -77,6 +77,8 @@ final class ValueSupplier {
     this.fetcher = fetcher;
     this.publishValues = publishValues;
     Metrics metrics = environment.getMetrics();
+    Executor auditReader = environment.createWorkerPool("commit-audit", 1);
+    state.getSuppliedValues().setAuditor(new ValueAudit(state, auditReader, metrics)::addSample);
     suppliedRecords =
         metrics.getCounter("commit_supplied_records", "Records read here for all members");
     droppedBatches =

@@ -54,7 +54,6 @@ public final class CommitState implements AutoCloseable {
   private final UnprotectedCsns unprotectedCsns;
   private final SuppliedValues suppliedValues;
   private final Metrics.Counter usedSuppliedRecords;
-  private final Metrics.Counter auditedSuppliedRecords;
 
   private volatile CommittedStore store;
   private volatile WriteLog writeLog;
@@ -73,9 +72,6 @@ public final class CommitState implements AutoCloseable {
     usedSuppliedRecords =
         metrics.getCounter(
             "commit_supplied_reads", "Reads of the store that a supplied record has saved");
-    auditedSuppliedRecords =
-        metrics.getCounter(
-            "commit_audited_records", "Supplied records that were compared with the store");
     suppliedValues =
         new SuppliedValues(settings.getSuppliedValueBytes(), settings.hintAuditInterval());
     store = openStore(disk, settings);
@@ -200,20 +196,11 @@ public final class CommitState implements AutoCloseable {
    */
   public @Nullable Effect takeSuppliedRecord(RecordKey key, RecordCache missed) {
     AppliedState state = applied;
-    long csn = state.csn();
-    SuppliedValues.Value value = suppliedValues.takeValue(key, state.getBranchId(), csn, missed);
-    if (value == null) {
-      return null;
+    Effect record = suppliedValues.takeValue(key, state.getBranchId(), state.csn(), missed);
+    if (record != null) {
+      usedSuppliedRecords.increment();
     }
-    usedSuppliedRecords.increment();
-    if (value.isAudited()) {
-      Effect stored = this.<@Nullable Effect>useStore(current -> current.get(key));
-      if (missed.findRecord(key) == null && missed.holdsAllChangesAfter(csn) && hasCache(missed)) {
-        auditedSuppliedRecords.increment();
-        value.checkRecord(stored);
-      }
-    }
-    return value.record();
+    return record;
   }
 
   /** Returns false once a checkpoint has replaced {@code earlier}, and with it the store. */

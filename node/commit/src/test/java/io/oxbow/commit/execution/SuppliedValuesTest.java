@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.commit.cache.SuppliedValues;
+import io.oxbow.commit.cache.SuppliedValues.Sample;
 import io.oxbow.commit.cache.ValueBatch;
 import io.oxbow.commit.execution.TestBlocks.Call;
 import io.oxbow.commit.hints.HintStore.HeldHint;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +41,12 @@ final class SuppliedValuesTest {
 
   /** The blocks that the supplier has applied. The first has the log index 2. */
   private final List<Command.Section> log = new ArrayList<>();
+
+  @BeforeEach
+  void startAudits() {
+    ValueAudit audit = new ValueAudit(receiver.state, tasks::add, receiver);
+    receiver.state.getSuppliedValues().setAuditor(audit::addSample);
+  }
 
   @Test
   void aReceiverReadsNoColdRecord() {
@@ -186,9 +194,56 @@ final class SuppliedValuesTest {
         .records()
         .add(new Effect(stock.key(), stock.version(), Values.fromJava(Map.of("available", 9))));
     range(0, TestMember.createSettings().hintAuditInterval()).forEach(_ -> deliverValues(batch));
-    commitBlock(block);
 
-    assertThatThrownBy(this::catchUp).hasMessageContaining("that hq-2 supplied");
+    assertThatThrownBy(this::runTasks).hasMessageContaining("that hq-2 supplied");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAuditIgnoresARecordThatChangesBeforeItsRead(boolean isChangeEvicted) {
+    commitBlock(site.buildReceipts(range(0, 1)));
+    evictCaches();
+    catchUp();
+    Command.Section block = site.buildReceipts(range(0, 1));
+    ValueBatch batch = findValues(block);
+    batch.records().removeIf(Effect::isDeletion);
+    List<Runnable> reads = new ArrayList<>();
+    ValueAudit audit = new ValueAudit(receiver.state, reads::add, receiver);
+    range(0, 2)
+        .forEach(_ -> audit.addSample(new Sample(batch, batch.records().getFirst(), "hq-2")));
+    reads.getFirst().run();
+    commitBlock(block);
+    if (isChangeEvicted) {
+      evictCaches();
+    }
+    catchUp();
+
+    reads.getLast().run();
+
+    assertThat(receiver.takeCount("commit_audited_records")).isOne();
+  }
+
+  @Test
+  void aMemberThatAuditsEveryRecordUsesNone() {
+    SuppliedValues values = new SuppliedValues(10_000, 1);
+    values.addBatch(createBatch(0), "hq-2");
+
+    assertThat(values.takeValue(createKey(0), 0, 5, receiver.state.getCache())).isNull();
+  }
+
+  @Test
+  void takenValuesBehindAnUnusedOneAreReleased() {
+    SuppliedValues values = new SuppliedValues(Long.MAX_VALUE, 2);
+    for (int number = 0; number < 10_000; number++) {
+      values.addBatch(createBatch(number), "hq-2");
+      if (number > 0) {
+        assertThat(values.takeValue(createKey(number), 0, 5, receiver.state.getCache()))
+            .isNotNull();
+      }
+    }
+
+    assertThat(values.getSizeBytes()).isLessThan(300_000);
+    assertThat(values.takeValue(createKey(0), 0, 5, receiver.state.getCache())).isNotNull();
   }
 
   @Test
@@ -207,7 +262,7 @@ final class SuppliedValuesTest {
 
   @Test
   void unusedValuesAreEvictedOldestFirst() {
-    SuppliedValues values = new SuppliedValues(10_000, 1);
+    SuppliedValues values = new SuppliedValues(10_000, 2);
     range(0, 1_000).forEach(number -> values.addBatch(createBatch(number), "hq-2"));
 
     assertThat(values.getSizeBytes()).isBetween(9_000L, 10_000L);

@@ -22,7 +22,16 @@ record PeerPolicy(
     Topology.Node self,
     Supplier<Topology> topology,
     Supplier<Catalog> catalog,
-    @Nullable Supplier<TlsContexts> tlsContexts) {
+    @Nullable Supplier<TlsContexts> tlsContexts,
+    NodeIndex nodeIndex) {
+
+  PeerPolicy(
+      Topology.Node self,
+      Supplier<Topology> topology,
+      Supplier<Catalog> catalog,
+      @Nullable Supplier<TlsContexts> tlsContexts) {
+    this(self, topology, catalog, tlsContexts, new NodeIndex());
+  }
 
   /** Returns the verified identity behind {@code tls}, or null for a plaintext link. */
   static @Nullable NodeIdentity readIdentity(@Nullable SslHandler tls) {
@@ -138,7 +147,7 @@ record PeerPolicy(
    * current catalog.
    */
   private String getSite(String name) {
-    Topology.Node listed = topology.get().findNode(name);
+    Topology.Node listed = nodeIndex.findNode(topology.get(), name);
     String registeredSite = catalog.get().findSiteOfNode(name);
     if (listed != null && (!listed.isSiteNode() || registeredSite == null)) {
       return listed.site();

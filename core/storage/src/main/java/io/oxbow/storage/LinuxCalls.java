@@ -38,6 +38,7 @@ final class LinuxCalls {
   private static final int O_CLOEXEC = 0x80000;
   private static final int O_DIRECT = IS_ARM ? 0x10000 : 0x4000;
   private static final int FADV_RANDOM = 1;
+  private static final int FADV_DONTNEED = 4;
   private static final int PROT_READ_WRITE = 3;
   private static final int MAP_SHARED = 1;
   private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
@@ -56,6 +57,15 @@ final class LinuxCalls {
         var _ = call(FADVISE, descriptor, 0, 0, FADV_RANDOM, 0, 0);
       }
       return (int) descriptor;
+    }
+  }
+
+  /** Starts to write the file's dirty pages, and drops its clean ones. A failure is ignored. */
+  static void startWriteBack(Path path) {
+    int descriptor = openForRandomReads(path, /* isDirect= */ false);
+    if (descriptor >= 0) {
+      var _ = call(FADVISE, descriptor, 0, 0, FADV_DONTNEED, 0, 0);
+      closeFile(descriptor);
     }
   }
 

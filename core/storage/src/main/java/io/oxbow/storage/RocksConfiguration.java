@@ -24,9 +24,6 @@ final class RocksConfiguration implements AutoCloseable {
   /** A new id is probed in up to five levels, with 0.2% of false positives in each. */
   private static final int LEVEL_BLOOM_BITS_PER_KEY = 14;
 
-  /** A read probes dozens of ingested files, and each false positive is a read of the disk. */
-  private static final int RUN_BLOOM_BITS_PER_KEY = 20;
-
   /** Without a reserve, data blocks that are read once evict the indexes and filters. */
   private static final double INDEX_AND_FILTER_CACHE_RATIO = 0.8;
 
@@ -49,9 +46,8 @@ final class RocksConfiguration implements AutoCloseable {
   private final StoreOptions settings;
   private final Cache cache;
   private final Filter filter;
-  private final Filter runFilter = new BloomFilter(RUN_BLOOM_BITS_PER_KEY);
+
   private final Options options = createBaseOptions();
-  private final Options runOptions;
 
   RocksConfiguration(StoreOptions settings) {
     this.settings = settings;
@@ -104,7 +100,6 @@ final class RocksConfiguration implements AutoCloseable {
       case MEMTABLE -> configureForMemtable(settings);
       case INGESTION -> configureForIngestion(settings);
     }
-    runOptions = new Options(options).setTableFormatConfig(tables.setFilterPolicy(runFilter));
   }
 
   private static Options createBaseOptions() {
@@ -158,17 +153,12 @@ final class RocksConfiguration implements AutoCloseable {
     return options;
   }
 
-  /** Returns the options for writing a table file that will be ingested. */
-  Options getRunOptions() {
-    return runOptions;
-  }
-
   @Override
   public void close() {
-    runOptions.close();
+
     options.close();
     filter.close();
-    runFilter.close();
+
     cache.close();
   }
 }

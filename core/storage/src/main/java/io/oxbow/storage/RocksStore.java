@@ -188,10 +188,10 @@ final class RocksStore implements KeyValueStore {
   public RunWriter openRun() {
     return callNative(
         () ->
-            new RocksRun.Writer(
-                disk.createScratchPath(".sst"),
-                tables == null ? new RunKeys(0) : tables.createRunKeys(),
-                configuration.getRunOptions()));
+            new TableWriter(
+                new RocksRun(
+                    disk.createScratchPath(".sst"),
+                    tables == null ? new RunKeys(0) : tables.createRunKeys())));
   }
 
   @Override

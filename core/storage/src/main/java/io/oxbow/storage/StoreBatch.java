@@ -52,7 +52,7 @@ public final class StoreBatch {
 
   /** Appends the operations of {@code other}. */
   public void addAll(StoreBatch other) {
-    output.writeRaw(other.getBuffer(), HEADER_BYTES, other.getSizeBytes() - HEADER_BYTES);
+    output.writeRaw(other.output.getBuffer(), HEADER_BYTES, other.getSizeBytes() - HEADER_BYTES);
     operationCount += other.operationCount;
   }
 
@@ -73,11 +73,6 @@ public final class StoreBatch {
     byte[] bytes = output.toByteArray();
     ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).putInt(COUNT_OFFSET, operationCount);
     return bytes;
-  }
-
-  /** Returns the array that a {@link Visitor} gets, valid up to {@link #getSizeBytes}. */
-  byte[] getBuffer() {
-    return output.getBuffer();
   }
 
   /** Passes the operations to {@code visitor}, in order. */

@@ -14,8 +14,8 @@ import java.lang.invoke.MethodHandle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks and decompresses the blocks of RocksDB's table files, and probes its Bloom filters. The
- * hash functions and LZ4 are those in RocksDB's library, which must be loaded. {@code
+ * Checksums and compresses the blocks of RocksDB's table files, and builds and probes its Bloom
+ * filters. The hash functions and LZ4 are those in RocksDB's library, which must be loaded. {@code
  * RocksVersionTest} fails on an upgrade.
  */
 @SuppressWarnings("restricted")
@@ -23,8 +23,15 @@ final class TableBlocks {
   /** A compression type and a checksum follow each block. */
   static final int TRAILER_BYTES = 5;
 
-  private static final int NO_COMPRESSION = 0;
-  private static final int LZ4_COMPRESSION = 4;
+  static final int NO_COMPRESSION = 0;
+  static final int LZ4_COMPRESSION = 4;
+
+  /** More than {@code LZ4_STREAM_MINSIZE}. */
+  private static final int COMPRESSION_STATE_BYTES = 17 << 10;
+
+  /** The count that RocksDB selects for 20 bits a key. */
+  private static final int FILTER_PROBE_COUNT = 11;
+
   private static final int LAST_BYTE_MULTIPLIER = 0x6b9083d9;
 
   private static final int FILTER_METADATA_BYTES = 5;
@@ -41,12 +48,23 @@ final class TableBlocks {
           "LZ4_decompress_safe",
           FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, JAVA_INT));
 
+  /** Unlike the public function, it does not clear 16 KiB of state for each block. */
+  private static final MethodHandle COMPRESS =
+      linkFunction(
+          "LZ4_compress_fast_extState_fastReset",
+          FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, ADDRESS, JAVA_INT, JAVA_INT, JAVA_INT));
+
   private TableBlocks() {}
 
   /** Returns the hash that {@link #mayMatchFilter} takes. */
   static long hashKey(MemorySegment key) {
+    return hashKey(key, key.byteSize());
+  }
+
+  /** The same for the first {@code length} bytes of {@code buffer}. */
+  static long hashKey(MemorySegment buffer, long length) {
     try {
-      return (long) HASH_KEY.invokeExact(key, key.byteSize());
+      return (long) HASH_KEY.invokeExact(buffer, length);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call rocksdb::Hash64", e);
     }
@@ -62,6 +80,26 @@ final class TableBlocks {
         && filter[end - 3] <= MAX_FILTER_PROBE_COUNT
         && filter[end - 2] == 0
         && filter[end - 1] == 0;
+  }
+
+  /** Returns the filter of the first {@code count} of {@code hashes}. */
+  static byte[] buildFilter(long[] hashes, int count, int bitsPerKey) {
+    int end =
+        Math.ceilDiv(count * bitsPerKey, FILTER_LINE_BYTES * Byte.SIZE) * FILTER_LINE_BYTES
+            + FILTER_METADATA_BYTES;
+    byte[] filter = new byte[end];
+    filter[end - 5] = -1;
+    filter[end - 3] = FILTER_PROBE_COUNT;
+    for (int index = 0; index < count; index++) {
+      int lineOffset = getLineOffset(filter, hashes[index]);
+      int bits = (int) (hashes[index] >>> Integer.SIZE);
+      for (int probe = 0; probe < FILTER_PROBE_COUNT; probe++) {
+        int bitIndex = bits >>> (Integer.SIZE - 9);
+        filter[lineOffset + (bitIndex >>> 3)] |= (byte) (1 << (bitIndex & 7));
+        bits *= FILTER_PROBE_MULTIPLIER;
+      }
+    }
+    return filter;
   }
 
   /** The lower half of {@code hash} selects a line, and the upper half the bits in it. */
@@ -100,11 +138,8 @@ final class TableBlocks {
   static int verifyBlock(MemorySegment stored, long position, int checksumSeed) {
     long length = stored.byteSize() - TRAILER_BYTES;
     int compression = Byte.toUnsignedInt(stored.get(JAVA_BYTE, length));
-    int checksum = (int) hashBlock(stored, length) ^ compression * LAST_BYTE_MULTIPLIER;
-    if (checksumSeed != 0) {
-      checksum += checksumSeed ^ ((int) position + (int) (position >>> Integer.SIZE));
-    }
-    if (checksum != stored.get(JAVA_INT_UNALIGNED, length + 1)) {
+    if (computeChecksum(stored, length, position, checksumSeed)
+        != stored.get(JAVA_INT_UNALIGNED, length + 1)) {
       return -1;
     }
     if (compression != LZ4_COMPRESSION) {
@@ -151,6 +186,36 @@ final class TableBlocks {
     }
     byte[] content = new byte[length];
     return copyContent(stored, content, length) ? content : null;
+  }
+
+  /** Returns the checksum of the first {@code length} bytes of {@code stored} and the next one. */
+  static int computeChecksum(MemorySegment stored, long length, long position, int checksumSeed) {
+    int lastByte = Byte.toUnsignedInt(stored.get(JAVA_BYTE, length));
+    int checksum = (int) hashBlock(stored, length) ^ lastByte * LAST_BYTE_MULTIPLIER;
+    return checksumSeed == 0
+        ? checksum
+        : checksum + (checksumSeed ^ ((int) position + (int) (position >>> Integer.SIZE)));
+  }
+
+  /** Returns the state for the calls of {@link #compressBlock} for one file. */
+  static long[] createCompressionState() {
+    return new long[COMPRESSION_STATE_BYTES / Long.BYTES];
+  }
+
+  /** Returns the length of the result in {@code target}, or 0 if that is too small. */
+  static int compressBlock(long[] state, byte[] content, int length, byte[] target) {
+    try {
+      return (int)
+          COMPRESS.invokeExact(
+              MemorySegment.ofArray(state),
+              MemorySegment.ofArray(content),
+              MemorySegment.ofArray(target),
+              length,
+              target.length,
+              /* acceleration= */ 1);
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call LZ4_compress_fast_extState_fastReset", e);
+    }
   }
 
   /** A compressed block starts with its content's length, as a varint. */

@@ -31,17 +31,20 @@ record TableLayout(
     MetadataCache.Slots<BlockIndex> indexes,
     MetadataCache.Slots<byte[]> filters,
     boolean[] hasMissedKeys) {
-  private static final int FOOTER_BYTES = 53;
-  private static final int CHECKSUM_SEED_OFFSET = 9;
-  private static final int DIRECTORY_LENGTH_OFFSET = 13;
-  private static final int FORMAT_VERSION_OFFSET = 41;
-  private static final int MAGIC_OFFSET = 45;
-  private static final long MAGIC = 0x88e241b785f4cff7L;
-  private static final int XXH3_CHECKSUM = 4;
-  private static final int MIN_FORMAT_VERSION = 6;
+  static final int FOOTER_BYTES = 53;
+  static final int CHECKSUM_SEED_OFFSET = 9;
+  static final int DIRECTORY_LENGTH_OFFSET = 13;
+  static final int FORMAT_VERSION_OFFSET = 41;
+  static final int MAGIC_OFFSET = 45;
+  static final long MAGIC = 0x88e241b785f4cff7L;
+  static final int XXH3_CHECKSUM = 4;
+  static final int MIN_FORMAT_VERSION = 6;
+
+  static final byte[] TWO_LEVEL_INDEX = {2, 0, 0, 0};
+  static final String FILTER_BLOCK_NAME = "partitionedfilter.rocksdb.BuiltinBloomFilter";
+
   private static final int MAX_FORMAT_VERSION = 7;
   private static final byte[] TRUE = {1};
-  private static final byte[] TWO_LEVEL_INDEX = {2, 0, 0, 0};
 
   /**
    * Returns null if the file is damaged, has range deletions, or was written with other options.
@@ -77,9 +80,7 @@ record TableLayout(
       BlockIndex index =
           BlockIndex.parseBlock(blocks.readBlock(directory.get("rocksdb.index")), suffixBytes);
       BlockIndex filter =
-          BlockIndex.parseBlock(
-              blocks.readBlock(directory.get("partitionedfilter.rocksdb.BuiltinBloomFilter")),
-              suffixBytes);
+          BlockIndex.parseBlock(blocks.readBlock(directory.get(FILTER_BLOCK_NAME)), suffixBytes);
       return index == null || filter == null
           ? null
           : new TableLayout(

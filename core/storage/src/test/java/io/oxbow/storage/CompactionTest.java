@@ -121,7 +121,7 @@ final class CompactionTest {
     for (int range : ranges) {
       paths.add(directory.resolve(range + ".sst").toString());
       try (EnvOptions environment = new EnvOptions();
-          SstFileWriter writer = new SstFileWriter(environment, configuration.getRunOptions())) {
+          SstFileWriter writer = new SstFileWriter(environment, configuration.getOptions())) {
         writer.open(paths.getLast());
         for (int index = 0; index < (range == HEADER ? 1 : 100); index++) {
           byte[] value = new byte[100];

@@ -7,13 +7,12 @@ import org.rocksdb.RocksDB;
 
 class RocksVersionTest {
   @Test
-  void libraryHasTheVersionThatNativeTableWriterWasWrittenFor() {
+  void libraryHasTheVersionThatTableWriterWasWrittenFor() {
     RocksDB.loadLibrary();
 
     assertThat(RocksDB.rocksdbVersion())
         .as(
-            "NativeTableWriter builds a rocksdb_sstfilewriter_t. Before changing the expected"
-                + " version, check in RocksDB's db/c.cc that its only field is an SstFileWriter*. TableReads parses table files, and leaves a format that it does not know to RocksDB: TableReadsTest must pass")
+            "TableWriter and TableReads depend on the format of table files. Before changing the expected version, run TableWriterTest and TableReadsTest")
         .hasToString("11.8.1");
   }
 }

@@ -114,10 +114,7 @@ class ArchitectureTest {
   }
 
   @Test
-  void onlyNativeTableWriterUsesRocksDbHandles() {
-    noClasses()
-        .that()
-        .doNotHaveFullyQualifiedName("io.oxbow.storage.NativeTableWriter")
+  void noClassUsesRocksDbHandles() { noClasses()
         .should()
         .accessTargetWhere(
             describe(

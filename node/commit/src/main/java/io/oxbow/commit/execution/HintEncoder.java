@@ -1,4 +1,5 @@
 package io.oxbow.commit.execution;
+import io.oxbow.commit.execution.HintFormat.RunningMaximum;
 
 import io.oxbow.commit.execution.ConflictComponents.KeyHistory;
 import io.oxbow.commit.execution.DecodedSection.StampedWrites;
@@ -35,7 +36,8 @@ final class HintEncoder {
 
   private static final class SessionEntry {
     final int index;
-    long lastSequence;
+    final RunningMaximum sequences = new RunningMaximum();
+final RunningMaximum acknowledgements = new RunningMaximum();
 
     SessionEntry(int index) {
       this.index = index;
@@ -49,6 +51,11 @@ final class HintEncoder {
   private final ByteWriter keys;
   private final ByteWriter freeKeys;
   private final ByteWriter results;
+private final ByteWriter contentHashes;
+private final RunningMaximum keyComponents = new RunningMaximum();
+private final RunningMaximum firstWrites = new RunningMaximum();
+private final RunningMaximum writeComponents = new RunningMaximum();
+private final RunningMaximum effectKeys = new RunningMaximum();
   private final Map<SessionProgress, SessionEntry> sessions = new LinkedHashMap<>();
   private final Map<Shape, Integer> shapeIndexes = new LinkedHashMap<>();
   private final boolean carriesWrites;
@@ -77,7 +84,8 @@ final class HintEncoder {
     keys = new ByteWriter(KEY_BYTES_PER_WRITE * writes.size());
     freeKeys = new ByteWriter(FREE_KEY_BYTES_PER_WRITE * writes.size());
     results = new ByteWriter(RESULT_BYTES_PER_WRITE * writes.size());
-    carriesWrites = countParsedWrites() * MIN_WRITES_PER_CARRIED_WRITE <= writes.size();
+    contentHashes = new ByteWriter(Long.BYTES * writes.size());
+carriesWrites = countParsedWrites() * MIN_WRITES_PER_CARRIED_WRITE <= writes.size();
     encodedKeyIndexes = new int[components.keys.size()];
     for (KeyHistory key : components.keys) {
       if (components.getComponent(key.firstWriteIndex) == ConflictComponents.NONE) {
@@ -91,7 +99,8 @@ final class HintEncoder {
     for (int index = 0; index < writes.size(); index++) {
       PendingWrite pending = writes.get(index);
       if (components.getComponent(index) != ConflictComponents.NONE) {
-        results.writeVarint(HintFormat.WRITE_IN_COMPONENT + (long) components.getComponent(index));
+        results.writeVarint(HintFormat.WRITE_IN_COMPONENT);
+writeComponents.writeValue(results, components.getComponent(index));
         writeResult(pending);
       } else if (ConflictComponents.hasReusableExecution(runner, pending, catalog)) {
         results.writeVarint(HintFormat.WRITE_WITH_EXECUTION);
@@ -126,7 +135,7 @@ final class HintEncoder {
 
   ByteWriter buildBody(HintAssumptions assumptions) {
     ByteWriter body =
-        new ByteWriter(4096 + keys.getLength() + freeKeys.getLength() + results.getLength());
+        new ByteWriter(4096 + keys.getLength() + freeKeys.getLength() + results.getLength() + contentHashes.getLength());
     body.writeByte(HintFormat.VERSION);
     assumptions.writeTo(body);
     Vectors.writeVector(body, upload.base());
@@ -144,7 +153,8 @@ final class HintEncoder {
     body.writeVarint(effectCount);
     body.writeVarint(writes.size());
     body.writeRaw(results.getBuffer(), 0, results.getLength());
-    return body;
+    body.writeRaw(contentHashes.getBuffer(), 0, contentHashes.getLength());
+return body;
   }
 
   private int countParsedWrites() {
@@ -182,18 +192,20 @@ final class HintEncoder {
         key.isRead && hasCommittedBase(slot) && Arrays.equals(key.firstValue, slot.baseValue);
     boolean isSpeculated = key.isRead && !isCommitted;
     keys.writeBytes(slot.key.getEncoded());
-    keys.writeVarint(components.getComponent(key.firstWriteIndex));
+    boolean isWritten = key.lastWriterIndex != ConflictComponents.NONE;
     keys.writeByte(
         (key.isRead ? HintFormat.KEY_IS_READ : 0)
             | (isSpeculated ? HintFormat.KEY_IS_SPECULATED : 0)
-            | (key.isShared ? HintFormat.KEY_IS_SHARED : 0));
+            | (key.isShared ? HintFormat.KEY_IS_SHARED : 0) | (isWritten ? HintFormat.KEY_IS_WRITTEN : 0));
+keyComponents.writeValue(keys, components.getComponent(key.firstWriteIndex));
+firstWrites.writeValue(keys, key.firstWriteIndex);
+if (isWritten) { keys.writeVarint(key.lastWriterIndex - key.firstWriteIndex); }
     if (isSpeculated) {
       HintFormat.writeValue(keys, key.firstValue);
     } else {
       keys.writeVarint(isCommitted ? takeBaseVersion(slot) : 0);
     }
-    keys.writeVarint(key.lastWriterIndex + 1L);
-    if (key.lastWriterIndex != ConflictComponents.NONE) {
+    if (isWritten) {
       HintFormat.writeValue(keys, key.lastValue);
     }
   }
@@ -224,18 +236,17 @@ final class HintEncoder {
     SessionEntry session =
         sessions.computeIfAbsent(pending.session, _ -> new SessionEntry(sessions.size()));
     results.writeVarint(session.index);
-    results.writeSignedVarint(pending.sequence - session.lastSequence);
-    session.lastSequence = pending.sequence;
-    Shape shape = createShape(pending, execution);
-    results.writeVarint(shapeIndexes.computeIfAbsent(shape, _ -> shapeIndexes.size()));
+    session.sequences.writeValue(results, pending.sequence);
+session.acknowledgements.writeValue(results, pending.acknowledgedSequence);
     for (long required : pending.requires) {
       results.writeSignedVarint(pending.sequence - required);
     }
     results.writeSignedVarint(0);
-    results.writeVarint(pending.acknowledgedSequence);
-    results.writeLong(pending.contentHash);
-    HintFormat.writeValue(results, execution.getDetail());
     writeIndexedEffects(pending, execution);
+Shape shape = createShape(pending, execution);
+results.writeVarint(shapeIndexes.computeIfAbsent(shape, _ -> shapeIndexes.size()));
+HintFormat.writeValue(results, execution.getDetail());
+contentHashes.writeLong(pending.contentHash);
     if (pending.mispredicted) {
       writeCarriedWrite(pending.write);
     }
@@ -252,8 +263,7 @@ final class HintEncoder {
     effectCount += count;
     int effectIndex = pending.accessIndex + pending.readCount;
     for (int index = effectIndex; index < effectIndex + execution.getEffectCount(); index++) {
-      if (!runner.getAccessedSlot(index).key.isInternal()) {
-        results.writeVarint(getEncodedKeyIndex(index));
+      if (!runner.getAccessedSlot(index).key.isInternal()) { effectKeys.writeValue(results, getEncodedKeyIndex(index));
       }
     }
   }

@@ -19,21 +19,25 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * body      = version assumptions baseVector originCount origin* maxCharge
  *             componentCount keyCount key* freeKeyCount freeKey*
- *             sessionCount session* shapeCount shape* effectCount writeCount write*
+ *             sessionCount session* shapeCount shape* effectCount writeCount write* contentHash*
  * origin    = originId firstTimestamp lastTimestamp
- * key       = bytes component flags (baseVersion | baseValue) (0 | lastWriter+1 value)
+ * key       = bytes flags ^component ^firstWrite (lastWriter-firstWrite, if it is written)
+ *             (baseVersion | baseValue) (value, if it is written)
  * freeKey   = bytes (0 if unknown | 1 if absent | baseVersion+1 bytes)
  * shape     = outcome flags partitions
- * write     = 0 carried | 1 carried execution | component+2 summary
- * summary   = session sequence shape requires result effectCount keyIndex*
+ * write     = 0 carried | 1 carried execution | 2 ^component summary
+ * summary   = session ^sequence ^acknowledged requires effectCount ^keyIndex* shape detail
  *             (carried, if it is mispredicted)
  * requires  = distance* 0
- * result    = acknowledged contentHash detail
  * execution = outcome detail readCount (2*freeKeyIndex | 2*freeKeyIndex+1 value)*
  *             effectCount (freeKeyIndex value)*
  * carried   = the write's length and bytes, or 0 if they must be taken from the block
  * value     = 0 if absent, otherwise its length + 1 and its bytes
  * </pre>
+ *
+ * A field with {@code ^} is a signed distance from its highest earlier value, in its session if it
+ * belongs to one. Those are nearly constant, and so compress well. There is a content hash for each
+ * summary.
  *
  * A free key is in no component. A read without a value got the one that its key last had in the
  * hint.
@@ -54,7 +58,10 @@ final class HintFormat {
   /** Other replica sets hold the key's partition too. */
   static final int KEY_IS_SHARED = 4;
 
-  /** The verdict repeats the write's prediction byte for byte. */
+  /** A write of the component changes the key. */
+ static final int KEY_IS_WRITTEN = 8;
+
+ /** The verdict repeats the write's prediction byte for byte. */
   static final int WRITE_REPEATS_PREDICTION = 1;
 
   /** The write is an exception for its supervisor. */
@@ -68,7 +75,16 @@ final class HintFormat {
 
   private static final ZstdCodec CODEC = new ZstdCodec(/* level= */ 1);
 
-  private HintFormat() {}
+  /** The highest value so far of a field that is encoded as its distance from that. */
+ static final class RunningMaximum {
+ private long maximum;
+
+ void writeValue(ByteWriter output, long value) { output.writeSignedVarint(value - maximum); maximum = Math.max(maximum, value); }
+
+ long readValue(ByteReader input) { long value = maximum + input.readSignedVarint(); maximum = Math.max(maximum, value); return value; }
+ }
+
+ private HintFormat() {}
 
   /** Returns a block's identity. It resists collisions, since sites choose the bytes. */
   static ByteString computeDigest(Command.Section section) {

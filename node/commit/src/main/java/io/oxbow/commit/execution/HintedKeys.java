@@ -1,4 +1,5 @@
 package io.oxbow.commit.execution;
+import io.oxbow.commit.execution.HintFormat.RunningMaximum;
 
 import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.Generation;
@@ -41,6 +42,10 @@ final class HintedKeys {
   private final int[] fields;
   private final int[] localityHashes;
   private final long[] baseVersions;
+
+/** Of the written keys. */
+private final long[] stableHashes;
+
   private final @Nullable Slot[] slots;
 
   /** An open-addressing table of the keys' indexes plus 1. */
@@ -65,10 +70,12 @@ final class HintedKeys {
     fields = new int[count * FIELD_COUNT];
     localityHashes = new int[count];
     baseVersions = new long[count];
-    slots = new Slot[count];
+    stableHashes = new long[count];
+slots = new Slot[count];
     table = new int[Integer.highestOneBit(Math.max(1, count)) * 4];
-    for (int index = 0; index < count; index++) {
-      readKey(input, index);
+    RunningMaximum components = new RunningMaximum();
+RunningMaximum firstWrites = new RunningMaximum();
+for (int index = 0; index < count; index++) { readKey(input, index, components, firstWrites);
     }
   }
 
@@ -93,7 +100,10 @@ final class HintedKeys {
     return localityHashes;
   }
 
-  KeySlice getSlice(int index) {
+  /** Returns {@link RecordKey#computeStableHash} of a key that its component writes. */
+long getStableHash(int index) { return stableHashes[index]; }
+
+KeySlice getSlice(int index) {
     return new KeySlice(
         buffer,
         getField(index, KEY_OFFSET),
@@ -240,7 +250,7 @@ final class HintedKeys {
         : Arrays.copyOfRange(buffer, offset, offset + length);
   }
 
-  private void readKey(ByteReader input, int index) {
+  private void readKey(ByteReader input, int index, RunningMaximum components, RunningMaximum firstWrites) {
     int start = index * FIELD_COUNT;
     int length = input.readLength();
     KeySlice slice = KeySlice.of(buffer, input.skip(length), length);
@@ -249,16 +259,19 @@ final class HintedKeys {
     fields[start + KEY_LENGTH] = length;
     fields[start + PARTITION_LENGTH] = slice.partitionLength();
     fields[start + HASH] = slice.hash();
-    fields[start + COMPONENT] = (int) input.readVarint();
     fields[start + FLAGS] = input.readByte();
+fields[start + COMPONENT] = (int) components.readValue(input);
+long firstWrite = firstWrites.readValue(input);
+boolean isWritten = hasFlag(index, HintFormat.KEY_IS_WRITTEN);
+fields[start + LAST_WRITER] = isWritten ? (int) (firstWrite + input.readVarint()) : -1;
     fields[start + BASE_VALUE + 1] = CacheWindow.NO_VALUE;
     if (hasFlag(index, HintFormat.KEY_IS_SPECULATED)) {
       locateValue(input, start + BASE_VALUE);
     } else {
       baseVersions[index] = input.readVarint();
     }
-    fields[start + LAST_WRITER] = (int) input.readVarint() - 1;
-    if (fields[start + LAST_WRITER] >= 0) {
+    if (isWritten) {
+stableHashes[index] = slice.computeStableHash();
       locateValue(input, start + LAST_VALUE);
     }
     int bucket = slice.hash() & (table.length - 1);

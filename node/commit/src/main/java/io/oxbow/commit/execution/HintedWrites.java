@@ -1,4 +1,5 @@
 package io.oxbow.commit.execution;
+import io.oxbow.commit.execution.HintFormat.RunningMaximum;
 
 import io.oxbow.commit.execution.DecodedSection.Source;
 import io.oxbow.commit.log.BatchWriter;
@@ -59,10 +60,13 @@ final class HintedWrites {
   private final int[] shapeIndexes;
   private final long[] sequences;
 
-  /** Of each write's {@code requires} and {@code result} in {@link #buffer}; 0 without any. */
-  private final int[] requiresOffsets;
+  private final long[] acknowledgedSequences;
+private final long[] contentHashes;
 
-  private final int[] resultOffsets;
+/** Of each write's {@code requires} and {@code detail} in {@link #buffer}; 0 without any. */
+private final int[] requiresOffsets;
+
+private final int[] detailOffsets;
 
   /** The stable hashes of the keys that each write changes, and where each write's hashes start. */
   private final long[] effectHashes;
@@ -95,24 +99,22 @@ final class HintedWrites {
     shapeIndexes = new int[count];
     sequences = new long[count];
     requiresOffsets = new int[count];
-    resultOffsets = new int[count];
+    detailOffsets = new int[count];
+acknowledgedSequences = new long[count];
+contentHashes = new long[count];
     effectStartIndexes = new int[count + 1];
-    long[] lastSequences = new long[sessions.length];
+    SummaryMaximums maximums = new SummaryMaximums(sessions.length);
     for (int index = 0; index < count; index++) {
       int kind = (int) input.readVarint();
       effectStartIndexes[index + 1] = effectStartIndexes[index];
-      if (kind >= HintFormat.WRITE_IN_COMPONENT) {
-        components[index] = kind - HintFormat.WRITE_IN_COMPONENT;
-        readComponentWrite(input, index, keys, lastSequences);
+      if (kind == HintFormat.WRITE_IN_COMPONENT) { readSummary(input, index, keys, maximums);
       } else {
         components[index] = ConflictComponents.NONE;
         readCarriedWrite(input, index);
         if (kind == HintFormat.WRITE_WITH_EXECUTION) {
-          executions.adoptExecution(input, getPending(index));
-        }
-      }
-    }
-  }
+          executions.adoptExecution(input, getPending(index)); } } }
+for (int index = 0; index < count; index++) { if (components[index] != ConflictComponents.NONE) { contentHashes[index] = input.readLong(); } }
+}
 
   int getCount() {
     return components.length;
@@ -162,10 +164,7 @@ final class HintedWrites {
 
   /** Passes the hinted verdict of a component's write, at {@code csn}, to {@code recorder}. */
   void recordVerdict(int index, Source source, DecisionRecorder recorder, long csn) {
-    ByteReader input = openReader(resultOffsets[index]);
-    long acknowledgedSequence = input.readVarint();
-    long contentHash = input.readLong();
-    byte[] detail = HintFormat.readValue(input);
+    byte[] detail = copyDetail(index);
     Shape shape = getShape(index);
     PendingWrite pending =
         shape.hasFlag(HintFormat.WRITE_IS_MISPREDICTED) ? getPending(index) : null;
@@ -178,11 +177,9 @@ final class HintedWrites {
             sequences[index],
             csn,
             shape.outcome(),
-            detail,
-            contentHash,
-            shape.partitions(),
+            detail, contentHashes[index], shape.partitions(),
             change);
-    recorder.recordHintedVerdict(source, getSession(index), verdict, acknowledgedSequence);
+    recorder.recordHintedVerdict(source, getSession(index), verdict, acknowledgedSequences[index]);
     if (pending != null) {
       recorder.recordMisprediction(source, pending, verdict);
     }
@@ -196,10 +193,9 @@ final class HintedWrites {
     if (shape.hasFlag(HintFormat.WRITE_REPEATS_PREDICTION)) {
       verdicts.addPredictedVerdict(index, csn, shape.partitions());
     } else {
-      ByteReader input = openReader(resultOffsets[index]);
-      skipToDetail(input);
+      
       verdicts.addExplicitVerdict(
-          index, csn, shape.partitions(), shape.outcome(), HintFormat.readValue(input));
+          index, csn, shape.partitions(), shape.outcome(), copyDetail(index));
     }
     for (int effect = effectStartIndexes[index]; effect < effectStartIndexes[index + 1]; effect++) {
       writer.addChange(effectHashes[effect], csn);
@@ -210,32 +206,25 @@ final class HintedWrites {
     return new ByteReader(buffer, offset, buffer.length - offset);
   }
 
-  private static void skipToDetail(ByteReader result) {
-    var _ = result.readVarint();
-    result.skip(Long.BYTES);
-  }
+  private byte @Nullable [] copyDetail(int index) { return HintFormat.readValue(openReader(detailOffsets[index])); }
 
-  private void readComponentWrite(
-      ByteReader input, int index, HintedKeys keys, long[] lastSequences) {
-    int sessionIndex = (int) input.readVarint();
-    sessionIndexes[index] = sessionIndex;
-    lastSequences[sessionIndex] += input.readSignedVarint();
-    sequences[index] = lastSequences[sessionIndex];
-    shapeIndexes[index] = (int) input.readVarint();
-    int requiresOffset = input.getPosition();
-    while (input.readSignedVarint() != 0) {
-      requiresOffsets[index] = requiresOffset;
-    }
-    resultOffsets[index] = input.getPosition();
-    skipToDetail(input);
-    input.skip(Math.max(0, (int) input.readVarint() - 1));
-    sessions[sessionIndex].expectedVerdictBytes += input.getPosition() - requiresOffset + 2;
-    for (int count = input.readLength(); count > 0; count--) {
-      effectHashes[effectStartIndexes[index + 1]++] =
-          keys.getSlice((int) input.readVarint()).computeStableHash();
-    }
-    if (getShape(index).hasFlag(HintFormat.WRITE_IS_MISPREDICTED)) {
-      readCarriedWrite(input, index);
+private void readSummary(ByteReader input, int index, HintedKeys keys, SummaryMaximums maximums) {
+components[index] = (int) maximums.components.readValue(input);
+int sessionIndex = (int) input.readVarint();
+sessionIndexes[index] = sessionIndex;
+sequences[index] = maximums.sequences[sessionIndex].readValue(input);
+acknowledgedSequences[index] = maximums.acknowledgements[sessionIndex].readValue(input);
+int requiresOffset = input.getPosition();
+while (input.readSignedVarint() != 0) { requiresOffsets[index] = requiresOffset; }
+for (int count = input.readLength(); count > 0; count--) {
+effectHashes[effectStartIndexes[index + 1]++] = keys.getStableHash((int) maximums.effectKeys.readValue(input));
+}
+shapeIndexes[index] = (int) input.readVarint();
+detailOffsets[index] = input.getPosition();
+int detailLength = Math.max(0, (int) input.readVarint() - 1);
+input.skip(detailLength);
+sessions[sessionIndex].expectedVerdictBytes += Verdict.estimateBytes(null) + detailLength;
+if (getShape(index).hasFlag(HintFormat.WRITE_IS_MISPREDICTED)) { readCarriedWrite(input, index);
     }
   }
 
@@ -246,7 +235,21 @@ final class HintedWrites {
     }
   }
 
-  /** The decompressed writes of a block that has a hint, and therefore no malformed write. */
+  /** What the distances in the summaries refer to. The arrays are by session. */
+private static final class SummaryMaximums {
+final RunningMaximum components = new RunningMaximum();
+final RunningMaximum effectKeys = new RunningMaximum();
+final RunningMaximum[] sequences;
+final RunningMaximum[] acknowledgements;
+
+SummaryMaximums(int sessionCount) {
+sequences = new RunningMaximum[sessionCount];
+acknowledgements = new RunningMaximum[sessionCount];
+Arrays.setAll(sequences, _ -> new RunningMaximum());
+Arrays.setAll(acknowledgements, _ -> new RunningMaximum());
+} }
+
+/** The decompressed writes of a block that has a hint, and therefore no malformed write. */
   private static final class EncodedWrites {
     private final byte[] payload;
     private final int[] offsets;

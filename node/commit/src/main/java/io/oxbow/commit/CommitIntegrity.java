@@ -1,4 +1,5 @@
 package io.oxbow.commit;
+import java.util.function.BooleanSupplier;
 
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.MemberReadiness;
@@ -30,15 +31,15 @@ final class CommitIntegrity implements DigestSource {
     this.readers = readers;
   }
 
-  /** Starts to answer other nodes' comparisons, and to compare with the other members. */
+  /** Starts to answer other nodes' comparisons, and to compare with the other members, seldom while {@code isDraining}. */
   void startDigests(
       Environment environment,
       DigestSettings settings,
       String nodeName,
-      Supplier<List<String>> commitNodeNames) {
+      Supplier<List<String>> commitNodeNames, BooleanSupplier isDraining) {
     DigestServer.start(environment, settings, this, this::mayCompare);
     DigestAuditor.Subject subject =
-        new DigestAuditor.Subject(nodeName, this, _ -> listPartitions(), () -> true);
+        new DigestAuditor.Subject(nodeName, this, _ -> listPartitions(), () -> !isDraining.getAsBoolean());
     new DigestAuditor(environment, settings, subject, commitNodeNames).scheduleComparison();
   }
 

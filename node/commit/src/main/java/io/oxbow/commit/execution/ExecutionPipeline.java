@@ -128,7 +128,10 @@ public final class ExecutionPipeline {
     return isFlushLagging() || flusher.isCompactionLagging();
   }
 
-  /** Returns whether execution is close to waiting for a flush. Any thread may call this. */
+  /** Returns whether a backlog has recently filled a generation. Any thread may call this. */
+public boolean isDraining() { return flusher.isCompactionDeferred(); }
+
+/** Returns whether execution is close to waiting for a flush. Any thread may call this. */
   public boolean isFlushLagging() {
     return unflushedBytes >= getMaxUnflushedBytes() - settings.getGenerationLimitBytes() / 4;
   }

@@ -74,7 +74,7 @@ final class GenerationFlusher {
   private final Metrics.Counter referencedRuns;
   private final Queue<Step> steps = new ArrayDeque<>();
   private long lastDurableMillis;
-  private long compactionDeferredUntilMillis = Long.MIN_VALUE;
+  private volatile long compactionDeferredUntilMillis = Long.MIN_VALUE;
   private volatile long compactionDebtBytes;
   private volatile long level0FileCount;
   private volatile KeyValueStore.ReadStatistics readStatistics = KeyValueStore.ReadStatistics.NONE;
@@ -153,7 +153,9 @@ final class GenerationFlusher {
     return logger;
   }
 
-  boolean isCompactionLagging() {
+  boolean isCompactionDeferred() { return clock.getMonotonicMillis() < compactionDeferredUntilMillis; }
+
+boolean isCompactionLagging() {
     return compactionDebtBytes > settings.maxCompactionDebtBytes()
         || level0FileCount > MAX_LEVEL0_FILE_COUNT;
   }
@@ -334,7 +336,7 @@ final class GenerationFlusher {
     compactionDebtBytes = store.getCompactionDebtBytes();
     level0FileCount = store.getLevel0FileCount();
     store.setCompactionPaused(
-        clock.getMonotonicMillis() < compactionDeferredUntilMillis
+        isCompactionDeferred()
             && level0FileCount < MAX_DEFERRED_FILE_COUNT
             && compactionDebtBytes < settings.maxCompactionDebtBytes() / 2);
   }
@@ -360,7 +362,7 @@ final class GenerationFlusher {
             metadata.findCsnOlderThan(nowMillis, retention.tombstoneMillis()),
             retention.sweepRecordCount());
     hasMore |= store.sweepReplacedBodies(feedLog.getStartCsn(), retention.sweepRecordCount());
-    if (clock.getMonotonicMillis() >= compactionDeferredUntilMillis) {
+    if (!isCompactionDeferred()) {
       hasMore |=
           store.compactVerdicts(
               nowMillis, retention.tombstoneMillis(), retention.sweepRecordCount());
@@ -375,7 +377,7 @@ final class GenerationFlusher {
         state
             .getWriteLog()
             .getHistorySummaries()
-            .buildSummaries(clock.getMonotonicMillis() < compactionDeferredUntilMillis);
+            .buildSummaries(isCompactionDeferred());
     loop.schedule(retention.getSweepDelayMillis(hasMore), this::runUpkeep);
   }
 }

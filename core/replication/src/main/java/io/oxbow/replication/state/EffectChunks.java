@@ -50,6 +50,9 @@ public final class EffectChunks {
 
   private static final ZstdCodec CODEC = new ZstdCodec(COMPRESSION_LEVEL);
 
+  /** It takes about half the time, and gives a third more bytes. */
+  private static final ZstdCodec FAST_CODEC = new ZstdCodec(/* level= */ -4);
+
   private EffectChunks() {}
 
   /** Encodes one or more effects, all of one partition. */
@@ -212,14 +215,16 @@ public final class EffectChunks {
   public static final class Builder implements EffectSink {
     private final byte[] partition;
     private final ByteWriter body;
+    private final ZstdCodec codec;
     private long previousVersion;
 
     public Builder(String partition) {
-      this(partition, new ByteWriter(256));
+      this(partition, new ByteWriter(256), /* prefersSpeed= */ false);
     }
 
     /** Collects effects in {@code body}, which the caller may reuse once it is done. */
-    public Builder(String partition, ByteWriter body) {
+    public Builder(String partition, ByteWriter body, boolean prefersSpeed) {
+      codec = prefersSpeed ? FAST_CODEC : CODEC;
       body.truncate(0);
       this.body = body;
       this.partition = partition.getBytes(StandardCharsets.UTF_8);
@@ -279,7 +284,7 @@ public final class EffectChunks {
         body.reserveCapacity(maxBytes);
         byte[] buffer = body.getBuffer();
         int compressedBytes =
-            CODEC.selectCodec(rawBytes).compressBytes(buffer, rawBytes, buffer, rawBytes, maxBytes);
+            codec.selectCodec(rawBytes).compressBytes(buffer, rawBytes, buffer, rawBytes, maxBytes);
         if (compressedBytes < rawBytes
             && rawBytes <= (long) compressedBytes * MAX_COMPRESSION_RATIO) {
           payloadOffset = rawBytes;

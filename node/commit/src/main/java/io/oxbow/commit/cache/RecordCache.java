@@ -261,8 +261,9 @@ public final class RecordCache {
   /** Keeps a hot key's versions from lengthening the chain that other keys share. */
   private static void unlinkOlderEntry(CacheWindow current, long newAddress, KeySlice key) {
     long previous = newAddress;
+    long floorAddress = Math.max(current.getStartAddress(), newAddress - UNLINK_DISTANCE);
     for (long address = current.getLink(previous);
-        address >= current.getStartAddress();
+        address >= floorAddress;
         previous = address, address = current.getLink(address)) {
       if (current.hasKey(address, key)) {
         VarHandle.releaseFence();

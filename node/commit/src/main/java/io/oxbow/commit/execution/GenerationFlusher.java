@@ -153,9 +153,11 @@ final class GenerationFlusher {
     return logger;
   }
 
-  boolean isCompactionDeferred() { return clock.getMonotonicMillis() < compactionDeferredUntilMillis; }
+  boolean isCompactionDeferred() {
+    return clock.getMonotonicMillis() < compactionDeferredUntilMillis;
+  }
 
-boolean isCompactionLagging() {
+  boolean isCompactionLagging() {
     return compactionDebtBytes > settings.maxCompactionDebtBytes()
         || level0FileCount > MAX_LEVEL0_FILE_COUNT;
   }
@@ -264,7 +266,9 @@ boolean isCompactionLagging() {
     for (PartitionChanges changes : part.partitions) {
       long[] sorted = EntrySorter.sortLatest(window, changes.copyAddresses(0, end.endAddress()));
       boolean hasVerdicts = changes.getPartition().startsWith(Catalog.getSetPartition(""));
-      ChunkEncoder chunks = new ChunkEncoder(changes.getPartition());
+      // Sites that keep up get the changes of a drain from memory, and not from these chunks.
+      ChunkEncoder chunks =
+          new ChunkEncoder(changes.getPartition(), /* prefersSpeed= */ isCompactionDeferred());
       for (int index = 0; index < sorted.length; index++) {
         Prefetching.loadEntryBatch(window, sorted, index);
         long address = sorted[index];
@@ -373,11 +377,7 @@ boolean isCompactionLagging() {
             store,
             nowMillis,
             range -> StoreMetadata.decode(store.getMetadata()).withWriteLogRange(range).encode());
-    hasMore |=
-        state
-            .getWriteLog()
-            .getHistorySummaries()
-            .buildSummaries(isCompactionDeferred());
+    hasMore |= state.getWriteLog().getHistorySummaries().buildSummaries(isCompactionDeferred());
     loop.schedule(retention.getSweepDelayMillis(hasMore), this::runUpkeep);
   }
 }

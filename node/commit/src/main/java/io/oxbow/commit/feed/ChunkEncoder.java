@@ -17,15 +17,15 @@ public final class ChunkEncoder {
   private final EffectChunks.Builder builder;
   private final List<byte[]> chunks = new ArrayList<>(1);
 
-  public ChunkEncoder(String partition) {
-    builder = new EffectChunks.Builder(partition, BODY.get());
+  public ChunkEncoder(String partition, boolean prefersSpeed) {
+    builder = new EffectChunks.Builder(partition, BODY.get(), prefersSpeed);
   }
 
   /** Returns the chunks of the changes between two command boundaries. */
   public static List<byte[]> encodeChanges(
       PartitionChanges changes, CacheWindow window, long fromAddress, long toAddress) {
     long[] addresses = changes.copyAddresses(fromAddress, toAddress);
-    ChunkEncoder encoder = new ChunkEncoder(changes.getPartition());
+    ChunkEncoder encoder = new ChunkEncoder(changes.getPartition(), /* prefersSpeed= */ false);
     for (long address : EntrySorter.sortLatest(window, addresses)) {
       encoder.addEntry(window, address);
     }

@@ -27,6 +27,7 @@ final class LinuxCalls {
   private static final int OPENAT = IS_ARM ? 56 : 257;
   private static final int CLOSE = IS_ARM ? 57 : 3;
   private static final int PREAD = IS_ARM ? 67 : 17;
+  private static final int PWRITE = IS_ARM ? 68 : 18;
   private static final int MMAP = IS_ARM ? 222 : 9;
   private static final int MUNMAP = IS_ARM ? 215 : 11;
   private static final int MADVISE = IS_ARM ? 233 : 28;
@@ -35,10 +36,11 @@ final class LinuxCalls {
   private static final int IO_URING_ENTER = 426;
 
   private static final int AT_FDCWD = -100;
+  private static final int O_WRONLY = 1;
   private static final int O_CLOEXEC = 0x80000;
   private static final int O_DIRECT = IS_ARM ? 0x10000 : 0x4000;
   private static final int FADV_RANDOM = 1;
-  private static final int FADV_DONTNEED = 4;
+
   private static final int PROT_READ_WRITE = 3;
   private static final int MAP_SHARED = 1;
   private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
@@ -60,12 +62,10 @@ final class LinuxCalls {
     }
   }
 
-  /** Starts to write the file's dirty pages, and drops its clean ones. A failure is ignored. */
-  static void startWriteBack(Path path) {
-    int descriptor = openForRandomReads(path, /* isDirect= */ false);
-    if (descriptor >= 0) {
-      var _ = call(FADVISE, descriptor, 0, 0, FADV_DONTNEED, 0, 0);
-      closeFile(descriptor);
+  static int openForDirectWrites(Path path) {
+    try (Arena arena = Arena.ofConfined()) {
+      long name = arena.allocateFrom(path.toString()).address();
+      return (int) call(OPENAT, AT_FDCWD, name, O_WRONLY | O_CLOEXEC | O_DIRECT, 0, 0, 0);
     }
   }
 
@@ -75,6 +75,10 @@ final class LinuxCalls {
 
   static int readFile(int descriptor, long address, int length, long position) {
     return (int) call(PREAD, descriptor, address, length, position, 0, 0);
+  }
+
+  static int writeFile(int descriptor, long address, int length, long position) {
+    return (int) call(PWRITE, descriptor, address, length, position, 0, 0);
   }
 
   /** Returns the mapping's address, or throws. */

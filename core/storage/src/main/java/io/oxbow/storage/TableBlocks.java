@@ -26,9 +26,6 @@ final class TableBlocks {
   static final int NO_COMPRESSION = 0;
   static final int LZ4_COMPRESSION = 4;
 
-  /** More than {@code LZ4_STREAM_MINSIZE}. */
-  private static final int COMPRESSION_STATE_BYTES = 17 << 10;
-
   /** The count that RocksDB selects for 20 bits a key. */
   private static final int FILTER_PROBE_COUNT = 11;
 
@@ -48,11 +45,10 @@ final class TableBlocks {
           "LZ4_decompress_safe",
           FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, JAVA_INT));
 
-  /** Unlike the public function, it does not clear 16 KiB of state for each block. */
   private static final MethodHandle COMPRESS =
       linkFunction(
-          "LZ4_compress_fast_extState_fastReset",
-          FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, ADDRESS, JAVA_INT, JAVA_INT, JAVA_INT));
+          "LZ4_compress_default",
+          FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, JAVA_INT));
 
   private TableBlocks() {}
 
@@ -197,24 +193,14 @@ final class TableBlocks {
         : checksum + (checksumSeed ^ ((int) position + (int) (position >>> Integer.SIZE)));
   }
 
-  /** Returns the state for the calls of {@link #compressBlock} for one file. */
-  static long[] createCompressionState() {
-    return new long[COMPRESSION_STATE_BYTES / Long.BYTES];
-  }
-
   /** Returns the length of the result in {@code target}, or 0 if that is too small. */
-  static int compressBlock(long[] state, byte[] content, int length, byte[] target) {
+  static int compressBlock(byte[] content, int length, byte[] target) {
     try {
       return (int)
           COMPRESS.invokeExact(
-              MemorySegment.ofArray(state),
-              MemorySegment.ofArray(content),
-              MemorySegment.ofArray(target),
-              length,
-              target.length,
-              /* acceleration= */ 1);
+              MemorySegment.ofArray(content), MemorySegment.ofArray(target), length, target.length);
     } catch (Throwable e) {
-      throw new IllegalStateException("cannot call LZ4_compress_fast_extState_fastReset", e);
+      throw new IllegalStateException("cannot call LZ4_compress_default", e);
     }
   }
 

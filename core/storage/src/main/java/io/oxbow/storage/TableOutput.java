@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 
 /** Appends checksummed blocks and the footer to a new table file. One thread at a time uses it. */
 final class TableOutput implements AutoCloseable {
@@ -20,11 +21,6 @@ final class TableOutput implements AutoCloseable {
     }
   }
 
-  private static final int WRITE_BYTES = 128 << 10;
-
-  /** Write-back in small steps keeps the file from delaying the logs' syncs. */
-  private static final int WRITE_BACK_BYTES = 1 << 20;
-
   private static final byte[] EXTENDED_MAGIC = {0x3e, 0, 0x7a, 0};
   private static final int FOOTER_CHECKSUM_OFFSET = 5;
 
@@ -32,12 +28,15 @@ final class TableOutput implements AutoCloseable {
   private final DiskFile file;
   private final int checksumSeed;
   private final ByteWriter buffer = new ByteWriter(4 << 10);
-  private final long[] compressionState = TableBlocks.createCompressionState();
+
   private byte[] compressed = {};
   private long writtenBytes;
-  private long writtenBackBytes;
+
+  /** Opened for the first whole chunk. */
+  private @Nullable DirectWriter directWriter;
 
   TableOutput(Path path) {
+
     this.path = path;
     // The seed tells files apart, and 0 would disable it.
     checksumSeed = path.hashCode() | 1;
@@ -67,7 +66,7 @@ final class TableOutput implements AutoCloseable {
     if (compressed.length < length) {
       compressed = new byte[length + length / 4];
     }
-    int compressedLength = TableBlocks.compressBlock(compressionState, content, length, compressed);
+    int compressedLength = TableBlocks.compressBlock(content, length, compressed);
     if (compressedLength == 0 || compressedLength > length - length / 8) {
       return appendBlock(content, length);
     }
@@ -96,12 +95,15 @@ final class TableOutput implements AutoCloseable {
             getSizeBytes(),
             checksumSeed));
     buffer.writeRaw(footer.array());
-    writeBuffer();
+    file.write(writtenBytes, buffer.getBuffer(), 0, buffer.getLength());
     file.sync();
   }
 
   @Override
   public void close() {
+    if (directWriter != null) {
+      directWriter.close();
+    }
     file.close();
   }
 
@@ -115,19 +117,27 @@ final class TableOutput implements AutoCloseable {
             handle.length(),
             handle.position(),
             checksumSeed));
-    if (buffer.getLength() >= WRITE_BYTES) {
-      writeBuffer();
+    if (buffer.getLength() >= DirectWriter.CHUNK_BYTES) {
+      writeWholeChunks();
     }
     return handle;
   }
 
-  private void writeBuffer() {
-    file.write(writtenBytes, buffer.getBuffer(), 0, buffer.getLength());
-    writtenBytes += buffer.getLength();
-    buffer.truncate(0);
-    if (LinuxCalls.IS_SUPPORTED && writtenBytes - writtenBackBytes >= WRITE_BACK_BYTES) {
-      LinuxCalls.startWriteBack(path);
-      writtenBackBytes = writtenBytes;
+  private void writeWholeChunks() {
+    if (writtenBytes == 0) {
+      directWriter = DirectWriter.tryOpen(path);
     }
+    byte[] bytes = buffer.getBuffer();
+    int offset = 0;
+    for (;
+        buffer.getLength() - offset >= DirectWriter.CHUNK_BYTES;
+        offset += DirectWriter.CHUNK_BYTES) {
+      if (directWriter == null || !directWriter.tryWriteChunk(writtenBytes, bytes, offset)) {
+        file.write(writtenBytes, bytes, offset, DirectWriter.CHUNK_BYTES);
+      }
+      writtenBytes += DirectWriter.CHUNK_BYTES;
+    }
+    System.arraycopy(bytes, offset, bytes, 0, buffer.getLength() - offset);
+    buffer.truncate(buffer.getLength() - offset);
   }
 }

@@ -13,12 +13,11 @@ import java.util.TreeMap;
 
 /**
  * Writes one sorted run as a table file in RocksDB's format version 6, with the partitioned index
- * and filter that {@link TableLayout} expects. It takes half the time of RocksDB's own writer; see
+ * and filter that {@link TableLayout} expects. It takes less time than RocksDB's own writer; see
  * journal/backlog-cost.md. One thread at a time uses it.
  */
 final class TableWriter implements KeyValueStore.RunWriter, StoreBatch.Visitor {
-  /** Most blocks then stay below 4 KiB, from which LZ4 clears its state for each. */
-  private static final int BLOCK_BYTES = 3968;
+  private static final int BLOCK_BYTES = 4 << 10;
 
   private static final int RESTART_INTERVAL = 16;
 
@@ -39,6 +38,7 @@ final class TableWriter implements KeyValueStore.RunWriter, StoreBatch.Visitor {
 
   private final RocksRun run;
   private final TableOutput output;
+
   private final TableBlockBuilder dataBlock =
       new TableBlockBuilder(BLOCK_BYTES * 5 / 4, RESTART_INTERVAL);
   private final TableBlockBuilder indexBlock = new TableBlockBuilder(256, /* restartInterval= */ 1);

@@ -1,5 +1,4 @@
 package io.oxbow.commit;
-import java.util.function.BooleanSupplier;
 
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.MemberReadiness;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -31,15 +31,20 @@ final class CommitIntegrity implements DigestSource {
     this.readers = readers;
   }
 
-  /** Starts to answer other nodes' comparisons, and to compare with the other members, seldom while {@code isDraining}. */
+  /**
+   * Starts to answer other nodes' comparisons, and to compare with the other members, seldom while
+   * {@code isDraining}.
+   */
   void startDigests(
       Environment environment,
       DigestSettings settings,
       String nodeName,
-      Supplier<List<String>> commitNodeNames, BooleanSupplier isDraining) {
+      Supplier<List<String>> commitNodeNames,
+      BooleanSupplier isDraining) {
     DigestServer.start(environment, settings, this, this::mayCompare);
     DigestAuditor.Subject subject =
-        new DigestAuditor.Subject(nodeName, this, _ -> listPartitions(), () -> !isDraining.getAsBoolean());
+        new DigestAuditor.Subject(
+            nodeName, this, _ -> listPartitions(), () -> !isDraining.getAsBoolean());
     new DigestAuditor(environment, settings, subject, commitNodeNames).scheduleComparison();
   }
 

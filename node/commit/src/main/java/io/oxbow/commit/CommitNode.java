@@ -265,7 +265,8 @@ public final class CommitNode implements NodeService {
                 seals::getEndedRoundCount))
         .start();
     new CommitIntegrity(state, readiness, readers)
-        .startDigests(environment, settings.digest(), nodeName, commitNodeNames, pipeline::isDraining);
+        .startDigests(
+            environment, settings.digest(), nodeName, commitNodeNames, pipeline::isDraining);
     CommitRepair.deleteDamagedFilesWhenReady(environment, disk, readiness, readers);
     registerGauges(environment.getMetrics());
     MemberProtection.registerGauges(environment.getMetrics(), log);

@@ -114,7 +114,8 @@ class ArchitectureTest {
   }
 
   @Test
-  void noClassUsesRocksDbHandles() { noClasses()
+  void noClassUsesRocksDbHandles() {
+    noClasses()
         .should()
         .accessTargetWhere(
             describe(

@@ -129,9 +129,11 @@ public final class ExecutionPipeline {
   }
 
   /** Returns whether a backlog has recently filled a generation. Any thread may call this. */
-public boolean isDraining() { return flusher.isCompactionDeferred(); }
+  public boolean isDraining() {
+    return flusher.isCompactionDeferred();
+  }
 
-/** Returns whether execution is close to waiting for a flush. Any thread may call this. */
+  /** Returns whether execution is close to waiting for a flush. Any thread may call this. */
   public boolean isFlushLagging() {
     return unflushedBytes >= getMaxUnflushedBytes() - settings.getGenerationLimitBytes() / 4;
   }

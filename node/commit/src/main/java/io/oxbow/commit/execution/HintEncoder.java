@@ -1,8 +1,8 @@
 package io.oxbow.commit.execution;
-import io.oxbow.commit.execution.HintFormat.RunningMaximum;
 
 import io.oxbow.commit.execution.ConflictComponents.KeyHistory;
 import io.oxbow.commit.execution.DecodedSection.StampedWrites;
+import io.oxbow.commit.execution.HintFormat.RunningMaximum;
 import io.oxbow.commit.execution.HintedUpload.OriginRange;
 import io.oxbow.commit.execution.HintedWrites.Shape;
 import io.oxbow.commit.log.Command;
@@ -37,7 +37,7 @@ final class HintEncoder {
   private static final class SessionEntry {
     final int index;
     final RunningMaximum sequences = new RunningMaximum();
-final RunningMaximum acknowledgements = new RunningMaximum();
+    final RunningMaximum acknowledgements = new RunningMaximum();
 
     SessionEntry(int index) {
       this.index = index;
@@ -51,11 +51,11 @@ final RunningMaximum acknowledgements = new RunningMaximum();
   private final ByteWriter keys;
   private final ByteWriter freeKeys;
   private final ByteWriter results;
-private final ByteWriter contentHashes;
-private final RunningMaximum keyComponents = new RunningMaximum();
-private final RunningMaximum firstWrites = new RunningMaximum();
-private final RunningMaximum writeComponents = new RunningMaximum();
-private final RunningMaximum effectKeys = new RunningMaximum();
+  private final ByteWriter contentHashes;
+  private final RunningMaximum keyComponents = new RunningMaximum();
+  private final RunningMaximum firstWrites = new RunningMaximum();
+  private final RunningMaximum writeComponents = new RunningMaximum();
+  private final RunningMaximum effectKeys = new RunningMaximum();
   private final Map<SessionProgress, SessionEntry> sessions = new LinkedHashMap<>();
   private final Map<Shape, Integer> shapeIndexes = new LinkedHashMap<>();
   private final boolean carriesWrites;
@@ -85,7 +85,7 @@ private final RunningMaximum effectKeys = new RunningMaximum();
     freeKeys = new ByteWriter(FREE_KEY_BYTES_PER_WRITE * writes.size());
     results = new ByteWriter(RESULT_BYTES_PER_WRITE * writes.size());
     contentHashes = new ByteWriter(Long.BYTES * writes.size());
-carriesWrites = countParsedWrites() * MIN_WRITES_PER_CARRIED_WRITE <= writes.size();
+    carriesWrites = countParsedWrites() * MIN_WRITES_PER_CARRIED_WRITE <= writes.size();
     encodedKeyIndexes = new int[components.keys.size()];
     for (KeyHistory key : components.keys) {
       if (components.getComponent(key.firstWriteIndex) == ConflictComponents.NONE) {
@@ -100,7 +100,7 @@ carriesWrites = countParsedWrites() * MIN_WRITES_PER_CARRIED_WRITE <= writes.siz
       PendingWrite pending = writes.get(index);
       if (components.getComponent(index) != ConflictComponents.NONE) {
         results.writeVarint(HintFormat.WRITE_IN_COMPONENT);
-writeComponents.writeValue(results, components.getComponent(index));
+        writeComponents.writeValue(results, components.getComponent(index));
         writeResult(pending);
       } else if (ConflictComponents.hasReusableExecution(runner, pending, catalog)) {
         results.writeVarint(HintFormat.WRITE_WITH_EXECUTION);
@@ -135,7 +135,12 @@ writeComponents.writeValue(results, components.getComponent(index));
 
   ByteWriter buildBody(HintAssumptions assumptions) {
     ByteWriter body =
-        new ByteWriter(4096 + keys.getLength() + freeKeys.getLength() + results.getLength() + contentHashes.getLength());
+        new ByteWriter(
+            4096
+                + keys.getLength()
+                + freeKeys.getLength()
+                + results.getLength()
+                + contentHashes.getLength());
     body.writeByte(HintFormat.VERSION);
     assumptions.writeTo(body);
     Vectors.writeVector(body, upload.base());
@@ -154,7 +159,7 @@ writeComponents.writeValue(results, components.getComponent(index));
     body.writeVarint(writes.size());
     body.writeRaw(results.getBuffer(), 0, results.getLength());
     body.writeRaw(contentHashes.getBuffer(), 0, contentHashes.getLength());
-return body;
+    return body;
   }
 
   private int countParsedWrites() {
@@ -196,10 +201,13 @@ return body;
     keys.writeByte(
         (key.isRead ? HintFormat.KEY_IS_READ : 0)
             | (isSpeculated ? HintFormat.KEY_IS_SPECULATED : 0)
-            | (key.isShared ? HintFormat.KEY_IS_SHARED : 0) | (isWritten ? HintFormat.KEY_IS_WRITTEN : 0));
-keyComponents.writeValue(keys, components.getComponent(key.firstWriteIndex));
-firstWrites.writeValue(keys, key.firstWriteIndex);
-if (isWritten) { keys.writeVarint(key.lastWriterIndex - key.firstWriteIndex); }
+            | (key.isShared ? HintFormat.KEY_IS_SHARED : 0)
+            | (isWritten ? HintFormat.KEY_IS_WRITTEN : 0));
+    keyComponents.writeValue(keys, components.getComponent(key.firstWriteIndex));
+    firstWrites.writeValue(keys, key.firstWriteIndex);
+    if (isWritten) {
+      keys.writeVarint(key.lastWriterIndex - key.firstWriteIndex);
+    }
     if (isSpeculated) {
       HintFormat.writeValue(keys, key.firstValue);
     } else {
@@ -237,16 +245,16 @@ if (isWritten) { keys.writeVarint(key.lastWriterIndex - key.firstWriteIndex); }
         sessions.computeIfAbsent(pending.session, _ -> new SessionEntry(sessions.size()));
     results.writeVarint(session.index);
     session.sequences.writeValue(results, pending.sequence);
-session.acknowledgements.writeValue(results, pending.acknowledgedSequence);
+    session.acknowledgements.writeValue(results, pending.acknowledgedSequence);
     for (long required : pending.requires) {
       results.writeSignedVarint(pending.sequence - required);
     }
     results.writeSignedVarint(0);
     writeIndexedEffects(pending, execution);
-Shape shape = createShape(pending, execution);
-results.writeVarint(shapeIndexes.computeIfAbsent(shape, _ -> shapeIndexes.size()));
-HintFormat.writeValue(results, execution.getDetail());
-contentHashes.writeLong(pending.contentHash);
+    Shape shape = createShape(pending, execution);
+    results.writeVarint(shapeIndexes.computeIfAbsent(shape, _ -> shapeIndexes.size()));
+    HintFormat.writeValue(results, execution.getDetail());
+    contentHashes.writeLong(pending.contentHash);
     if (pending.mispredicted) {
       writeCarriedWrite(pending.write);
     }
@@ -263,7 +271,8 @@ contentHashes.writeLong(pending.contentHash);
     effectCount += count;
     int effectIndex = pending.accessIndex + pending.readCount;
     for (int index = effectIndex; index < effectIndex + execution.getEffectCount(); index++) {
-      if (!runner.getAccessedSlot(index).key.isInternal()) { effectKeys.writeValue(results, getEncodedKeyIndex(index));
+      if (!runner.getAccessedSlot(index).key.isInternal()) {
+        effectKeys.writeValue(results, getEncodedKeyIndex(index));
       }
     }
   }

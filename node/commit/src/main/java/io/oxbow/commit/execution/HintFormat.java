@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * belongs to one. Those are nearly constant, and so compress well. There is a content hash for each
  * summary.
  *
- * A free key is in no component. A read without a value got the one that its key last had in the
+ * <p>A free key is in no component. A read without a value got the one that its key last had in the
  * hint.
  */
 final class HintFormat {
@@ -59,9 +59,9 @@ final class HintFormat {
   static final int KEY_IS_SHARED = 4;
 
   /** A write of the component changes the key. */
- static final int KEY_IS_WRITTEN = 8;
+  static final int KEY_IS_WRITTEN = 8;
 
- /** The verdict repeats the write's prediction byte for byte. */
+  /** The verdict repeats the write's prediction byte for byte. */
   static final int WRITE_REPEATS_PREDICTION = 1;
 
   /** The write is an exception for its supervisor. */
@@ -76,15 +76,22 @@ final class HintFormat {
   private static final ZstdCodec CODEC = new ZstdCodec(/* level= */ 1);
 
   /** The highest value so far of a field that is encoded as its distance from that. */
- static final class RunningMaximum {
- private long maximum;
+  static final class RunningMaximum {
+    private long maximum;
 
- void writeValue(ByteWriter output, long value) { output.writeSignedVarint(value - maximum); maximum = Math.max(maximum, value); }
+    void writeValue(ByteWriter output, long value) {
+      output.writeSignedVarint(value - maximum);
+      maximum = Math.max(maximum, value);
+    }
 
- long readValue(ByteReader input) { long value = maximum + input.readSignedVarint(); maximum = Math.max(maximum, value); return value; }
- }
+    long readValue(ByteReader input) {
+      long value = maximum + input.readSignedVarint();
+      maximum = Math.max(maximum, value);
+      return value;
+    }
+  }
 
- private HintFormat() {}
+  private HintFormat() {}
 
   /** Returns a block's identity. It resists collisions, since sites choose the bytes. */
   static ByteString computeDigest(Command.Section section) {

@@ -1,10 +1,10 @@
 package io.oxbow.commit.execution;
-import io.oxbow.commit.execution.HintFormat.RunningMaximum;
 
 import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.cache.Prefetching;
 import io.oxbow.commit.cache.RecordCache;
+import io.oxbow.commit.execution.HintFormat.RunningMaximum;
 import io.oxbow.engine.KeySlice;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.runtime.ByteReader;
@@ -43,8 +43,8 @@ final class HintedKeys {
   private final int[] localityHashes;
   private final long[] baseVersions;
 
-/** Of the written keys. */
-private final long[] stableHashes;
+  /** Of the written keys. */
+  private final long[] stableHashes;
 
   private final @Nullable Slot[] slots;
 
@@ -71,11 +71,12 @@ private final long[] stableHashes;
     localityHashes = new int[count];
     baseVersions = new long[count];
     stableHashes = new long[count];
-slots = new Slot[count];
+    slots = new Slot[count];
     table = new int[Integer.highestOneBit(Math.max(1, count)) * 4];
     RunningMaximum components = new RunningMaximum();
-RunningMaximum firstWrites = new RunningMaximum();
-for (int index = 0; index < count; index++) { readKey(input, index, components, firstWrites);
+    RunningMaximum firstWrites = new RunningMaximum();
+    for (int index = 0; index < count; index++) {
+      readKey(input, index, components, firstWrites);
     }
   }
 
@@ -101,9 +102,11 @@ for (int index = 0; index < count; index++) { readKey(input, index, components, 
   }
 
   /** Returns {@link RecordKey#computeStableHash} of a key that its component writes. */
-long getStableHash(int index) { return stableHashes[index]; }
+  long getStableHash(int index) {
+    return stableHashes[index];
+  }
 
-KeySlice getSlice(int index) {
+  KeySlice getSlice(int index) {
     return new KeySlice(
         buffer,
         getField(index, KEY_OFFSET),
@@ -250,7 +253,8 @@ KeySlice getSlice(int index) {
         : Arrays.copyOfRange(buffer, offset, offset + length);
   }
 
-  private void readKey(ByteReader input, int index, RunningMaximum components, RunningMaximum firstWrites) {
+  private void readKey(
+      ByteReader input, int index, RunningMaximum components, RunningMaximum firstWrites) {
     int start = index * FIELD_COUNT;
     int length = input.readLength();
     KeySlice slice = KeySlice.of(buffer, input.skip(length), length);
@@ -260,10 +264,10 @@ KeySlice getSlice(int index) {
     fields[start + PARTITION_LENGTH] = slice.partitionLength();
     fields[start + HASH] = slice.hash();
     fields[start + FLAGS] = input.readByte();
-fields[start + COMPONENT] = (int) components.readValue(input);
-long firstWrite = firstWrites.readValue(input);
-boolean isWritten = hasFlag(index, HintFormat.KEY_IS_WRITTEN);
-fields[start + LAST_WRITER] = isWritten ? (int) (firstWrite + input.readVarint()) : -1;
+    fields[start + COMPONENT] = (int) components.readValue(input);
+    long firstWrite = firstWrites.readValue(input);
+    boolean isWritten = hasFlag(index, HintFormat.KEY_IS_WRITTEN);
+    fields[start + LAST_WRITER] = isWritten ? (int) (firstWrite + input.readVarint()) : -1;
     fields[start + BASE_VALUE + 1] = CacheWindow.NO_VALUE;
     if (hasFlag(index, HintFormat.KEY_IS_SPECULATED)) {
       locateValue(input, start + BASE_VALUE);
@@ -271,7 +275,7 @@ fields[start + LAST_WRITER] = isWritten ? (int) (firstWrite + input.readVarint()
       baseVersions[index] = input.readVarint();
     }
     if (isWritten) {
-stableHashes[index] = slice.computeStableHash();
+      stableHashes[index] = slice.computeStableHash();
       locateValue(input, start + LAST_VALUE);
     }
     int bucket = slice.hash() & (table.length - 1);

@@ -1,7 +1,7 @@
 package io.oxbow.commit.execution;
-import io.oxbow.commit.execution.HintFormat.RunningMaximum;
 
 import io.oxbow.commit.execution.DecodedSection.Source;
+import io.oxbow.commit.execution.HintFormat.RunningMaximum;
 import io.oxbow.commit.log.BatchWriter;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.SessionRecord;
@@ -61,12 +61,12 @@ final class HintedWrites {
   private final long[] sequences;
 
   private final long[] acknowledgedSequences;
-private final long[] contentHashes;
+  private final long[] contentHashes;
 
-/** Of each write's {@code requires} and {@code detail} in {@link #buffer}; 0 without any. */
-private final int[] requiresOffsets;
+  /** Of each write's {@code requires} and {@code detail} in {@link #buffer}; 0 without any. */
+  private final int[] requiresOffsets;
 
-private final int[] detailOffsets;
+  private final int[] detailOffsets;
 
   /** The stable hashes of the keys that each write changes, and where each write's hashes start. */
   private final long[] effectHashes;
@@ -100,21 +100,29 @@ private final int[] detailOffsets;
     sequences = new long[count];
     requiresOffsets = new int[count];
     detailOffsets = new int[count];
-acknowledgedSequences = new long[count];
-contentHashes = new long[count];
+    acknowledgedSequences = new long[count];
+    contentHashes = new long[count];
     effectStartIndexes = new int[count + 1];
     SummaryMaximums maximums = new SummaryMaximums(sessions.length);
     for (int index = 0; index < count; index++) {
       int kind = (int) input.readVarint();
       effectStartIndexes[index + 1] = effectStartIndexes[index];
-      if (kind == HintFormat.WRITE_IN_COMPONENT) { readSummary(input, index, keys, maximums);
+      if (kind == HintFormat.WRITE_IN_COMPONENT) {
+        readSummary(input, index, keys, maximums);
       } else {
         components[index] = ConflictComponents.NONE;
         readCarriedWrite(input, index);
         if (kind == HintFormat.WRITE_WITH_EXECUTION) {
-          executions.adoptExecution(input, getPending(index)); } } }
-for (int index = 0; index < count; index++) { if (components[index] != ConflictComponents.NONE) { contentHashes[index] = input.readLong(); } }
-}
+          executions.adoptExecution(input, getPending(index));
+        }
+      }
+    }
+    for (int index = 0; index < count; index++) {
+      if (components[index] != ConflictComponents.NONE) {
+        contentHashes[index] = input.readLong();
+      }
+    }
+  }
 
   int getCount() {
     return components.length;
@@ -177,7 +185,9 @@ for (int index = 0; index < count; index++) { if (components[index] != ConflictC
             sequences[index],
             csn,
             shape.outcome(),
-            detail, contentHashes[index], shape.partitions(),
+            detail,
+            contentHashes[index],
+            shape.partitions(),
             change);
     recorder.recordHintedVerdict(source, getSession(index), verdict, acknowledgedSequences[index]);
     if (pending != null) {
@@ -193,7 +203,7 @@ for (int index = 0; index < count; index++) { if (components[index] != ConflictC
     if (shape.hasFlag(HintFormat.WRITE_REPEATS_PREDICTION)) {
       verdicts.addPredictedVerdict(index, csn, shape.partitions());
     } else {
-      
+
       verdicts.addExplicitVerdict(
           index, csn, shape.partitions(), shape.outcome(), copyDetail(index));
     }
@@ -206,25 +216,31 @@ for (int index = 0; index < count; index++) { if (components[index] != ConflictC
     return new ByteReader(buffer, offset, buffer.length - offset);
   }
 
-  private byte @Nullable [] copyDetail(int index) { return HintFormat.readValue(openReader(detailOffsets[index])); }
+  private byte @Nullable [] copyDetail(int index) {
+    return HintFormat.readValue(openReader(detailOffsets[index]));
+  }
 
-private void readSummary(ByteReader input, int index, HintedKeys keys, SummaryMaximums maximums) {
-components[index] = (int) maximums.components.readValue(input);
-int sessionIndex = (int) input.readVarint();
-sessionIndexes[index] = sessionIndex;
-sequences[index] = maximums.sequences[sessionIndex].readValue(input);
-acknowledgedSequences[index] = maximums.acknowledgements[sessionIndex].readValue(input);
-int requiresOffset = input.getPosition();
-while (input.readSignedVarint() != 0) { requiresOffsets[index] = requiresOffset; }
-for (int count = input.readLength(); count > 0; count--) {
-effectHashes[effectStartIndexes[index + 1]++] = keys.getStableHash((int) maximums.effectKeys.readValue(input));
-}
-shapeIndexes[index] = (int) input.readVarint();
-detailOffsets[index] = input.getPosition();
-int detailLength = Math.max(0, (int) input.readVarint() - 1);
-input.skip(detailLength);
-sessions[sessionIndex].expectedVerdictBytes += Verdict.estimateBytes(null) + detailLength;
-if (getShape(index).hasFlag(HintFormat.WRITE_IS_MISPREDICTED)) { readCarriedWrite(input, index);
+  private void readSummary(ByteReader input, int index, HintedKeys keys, SummaryMaximums maximums) {
+    components[index] = (int) maximums.components.readValue(input);
+    int sessionIndex = (int) input.readVarint();
+    sessionIndexes[index] = sessionIndex;
+    sequences[index] = maximums.sequences[sessionIndex].readValue(input);
+    acknowledgedSequences[index] = maximums.acknowledgements[sessionIndex].readValue(input);
+    int requiresOffset = input.getPosition();
+    while (input.readSignedVarint() != 0) {
+      requiresOffsets[index] = requiresOffset;
+    }
+    for (int count = input.readLength(); count > 0; count--) {
+      effectHashes[effectStartIndexes[index + 1]++] =
+          keys.getStableHash((int) maximums.effectKeys.readValue(input));
+    }
+    shapeIndexes[index] = (int) input.readVarint();
+    detailOffsets[index] = input.getPosition();
+    int detailLength = Math.max(0, (int) input.readVarint() - 1);
+    input.skip(detailLength);
+    sessions[sessionIndex].expectedVerdictBytes += Verdict.estimateBytes(null) + detailLength;
+    if (getShape(index).hasFlag(HintFormat.WRITE_IS_MISPREDICTED)) {
+      readCarriedWrite(input, index);
     }
   }
 
@@ -236,20 +252,21 @@ if (getShape(index).hasFlag(HintFormat.WRITE_IS_MISPREDICTED)) { readCarriedWrit
   }
 
   /** What the distances in the summaries refer to. The arrays are by session. */
-private static final class SummaryMaximums {
-final RunningMaximum components = new RunningMaximum();
-final RunningMaximum effectKeys = new RunningMaximum();
-final RunningMaximum[] sequences;
-final RunningMaximum[] acknowledgements;
+  private static final class SummaryMaximums {
+    final RunningMaximum components = new RunningMaximum();
+    final RunningMaximum effectKeys = new RunningMaximum();
+    final RunningMaximum[] sequences;
+    final RunningMaximum[] acknowledgements;
 
-SummaryMaximums(int sessionCount) {
-sequences = new RunningMaximum[sessionCount];
-acknowledgements = new RunningMaximum[sessionCount];
-Arrays.setAll(sequences, _ -> new RunningMaximum());
-Arrays.setAll(acknowledgements, _ -> new RunningMaximum());
-} }
+    SummaryMaximums(int sessionCount) {
+      sequences = new RunningMaximum[sessionCount];
+      acknowledgements = new RunningMaximum[sessionCount];
+      Arrays.setAll(sequences, _ -> new RunningMaximum());
+      Arrays.setAll(acknowledgements, _ -> new RunningMaximum());
+    }
+  }
 
-/** The decompressed writes of a block that has a hint, and therefore no malformed write. */
+  /** The decompressed writes of a block that has a hint, and therefore no malformed write. */
   private static final class EncodedWrites {
     private final byte[] payload;
     private final int[] offsets;

@@ -17,12 +17,25 @@ final class PartitionLists {
 
   private final List<List<String>> lists = new ArrayList<>(2);
 
+  /** The list that was found last. Most verdicts of a record have the same instance. */
+  private @Nullable List<String> lastList;
+
+  private int lastTag;
+
+  @SuppressWarnings("ReferenceEquality")
   int findTag(@Nullable List<String> partitions) {
     if (partitions == null) {
       return UNKNOWN_TAG;
     }
-    int index = lists.indexOf(partitions);
-    return index < 0 ? LITERAL_TAG : index + 1;
+    if (partitions != lastList) {
+      int index = lists.indexOf(partitions);
+      if (index < 0) {
+        return LITERAL_TAG;
+      }
+      lastList = partitions;
+      lastTag = index + 1;
+    }
+    return lastTag;
   }
 
   /** Writes what {@code tag}, from {@link #findTag}, leaves unsaid. */

@@ -16,6 +16,8 @@ public final class EntrySorter {
   private static final int DIGIT_LENGTH_BITS = 3;
   private static final int MAX_DIGIT_BYTES = 7;
 
+  private static final int MAX_INSERTION_SORT_COUNT = 6;
+
   /** For sizing only. */
   private static final int BYTES_PER_KEY = 48;
 
@@ -67,6 +69,10 @@ public final class EntrySorter {
 
   /** Sorts two or more entries whose keys agree on {@code depth} bytes, and emits them. */
   private void sortRange(int from, int to, int depth) {
+    if (to - from <= MAX_INSERTION_SORT_COUNT) {
+      sortByInsertion(from, to, depth);
+      return;
+    }
     int digitDepth = findCommonPrefixLength(from, to, depth);
     int indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(order.length - 1);
     int digitBytes =
@@ -92,6 +98,41 @@ public final class EntrySorter {
         sortRange(start, end, digitDepth + digitBytes);
       }
     }
+  }
+
+  /**
+   * Like {@link #sortRange}. The range's entries of one key are in the order of their addresses.
+   */
+  private void sortByInsertion(int from, int to, int depth) {
+    // The output never passes the input, since each entry adds at most one element.
+    int startCount = outputCount;
+    for (int index = from; index < to; index++) {
+      int entryIndex = order[index];
+      int position = outputCount;
+      int comparison = 1;
+      while (position > startCount
+          && (comparison = compareKeys(entryIndex, order[position - 1], depth)) < 0) {
+        position--;
+      }
+      if (comparison == 0) {
+        order[position - 1] = entryIndex;
+      } else {
+        for (int moved = outputCount++; moved > position; moved--) {
+          order[moved] = order[moved - 1];
+        }
+        order[position] = entryIndex;
+      }
+    }
+  }
+
+  private int compareKeys(int leftIndex, int rightIndex, int depth) {
+    return Arrays.compareUnsigned(
+        keys,
+        keyOffsets[leftIndex] + depth,
+        keyOffsets[leftIndex + 1],
+        keys,
+        keyOffsets[rightIndex] + depth,
+        keyOffsets[rightIndex + 1]);
   }
 
   /** Returns the key's bytes from {@code depth}, padded with zeros, and then how many it has. */

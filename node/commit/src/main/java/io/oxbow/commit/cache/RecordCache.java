@@ -200,7 +200,7 @@ public final class RecordCache {
       long head =
           (long) BUCKET.getOpaque(buckets, localityHash & (buckets.length - 1)) >>> FILTER_BITS;
       if (head >= floorAddress && head < current.getEndAddress()) {
-        sum += current.getLink(head);
+        sum += current.getLink(head) + Prefetching.loadKeyEnd(current, head);
       }
     }
     Prefetching.sink = sum;

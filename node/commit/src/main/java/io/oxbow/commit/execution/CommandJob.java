@@ -145,7 +145,11 @@ final class CommandJob {
     for (DecodedSection section : decodedSections) {
       if (section != null) {
         for (List<PendingWrite> writes : CommandLogger.listWriteGroups(section)) {
-          writes.forEach(pending -> ArgumentKeys.predictReads(catalog, pending.write, addSlot));
+          for (PendingWrite pending : writes) {
+            int startCount = slots.size();
+            ArgumentKeys.predictReads(catalog, pending.write, addSlot);
+            pending.predictedSlot = slots.size() > startCount ? slots.getLast() : null;
+          }
         }
       }
     }
@@ -312,7 +316,11 @@ final class CommandJob {
   }
 
   private PendingWrite prepareWrite(Write write) {
-    allWrites.add(new PendingWrite(write, sessions.getSession(write.getSessionKey())));
-    return allWrites.getLast();
+    PendingWrite pending = new PendingWrite(write, sessions.getSession(write.getSessionKey()));
+    if (!allWrites.isEmpty()) {
+      allWrites.getLast().next = pending;
+    }
+    allWrites.add(pending);
+    return pending;
   }
 }

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommandWriteRunner implements RecordReader {
   private static final int ACCESSES_PER_WRITE = 5;
+  private static final int PREFETCHED_WRITE_COUNT = 16;
 
   private final WorkingSet records;
   private final WriteExecutor executor;
@@ -183,6 +184,9 @@ final class CommandWriteRunner implements RecordReader {
 
   private Execution execute(PendingWrite pending, Catalog catalog, String replicaSet) {
     executionCount++;
+    if (!pending.isPrefetched) {
+      prefetchWrites(pending);
+    }
     startExecution(pending);
     long startSteps = executor.getTotalCostSteps();
     Execution execution = evaluateWrite(pending, catalog, replicaSet);
@@ -193,6 +197,21 @@ final class CommandWriteRunner implements RecordReader {
         execution,
         StepBudget.computeExcessSteps(pending.write, executor.getTotalCostSteps() - startSteps));
     return execution;
+  }
+
+  /** A large block does not stay in the processor's cache from its decoding to its execution. */
+  private void prefetchWrites(PendingWrite first) {
+    long sum = 0;
+    PendingWrite pending = first;
+    for (int count = 0;
+        pending != null && count < PREFETCHED_WRITE_COUNT;
+        count++, pending = pending.next) {
+      pending.isPrefetched = true;
+      if (pending.predictedSlot != null) {
+        sum += records.getTable().loadSlot(pending.predictedSlot);
+      }
+    }
+    Prefetching.keepLoads(sum);
   }
 
   private Execution evaluateWrite(PendingWrite pending, Catalog catalog, String replicaSet) {

@@ -66,6 +66,8 @@ final class HintEncoder {
   /** For each free key, the value that a decoder has at this point. */
   private final List<byte @Nullable []> freeValues = new ArrayList<>();
 
+  private @Nullable Shape lastShape;
+  private int lastShapeIndex;
   private int keyCount;
   private int effectCount;
   private long maxChargeBytes;
@@ -252,7 +254,11 @@ final class HintEncoder {
     results.writeSignedVarint(0);
     writeIndexedEffects(pending, execution);
     Shape shape = createShape(pending, execution);
-    results.writeVarint(shapeIndexes.computeIfAbsent(shape, _ -> shapeIndexes.size()));
+    if (!shape.equals(lastShape)) {
+      lastShape = shape;
+      lastShapeIndex = shapeIndexes.computeIfAbsent(shape, _ -> shapeIndexes.size());
+    }
+    results.writeVarint(lastShapeIndex);
     HintFormat.writeValue(results, execution.getDetail());
     contentHashes.writeLong(pending.contentHash);
     if (pending.mispredicted) {

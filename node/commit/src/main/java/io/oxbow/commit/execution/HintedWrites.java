@@ -15,7 +15,9 @@ import io.oxbow.replication.VerdictDeltas;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +32,13 @@ final class HintedWrites {
       return (flags & flag) != 0;
     }
 
-    static Shape readFrom(ByteReader input) {
+    /** Equal lists of partitions become the one in {@code lists}, which is quick to compare. */
+    static Shape readFrom(ByteReader input, Map<List<String>, List<String>> lists) {
       Outcome outcome = Outcome.fromCode(input.readByte());
       int flags = input.readByte();
       String[] partitions = new String[input.readLength()];
       Arrays.setAll(partitions, _ -> input.readString());
-      return new Shape(outcome, flags, List.of(partitions));
+      return new Shape(outcome, flags, lists.computeIfAbsent(List.of(partitions), list -> list));
     }
 
     void writeTo(ByteWriter output) {
@@ -90,7 +93,8 @@ final class HintedWrites {
     sessions = new SessionProgress[input.readLength()];
     Arrays.setAll(sessions, _ -> allSessions.getSession(SessionKey.wrap(input.readBytes())));
     shapes = new Shape[input.readLength()];
-    Arrays.setAll(shapes, _ -> Shape.readFrom(input));
+    Map<List<String>, List<String>> partitionLists = new HashMap<>();
+    Arrays.setAll(shapes, _ -> Shape.readFrom(input, partitionLists));
     effectHashes = new long[input.readLength()];
     int count = input.readLength();
     pendingWrites = new PendingWrite[count];

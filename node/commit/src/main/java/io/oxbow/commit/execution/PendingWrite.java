@@ -40,6 +40,15 @@ final class PendingWrite {
 
   private final @Nullable Outcome predictedOutcome;
 
+  /** The next write that its command has parsed. */
+  @Nullable PendingWrite next;
+
+  /** That of the last key which the write's arguments name. */
+  @Nullable Slot predictedSlot;
+
+  /** Whether {@link CommandWriteRunner} has loaded the write into the processor's cache. */
+  boolean isPrefetched;
+
   @Nullable Execution execution;
 
   /** Set if the latest pass gave the write a verdict. */

@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.commit.cache.Prefetching;
 import io.oxbow.engine.RecordKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +64,13 @@ final class SlotTable {
   Slot getSlot(HintedKeys keys, int index) {
     Slot slot = keys.findSlot(index);
     return slot != null ? slot : getSlot(keys.getSlice(index).copyKey());
+  }
+
+  /** Loads what a look-up and a read of {@code slot} need. See {@link Prefetching#keepLoads}. */
+  int loadSlot(Slot slot) {
+    return (table[slot.key.hashCode() & (table.length - 1)] == null ? 0 : 1)
+        + Prefetching.loadBytes(slot.key.getEncoded())
+        + Prefetching.loadBytes(slot.baseValue);
   }
 
   /** Returns whether an execution has accessed a key of {@link #getRuleSlot}. */

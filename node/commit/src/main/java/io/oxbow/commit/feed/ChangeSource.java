@@ -15,6 +15,9 @@ final class ChangeSource {
   /** Bounds the disk reads of one frame for partitions that rarely change. */
   private static final int MAX_GENERATIONS_PER_READ = 256;
 
+  /** Every subscriber that keeps up has read an epoch after this time. */
+  private static final long UNSHARED_CHUNK_MILLIS = 200;
+
   private final Clock clock;
   private final EventLoop loop;
   private final Executor readers;
@@ -47,6 +50,7 @@ final class ChangeSource {
   }
 
   void dropOldEpochs() {
+    recent.releaseUnsharedChunks(clock.getMonotonicMillis() - UNSHARED_CHUNK_MILLIS);
     recent.dropEpochs(log.getEndCsn(), clock.getMonotonicMillis() - settings.recentMillis());
   }
 

@@ -3,10 +3,12 @@ package io.oxbow.commit.feed;
 import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.state.AppliedState;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,18 +18,26 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecentChanges {
   private final NavigableMap<Long, RetainedEpoch> epochsByToCsn = new TreeMap<>();
+
+  /** The epochs that {@link #releaseUnsharedChunks} has yet to visit, oldest first. */
+  private final Queue<RetainedEpoch> unreleasedEpochs = new ArrayDeque<>();
+
   private AppliedState state;
   private long startCsn;
 
   private record RetainedEpoch(
-      long fromAddress, long toAddress, long timeMillis, Map<String, PartitionChunks> partitions) {}
+      long fromAddress,
+      long toAddress,
+      long timeMillis,
+      Map<String, PartitionChanges> changesByPartition,
+      Map<String, PartitionChunks> chunksByPartition) {}
 
   private static final class PartitionChunks {
-    final PartitionChanges changes;
-    @Nullable List<byte[]> chunks;
+    final List<byte[]> chunks;
+    int readCount;
 
-    PartitionChunks(PartitionChanges changes) {
-      this.changes = changes;
+    PartitionChunks(List<byte[]> chunks) {
+      this.chunks = chunks;
     }
   }
 
@@ -42,14 +52,21 @@ final class RecentChanges {
   }
 
   void addEpoch(Epoch epoch, long nowMillis) {
-    Map<String, PartitionChunks> partitions = HashMap.newHashMap(epoch.partitions().size());
+    Map<String, PartitionChanges> partitions = HashMap.newHashMap(epoch.partitions().size());
     for (PartitionChanges changes : epoch.partitions()) {
-      partitions.put(changes.getPartition(), new PartitionChunks(changes));
+      partitions.put(changes.getPartition(), changes);
     }
     state = epoch.state();
-    epochsByToCsn.put(
-        state.csn(),
-        new RetainedEpoch(epoch.fromAddress(), state.endAddress(), nowMillis, partitions));
+    // The copy is one array, where each young collection would copy a node for each partition.
+    RetainedEpoch retained =
+        new RetainedEpoch(
+            epoch.fromAddress(),
+            state.endAddress(),
+            nowMillis,
+            Map.copyOf(partitions),
+            new HashMap<>());
+    epochsByToCsn.put(state.csn(), retained);
+    unreleasedEpochs.add(retained);
     dropEvictedEpochs(state.cache().getWindow());
   }
 
@@ -72,6 +89,16 @@ final class RecentChanges {
   }
 
   /**
+   * Drops the chunks that only one subscriber has read, in the epochs that were added before {@code
+   * timeMillis}. They are most of the bytes, and would survive several young collections.
+   */
+  void releaseUnsharedChunks(long timeMillis) {
+    while (!unreleasedEpochs.isEmpty() && unreleasedEpochs.element().timeMillis() < timeMillis) {
+      unreleasedEpochs.remove().chunksByPartition().values().removeIf(each -> each.readCount == 1);
+    }
+  }
+
+  /**
    * Returns the changes after {@code afterCsn}, to the first boundary past {@code maxBytes}, or
    * null if only the feed log has the first of them.
    */
@@ -84,7 +111,7 @@ final class RecentChanges {
     ChangeRange range = new ChangeRange(afterCsn);
     for (Map.Entry<Long, RetainedEpoch> entry : epochsByToCsn.tailMap(afterCsn, false).entrySet()) {
       for (String partition : partitions) {
-        PartitionChunks changed = entry.getValue().partitions().get(partition);
+        PartitionChanges changed = entry.getValue().changesByPartition().get(partition);
         if (changed != null) {
           getChunks(window, entry.getValue(), changed).forEach(range::addChunk);
         }
@@ -98,14 +125,17 @@ final class RecentChanges {
   }
 
   private static List<byte[]> getChunks(
-      CacheWindow window, RetainedEpoch epoch, PartitionChunks partition) {
-    List<byte[]> chunks = partition.chunks;
-    if (chunks == null) {
-      chunks =
-          ChunkEncoder.encodeChanges(
-              partition.changes, window, epoch.fromAddress(), epoch.toAddress());
-      partition.chunks = chunks;
-    }
-    return chunks;
+      CacheWindow window, RetainedEpoch epoch, PartitionChanges changes) {
+    PartitionChunks encoded =
+        epoch
+            .chunksByPartition()
+            .computeIfAbsent(
+                changes.getPartition(),
+                _ ->
+                    new PartitionChunks(
+                        ChunkEncoder.encodeChanges(
+                            changes, window, epoch.fromAddress(), epoch.toAddress())));
+    encoded.readCount++;
+    return encoded.chunks;
   }
 }

@@ -14,14 +14,17 @@ public final class JvmOptions {
   private static final long MIN_COMMIT_HEAP_MEGABYTES = 3072;
   private static final long MIN_MEMORY_PER_RESIDENT_HEAP = 4;
 
-  /** A storm allocates this much in about a second. */
-  private static final long MAX_EXTRA_HEAP_MEGABYTES = 3072;
+  /** A storm promotes this much in about ten seconds. */
+  private static final long MAX_EXTRA_HEAP_MEGABYTES = 2048;
 
   private static final long MIN_MEMORY_PER_ENLARGED_HEAP = 3;
   private static final int MAX_COLLECTOR_THREAD_COUNT = 8;
 
+  /** Of the heap without the extra. A pause is longer in proportion to the young generation. */
+  private static final int YOUNG_PERCENT = 25;
+
   /** The occupancy of the old generation at which marking starts. */
-  private static final int MARKING_PERCENT = 87;
+  private static final int MARKING_PERCENT = 80;
 
   private static final List<String> COMMON =
       List.of(
@@ -118,8 +121,8 @@ public final class JvmOptions {
    * memoryShareBytes}, this node's share of its machine, is ample, the heap is resident from the
    * start: growing it during a storm puts page faults into the collector's pauses.
    *
-   * <p>A node that {@code hasOwnMachine} also gets more collector threads, and a larger young
-   * generation, which makes pauses rarer and no longer.
+   * <p>A node that {@code hasOwnMachine} also gets more collector threads, and a larger old
+   * generation, which is marked less often and has room for a burst.
    */
   public static List<String> forCommitNode(
       Map<String, String> settings,
@@ -142,8 +145,7 @@ public final class JvmOptions {
             : 0;
     long heapMegabytes = baseMegabytes + extraMegabytes;
     options.add("-Xmx" + heapMegabytes + "m");
-    options.addAll(
-        listGenerationOptions((25 * baseMegabytes + 75 * extraMegabytes) / heapMegabytes));
+    options.addAll(listGenerationOptions(YOUNG_PERCENT * baseMegabytes / heapMegabytes));
     if (hasOwnMachine) {
       // During a pause, nothing else needs the processors.
       options.add(
@@ -159,7 +161,7 @@ public final class JvmOptions {
 
   /**
    * Fixes the young generation at {@code youngPercent} of the heap. A pause copies the commands in
-   * flight, however small that generation is, so shrinking it only makes pauses more frequent. If
+   * flight, however small that generation is, so on a slow machine G1 would shrink it in vain. If
    * it grew, the cache's next segments would find no free region, and cause a full collection.
    */
   private static List<String> listGenerationOptions(long youngPercent) {

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class CommitNodeSizingTest {
   @ParameterizedTest
-  @CsvSource({"4, 1, 3072, 2", "30, 8, 10240, 8", "512, 96, 20480, 8"})
+  @CsvSource({"4, 1, 3072, 2", "30, 8, 9216, 8", "512, 96, 19456, 8"})
   void heapAndWorkersFollowTheMachineWithinBounds(
       long memoryGibibytes, int processorCount, int expectedHeapMegabytes, String expectedWorkers) {
     long memoryBytes = memoryGibibytes << 30;
@@ -26,8 +26,8 @@ final class CommitNodeSizingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 5120, 25, 65", "true, 8192, 43, 49"})
-  void spareMemoryOfANodesOwnMachineGoesToTheYoungGeneration(
+  @CsvSource({"false, 5120, 25, 60", "true, 7168, 17, 66"})
+  void spareMemoryOfANodesOwnMachineGoesToTheOldGeneration(
       boolean hasOwnMachine, int heapMegabytes, int youngPercent, int markingPercent) {
     Map<String, String> settings = Map.of("pipeline.cache_bytes", Long.toString(2L << 30));
 

@@ -594,6 +594,7 @@ public final class CommitNode implements NodeService {
     }
 
     void reportResult(CommandResult result) {
+      long csn = state.getApplied().csn();
       state.getUnprotectedCsns().recordExecution(state.getApplied());
       admission.scheduleProgressReport();
       if (isLeader || !result.directResults().isEmpty()) {
@@ -601,7 +602,7 @@ public final class CommitNode implements NodeService {
             .getMainLoop()
             .execute(
                 () -> {
-                  admission.onApplied(result);
+                  admission.onApplied(result, csn);
                   forwarder.onApplied(result);
                 });
       }

@@ -107,6 +107,56 @@ final class AdmissionTest {
   }
 
   @Test
+  void leaderShedsItsSitesInAStorm() {
+    group = new TestGroup(7, settings);
+    String leader = group.getLeader();
+    liveSite = group.addSite("live");
+    liveSite.moveUpload(leader);
+    liveSite.moveFeed(leader);
+    for (int index = 0; index < 15; index++) {
+      backlogSites.add(group.addSite("site-" + index));
+    }
+    TestGroup.MEMBERS.forEach(name -> group.simulation.getNode(name).setBackgroundDelayMillis(1));
+    backlogSites.forEach(site -> site.moveUpload(leader));
+    backlogSites.forEach(site -> site.addBacklog(2 * BACKLOG_WRITE_COUNT));
+    group.simulation.runFor(2_000);
+
+    assertThat(List.of(liveSite.getUploadMember(), liveSite.getFeedMember()))
+        .doesNotContain(leader);
+    assertThat(backlogSites).noneMatch(ScriptedSite::isDrained);
+    assertThat(backlogSites)
+        .filteredOn(site -> site.getUploadMember().equals(leader))
+        .hasSizeLessThan(3);
+  }
+
+  @Test
+  void leaderThatCannotKeepUpResigns() {
+    startStorm(5 * BACKLOG_WRITE_COUNT);
+    String leader = group.getLeader();
+    group.simulation.getNode(leader).setWorkerDelayMillis(160);
+
+    group.simulation.runFor(2_500);
+    assertThat(group.simulation.getCounterTotal("commit_demoted_members")).isEqualTo(1);
+    assertThat(group.getLeader()).isEqualTo(leader);
+    group.simulation.runFor(4_000);
+
+    assertThat(group.getLeader()).isNotEqualTo(leader);
+  }
+
+  @Test
+  void uploadsLeaveAMemberWhosePreparersAreSlow() {
+    settings.maxPreparedBlockBytes = 1;
+    startStorm(5 * BACKLOG_WRITE_COUNT, 5 * BACKLOG_WRITE_COUNT);
+    String slow = group.getLeader().equals("hq-2") ? "hq-3" : "hq-2";
+    group.simulation.getNode(slow).setLowPriorityDelayMillis(60_000);
+    backlogSites.forEach(site -> site.moveUpload(slow));
+    group.simulation.runFor(3_000);
+
+    assertThat(backlogSites).noneMatch(site -> site.getUploadMember().equals(slow));
+    assertThat(group.simulation.getCounterTotal("commit_bypassed_blocks")).isLessThan(5);
+  }
+
+  @Test
   void backlogWaitsOnlyBrieflyForOneStalledFollower() {
     group = new TestGroup(7, settings);
     ScriptedSite site = group.addSite("site-1");

@@ -24,6 +24,7 @@ final class LeaderRole {
   private final LogSender sender;
   private final MemberReplacement replacement;
   private final WitnessReplication witnesses;
+  private final ReplicationLatency latency;
   private final int term;
 
   /** Raft's own entry that begins the term. */
@@ -48,6 +49,9 @@ final class LeaderRole {
     this.core = core;
     this.log = log;
     this.links = messenger.links();
+    this.latency =
+        new ReplicationLatency(
+            context.environment().getClock(), context.environment().getMetrics());
     this.term = core.getTerm();
     this.firstIndex = log.getLastIndex();
     this.sender = new LogSender(context, log, messenger, term);
@@ -109,10 +113,16 @@ final class LeaderRole {
   void advance(boolean hasState) {
     core.advanceCommitIndex(sender.getMajorityIndex());
     replacement.advanceMembership();
+    long previousIndex = log.getLastIndex();
     while (!proposals.isEmpty() && core.tryAppend(proposals.getFirst())) {
       proposals.removeFirst();
     }
+    if (log.getLastIndex() > previousIndex) {
+      latency.recordAppend(log.getLastIndex());
+    }
     Gate gate = witnesses.advance(hasState);
+    latency.recordProgress(
+        core.getCommitIndex(), gate == null ? Long.MAX_VALUE : gate.getReleasedIndex());
     sender.sendUpdates(core.getCommitIndex(), gate, core.getReadRound());
   }
 

@@ -121,6 +121,13 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     stateDurableIndex = Math.max(stateDurableIndex, index);
   }
 
+  void resignLeadership(long term, String reason) {
+    if (term == core.getTerm()) {
+      supervisor.resignLeadership(core, reason);
+      sendReports();
+    }
+  }
+
   void setForwardingDelayed(boolean isDelayed) {
     supervisor.setForwardingDelayed(isDelayed);
   }

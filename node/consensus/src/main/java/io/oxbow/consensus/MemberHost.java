@@ -91,6 +91,11 @@ final class MemberHost implements ReplicatedLog {
   }
 
   @Override
+  public void resignLeadership(long term, String reason) {
+    submitEvent(current -> current.resignLeadership(term, reason));
+  }
+
+  @Override
   public void setForwardingDelayed(boolean isDelayed) {
     submitEvent(current -> current.setForwardingDelayed(isDelayed));
   }

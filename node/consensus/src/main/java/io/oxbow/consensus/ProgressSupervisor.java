@@ -99,13 +99,17 @@ final class ProgressSupervisor {
     if (leader != null && slowVoters.contains(leader)) {
       deposeLeader(core, core.getTerm(), "it did not answer a probe that its followers answered");
     }
+    if (core.isLeader() && isLagging && !monitor.hasJustResumed()) {
+      resignLeadership(core, "it lags behind its followers, with " + monitor.describeLag());
+    }
+  }
+
+  /** Deposes this member if it leads, and a quorum of the others can succeed it. */
+  void resignLeadership(RaftCore core, String reason) {
     if (core.isLeader()
-        && isLagging
-        && !monitor.hasJustResumed()
         && Quorums.isQuorum(
-            membership, peer -> reports.hasRecentReport(peer, Report::getCanLead))) {
-      deposeLeader(
-          core, core.getTerm(), "it lags behind its followers, with " + monitor.describeLag());
+            log.getLatestMembership(), peer -> reports.hasRecentReport(peer, Report::getCanLead))) {
+      deposeLeader(core, core.getTerm(), reason);
     }
   }
 

@@ -43,6 +43,12 @@ public interface ReplicatedLog {
   void setForwardingDelayed(boolean isDelayed);
 
   /**
+   * Ends {@code term} if this member leads it and a quorum of the others can succeed it. The member
+   * then counts as lagging for a while, so that another wins the election.
+   */
+  void resignLeadership(long term, String reason);
+
+  /**
    * Returns an index that is at least that of every entry committed before this call. A read is
    * linearizable once the state machine has applied that index. Any member may call this.
    */

@@ -7,6 +7,7 @@ import io.oxbow.runtime.Environment;
 import io.oxbow.server.config.SettingsBinder;
 import io.oxbow.server.config.Topology;
 import io.oxbow.server.process.HeapLimiter;
+import io.oxbow.server.process.MemberScheduling;
 import io.oxbow.server.process.ThreadPriority;
 import io.oxbow.server.process.TimeSlices;
 import io.oxbow.server.witness.RevocationSender;
@@ -69,6 +70,7 @@ record Roles(
               commitSettings,
               callerVerifier);
       new RevocationSender(environment, node, witnessNames).scheduleRefresh();
+      MemberScheduling.startScans(environment.createLoop("scheduling"));
       node.startBackupSchedule(() -> topology.get().backupDirectory());
       return new NodeServer.RunningRole(node, node::runAdminCommand);
     }

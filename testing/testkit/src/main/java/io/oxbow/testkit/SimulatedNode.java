@@ -24,6 +24,7 @@ public final class SimulatedNode {
   private boolean diskBlocked;
   private long wallClockOffsetMillis;
   private long backgroundDelayMillis;
+  private long workerDelayMillis;
   private long lowPriorityDelayMillis;
   private long yieldMillis;
 
@@ -140,6 +141,11 @@ public final class SimulatedNode {
     backgroundDelayMillis = delayMillis;
   }
 
+  /** Adds {@code delayMillis} to every task of a pool of normal priority, and to no loop's. */
+  public void setWorkerDelayMillis(long delayMillis) {
+    workerDelayMillis = delayMillis;
+  }
+
   /** Adds {@code delayMillis} to every task of low priority, as a saturated processor does. */
   public void setLowPriorityDelayMillis(long delayMillis) {
     lowPriorityDelayMillis = delayMillis;
@@ -172,6 +178,10 @@ public final class SimulatedNode {
 
   long getYieldMillis() {
     return yieldMillis;
+  }
+
+  long getWorkerDelayMillis() {
+    return workerDelayMillis;
   }
 
   long getLowPriorityDelayMillis() {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** One run of a node's process. Once it has ended, none of its tasks runs again. */
@@ -88,17 +89,20 @@ public final class SimulatedProcess implements Environment, Clock {
 
   @Override
   public Executor createWorkerPool(String name, int threadCount) {
-    return task -> runAfterBlockedSync(() -> scheduleTask(drawBackgroundDelayNanos(), task));
+    return createPool(node::getWorkerDelayMillis);
   }
 
   @Override
   public Executor createBackgroundPool(String name, int threadCount) {
+    return createPool(node::getLowPriorityDelayMillis);
+  }
+
+  private Executor createPool(LongSupplier delayMillis) {
     return task ->
         runAfterBlockedSync(
             () ->
                 scheduleTask(
-                    drawBackgroundDelayNanos() + node.getLowPriorityDelayMillis() * NANOS_PER_MILLI,
-                    task));
+                    drawBackgroundDelayNanos() + delayMillis.getAsLong() * NANOS_PER_MILLI, task));
   }
 
   @Override

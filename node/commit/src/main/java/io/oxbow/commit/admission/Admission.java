@@ -165,9 +165,10 @@ public final class Admission {
     forwarder.scheduleProgressReport();
   }
 
-  public void onApplied(CommandResult result) {
+  /** Records that this member has executed a command, after which its state was at {@code csn}. */
+  public void onApplied(CommandResult result, long csn) {
     if (leadership != null) {
-      leadership.onApplied(result, components.state().getApplied().csn());
+      leadership.onApplied(result, csn);
     }
   }
 

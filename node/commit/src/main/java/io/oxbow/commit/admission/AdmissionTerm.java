@@ -4,6 +4,7 @@ import io.oxbow.commit.admission.SubmissionQueue.Submission;
 import io.oxbow.commit.execution.CommandResult;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.AdmissionSettings;
+import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.Catalog;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.UploadPacing;
@@ -36,10 +37,18 @@ final class AdmissionTerm {
 
   private static final double MAX_BACKLOG_WEIGHT = 4;
 
+  /** A storm's backlogs are this multiple of the live lane's limit, or seconds of work. */
+  private static final long MIN_STORM_FACTOR = 1_000;
+
+  /** With fewer backlogs, the followers' preparers could not saturate the leader's network. */
+  private static final int MIN_STORM_LINK_COUNT = 10;
+
   private static final long TICK_MILLIS = 100;
 
   private final Environment environment;
   private final long term;
+  private final String nodeName;
+  private final ReplicatedLog log;
   private final AdmissionSettings settings;
 
   private final Proposer proposer;
@@ -60,6 +69,7 @@ final class AdmissionTerm {
             resubmissionCallbacks.remove().run();
           });
   private boolean hasEnded;
+  private boolean isStorm;
   private int backlogLinkCount;
   private long backlogWriteCount;
 
@@ -71,6 +81,8 @@ final class AdmissionTerm {
       SiteReports reports) {
     this.environment = environment;
     this.term = term;
+    this.log = components.log();
+    this.nodeName = components.nodeName();
     this.settings = settings;
 
     this.reports = reports;
@@ -234,8 +246,16 @@ final class AdmissionTerm {
           followers.findProgress(slowMembers.getNames(), slowMembers.getReleasedNames()));
       List<MemberSession> readySessions =
           sessions.stream().filter(session -> followers.isReady(session.getMemberName())).toList();
+      isStorm =
+          backlogLinkCount >= MIN_STORM_LINK_COUNT
+              && (isStorm
+                  || backlogWriteCount >= MIN_STORM_FACTOR * settings.liveMaxUnsentWrites());
+      slowMembers.setBusyLeader(isStorm ? nodeName : null);
       slowMembers.handleTick(readySessions, backlogLinkCount > 0);
       balancer.moveUpload(readySessions);
+      if (slowMembers.getReleasedNames().contains(nodeName)) {
+        log.resignLeadership(term, "it cannot keep up with its followers even without sites");
+      }
       environment.getMainLoop().schedule(TICK_MILLIS, this::runTick);
     }
   }

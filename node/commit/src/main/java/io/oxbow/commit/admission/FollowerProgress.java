@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * although backlog has waited for it, provided that three others remain. Owned by the main loop.
  */
 final class FollowerProgress {
+  /** The progress while no member counts. */
+  static final long NO_LIMIT = Long.MAX_VALUE;
+
   private static final long MAX_REPORT_AGE_MILLIS = 1_000;
 
   /** The lag at which backlog stops waiting for a single member. */
@@ -86,7 +89,7 @@ final class FollowerProgress {
     return report != null && isRecent(report);
   }
 
-  /** Returns the progress of the members that count; the maximum if there is none. */
+  /** Returns the progress of the members that count. */
   Progress findProgress(Set<String> slowNames, Set<String> releasedNames) {
     long[] csns =
         reportsByMember.values().stream()
@@ -95,7 +98,7 @@ final class FollowerProgress {
             .sorted()
             .toArray();
     if (csns.length == 0) {
-      return new Progress(Long.MAX_VALUE, Long.MAX_VALUE, false);
+      return new Progress(NO_LIMIT, NO_LIMIT, false);
     }
     int maxIgnoredCount = Math.max(0, csns.length - SlowMembers.MIN_FAST_MEMBER_COUNT);
     int slowCount =

@@ -47,6 +47,8 @@ final class MemberSession implements SlowMembers.Member {
   private long nextSummaryMillis = Long.MIN_VALUE;
   private long memberCsn;
   private int executionDelayMicros;
+  private int preparationMicros;
+  private boolean isFlushLagging;
   private boolean isReplyScheduled;
   private boolean isClosed;
 
@@ -183,12 +185,18 @@ final class MemberSession implements SlowMembers.Member {
 
   @Override
   public int getExecutionDelayMicros() {
-    return executionDelayMicros;
+    return Math.max(executionDelayMicros, isFlushLagging ? FLUSH_LAG_DELAY_MICROS : 0);
+  }
+
+  @Override
+  public boolean isFlushLagging() {
+    return isFlushLagging && executionDelayMicros < FLUSH_LAG_DELAY_MICROS;
   }
 
   @Override
   public boolean isFarBehind() {
-    return leadership.isFarBehind(memberCsn) && executionDelayMicros >= MIN_BEHIND_DELAY_MICROS;
+    return leadership.isFarBehind(memberCsn)
+        && getExecutionDelayMicros() >= MIN_BEHIND_DELAY_MICROS;
   }
 
   @Override
@@ -201,6 +209,11 @@ final class MemberSession implements SlowMembers.Member {
         upload.closeLink(memberNames.get(movedCount++ % memberNames.size()));
       }
     }
+  }
+
+  /** Returns the time that the member takes to prepare 1 MiB, or 0 if that is unknown. */
+  int getPreparationMicros() {
+    return preparationMicros;
   }
 
   int getUploadCount() {
@@ -238,10 +251,9 @@ final class MemberSession implements SlowMembers.Member {
       reply.setEchoedTick(batch.getTick());
       scheduleReply();
     }
-    executionDelayMicros =
-        Math.max(
-            batch.getExecutionDelayMicros(),
-            batch.getIsFlushLagging() ? FLUSH_LAG_DELAY_MICROS : 0);
+    executionDelayMicros = batch.getExecutionDelayMicros();
+    isFlushLagging = batch.getIsFlushLagging();
+    preparationMicros = batch.getPreparationMicros();
     if (batch.hasCsn()) {
       memberCsn = batch.getCsn();
       leadership.recordProgress(memberName, memberCsn, batch.getIsFlushLagging());

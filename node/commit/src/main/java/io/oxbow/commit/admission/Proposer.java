@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
@@ -38,7 +39,7 @@ final class Proposer {
    * shares one exchange of Raft messages and one sync. At a fixed interval, a large fleet would
    * produce rounds faster than they execute, and their queue would use up the backlog's budget.
    */
-  private static final int ROUNDS_IN_FLIGHT = 7;
+  private static final int ROUNDS_IN_FLIGHT = 8;
 
   /**
    * A follower's sites wait for the costly commands that it lacks. With a limit of one, the lane
@@ -68,11 +69,39 @@ final class Proposer {
     COSTLY
   }
 
-  private record Proposal(
-      Lane lane, long costBytes, List<SectionSource> sources, Round round, boolean startsRound) {}
+  /** A proposed command. */
+  private static final class Proposal {
+    final Lane lane;
+    final long costBytes;
+    final List<SectionSource> sources;
+    final Round round;
+    final boolean startsRound;
 
-  /** A proposal that the leader has executed, after which its state was at {@code csn}. */
-  private record ExecutedProposal(Proposal proposal, long csn) {}
+    /** The sum of {@link Command#estimateCsnCount} in this term, before it and through it. */
+    final long startEstimate;
+
+    final long endEstimate;
+
+    /** The leader's CSN after the command; null until the leader has executed it. */
+    @Nullable Long csn;
+
+    Proposal(
+        Lane lane,
+        long costBytes,
+        List<SectionSource> sources,
+        Round round,
+        boolean startsRound,
+        long startEstimate,
+        long endEstimate) {
+      this.lane = lane;
+      this.costBytes = costBytes;
+      this.sources = sources;
+      this.round = round;
+      this.startsRound = startsRound;
+      this.startEstimate = startEstimate;
+      this.endEstimate = endEstimate;
+    }
+  }
 
   private final Clock clock;
   private final EventLoop loop;
@@ -94,13 +123,17 @@ final class Proposer {
   private final Queue<SubmissionQueue> costlyLane =
       new PriorityQueue<>(Comparator.comparingLong(queue -> queue.virtualSteps));
   private final Queue<Proposal> proposals = new ArrayDeque<>();
-  private final Queue<ExecutedProposal> awaitingFollowers = new ArrayDeque<>();
-  private final Queue<ExecutedProposal> awaitingSlowest = new ArrayDeque<>();
+  private final Queue<Proposal> awaitingPacingMember = new ArrayDeque<>();
+  private final Queue<Proposal> awaitingSlowest = new ArrayDeque<>();
   private List<Command.Section> sections = new ArrayList<>();
   private List<SectionSource> sources = new ArrayList<>();
   private long sectionBytes;
   private final List<byte[]> roundCommands = new ArrayList<>();
   private Round round;
+  private long estimatedCsnTotal;
+
+  /** The leader's latest executed proposal, from which the CSNs of later ones are estimated. */
+  private @Nullable Proposal lastExecuted;
 
   /** The virtual time at which the last backlog submission started. */
   private long virtualTime;
@@ -198,32 +231,27 @@ final class Proposer {
   /** Records that the leader has executed the oldest proposal, and is now at {@code csn}. */
   void completeProposal(List<SectionResult> results, long csn) {
     Proposal proposal = proposals.remove();
+    proposal.csn = csn;
+    lastExecuted = proposal;
     Invariants.check(
-        results.size() == proposal.sources().size(),
+        results.size() == proposal.sources.size(),
         "a proposal of %s sections has %s results",
-        proposal.sources().size(),
+        proposal.sources.size(),
         results.size());
     for (int index = 0; index < results.size(); index++) {
-      SectionSource source = proposal.sources().get(index);
+      SectionSource source = proposal.sources.get(index);
       if (source.epoch() == source.queue().getEpoch()) {
         completeSection(source.queue(), results.get(index));
         source.queue().reportResult(results.get(index).status());
       }
     }
-    isCostlyCommandInFlight &= proposal.lane() != Lane.COSTLY;
-    if (proposal.startsRound()) {
-      long latencyNanos = clock.getMonotonicNanos() - proposal.round().startNanos();
-      leaderLatency.recordNanos(latencyNanos);
-      roundIntervalMillis =
-          Math.clamp(
-              latencyNanos / 1_000_000 / ROUNDS_IN_FLIGHT,
-              MIN_ROUND_INTERVAL_MILLIS,
-              MAX_ROUND_INTERVAL_MILLIS);
+    isCostlyCommandInFlight &= proposal.lane != Lane.COSTLY;
+    if (proposal.startsRound) {
+      leaderLatency.recordNanos(clock.getMonotonicNanos() - proposal.round.startNanos());
     }
-    if (proposal.lane() != Lane.BACKLOG) {
-      budget.recordExecution(/* isLive= */ true, proposal.costBytes());
+    if (proposal.lane != Lane.BACKLOG) {
+      budget.recordExecution(/* isLive= */ true, proposal.costBytes);
     }
-    awaitingFollowers.add(new ExecutedProposal(proposal, csn));
     if (!liveLane.isEmpty() || !backlogLane.isEmpty() || !costlyLane.isEmpty()) {
       scheduleDispatch();
     }
@@ -237,40 +265,67 @@ final class Proposer {
   void releaseThrough(FollowerProgress.Progress progress) {
     boolean hasReleased = false;
     budget.setHasSlowMember(progress.hasSlowMember());
-    while (!awaitingFollowers.isEmpty()
-        && awaitingFollowers.element().csn() <= progress.pacingCsn()) {
-      ExecutedProposal executed = awaitingFollowers.remove();
-      Proposal proposal = executed.proposal();
-      if (proposal.startsRound()) {
-        long nowNanos = clock.getMonotonicNanos();
-        budget.recordLatency(proposal.round(), nowNanos);
-        roundLatency.recordNanos(nowNanos - proposal.round().startNanos());
+    while (isExecutedAt(awaitingPacingMember.peek(), progress.pacingCsn())) {
+      Proposal proposal = awaitingPacingMember.remove();
+      if (proposal.startsRound) {
+        recordLatency(proposal.round);
       }
-      if (proposal.lane() == Lane.BACKLOG) {
-        budget.recordExecution(/* isLive= */ false, proposal.costBytes());
-        budget.addLaggingBytes(proposal.costBytes());
-        awaitingSlowest.add(executed);
+      if (proposal.lane == Lane.BACKLOG) {
+        budget.recordExecution(/* isLive= */ false, proposal.costBytes);
+        budget.addLaggingBytes(proposal.costBytes);
+        awaitingSlowest.add(proposal);
         hasReleased = true;
-      } else if (proposal.lane() == Lane.COSTLY && progress.hasSlowMember()) {
+      } else if (proposal.lane == Lane.COSTLY && progress.hasSlowMember()) {
         // The lag of the slow members is bounded in bytes, which say nothing of these commands.
-        awaitingSlowest.add(executed);
-      } else if (proposal.lane() == Lane.COSTLY) {
+        awaitingSlowest.add(proposal);
+      } else if (proposal.lane == Lane.COSTLY) {
         unreleasedCostlyCount--;
         hasReleased = true;
       }
     }
-    while (!awaitingSlowest.isEmpty() && awaitingSlowest.element().csn() <= progress.slowestCsn()) {
-      Proposal proposal = awaitingSlowest.remove().proposal();
-      if (proposal.lane() == Lane.COSTLY) {
+    while (isExecutedAt(awaitingSlowest.peek(), progress.slowestCsn())) {
+      Proposal proposal = awaitingSlowest.remove();
+      if (proposal.lane == Lane.COSTLY) {
         unreleasedCostlyCount--;
       } else {
-        budget.releaseLaggingBytes(proposal.costBytes());
+        budget.releaseLaggingBytes(proposal.costBytes);
       }
       hasReleased = true;
     }
     if (hasReleased && !(backlogLane.isEmpty() && costlyLane.isEmpty())) {
       scheduleDispatch();
     }
+  }
+
+  /**
+   * Returns whether a member at {@code memberCsn} has executed {@code proposal}. The leader is one
+   * member among the others, so until its own execution the declared write counts decide. An
+   * estimate that proves wrong only delays the release, or releases the bytes early.
+   */
+  private boolean isExecutedAt(@Nullable Proposal proposal, long memberCsn) {
+    if (proposal == null || proposal.csn != null) {
+      return proposal != null && Objects.requireNonNull(proposal.csn) <= memberCsn;
+    }
+    return lastExecuted != null
+        && memberCsn != FollowerProgress.NO_LIMIT
+        && proposal.lane != Lane.COSTLY
+        && proposal.endEstimate > proposal.startEstimate
+        && Objects.requireNonNull(lastExecuted.csn)
+                + proposal.endEstimate
+                - lastExecuted.endEstimate
+            <= memberCsn;
+  }
+
+  private void recordLatency(Round executed) {
+    long nowNanos = clock.getMonotonicNanos();
+    long latencyNanos = nowNanos - executed.startNanos();
+    budget.recordLatency(executed, nowNanos);
+    roundLatency.recordNanos(latencyNanos);
+    roundIntervalMillis =
+        Math.clamp(
+            latencyNanos / 1_000_000 / ROUNDS_IN_FLIGHT,
+            MIN_ROUND_INTERVAL_MILLIS,
+            MAX_ROUND_INTERVAL_MILLIS);
   }
 
   private void completeSection(SubmissionQueue queue, SectionResult result) {
@@ -453,11 +508,23 @@ final class Proposer {
 
   private void closeCommand(Lane lane) {
     if (!sections.isEmpty()) {
-      proposals.add(new Proposal(lane, sectionBytes, sources, round, roundCommands.isEmpty()));
+      Command command =
+          new Command(clock.getWallClockMillis(), settings.commandMemoryBytes(), sections);
+      long startEstimate = estimatedCsnTotal;
+      estimatedCsnTotal += command.estimateCsnCount();
+      Proposal proposal =
+          new Proposal(
+              lane,
+              sectionBytes,
+              sources,
+              round,
+              roundCommands.isEmpty(),
+              startEstimate,
+              estimatedCsnTotal);
+      proposals.add(proposal);
+      awaitingPacingMember.add(proposal);
       sources = new ArrayList<>();
-      roundCommands.add(
-          new Command(clock.getWallClockMillis(), settings.commandMemoryBytes(), sections)
-              .encode());
+      roundCommands.add(command.encode());
       sections = new ArrayList<>();
       sectionBytes = 0;
     }

@@ -6,11 +6,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the ready members that execute a backlog far more slowly than the third fastest, or that
  * are far behind the leader, and moves their feeds and live uploads to the others. Their delay then
- * adds to no verdict's latency, so the backlog need not be paced by it. Owned by the main loop.
+ * adds to no verdict's latency, so the backlog need not be paced by it. In a storm the leader's
+ * sites move too, since it sends every block to four followers and three witnesses. Owned by the
+ * main loop.
  */
 final class SlowMembers {
   /** A slow member's delay is at least this multiple of the median, and this much above it. */
@@ -20,6 +23,14 @@ final class SlowMembers {
 
   /** Outlasts a collection or a flush, since each moved site pays a few round trips. */
   static final int MIN_SLOW_TICK_COUNT = 20;
+
+  /**
+   * Beyond that multiple by this much, a second of the delay costs the sites more than their move.
+   */
+  private static final int MIN_SEVERE_EXCESS_MICROS = 70_000;
+
+  /** A tick with such a delay counts as this many. */
+  static final int TICKS_PER_SEVERE_TICK = 5;
 
   /** Sites that have connected since are moved from a member that is far behind this often. */
   static final int MOVE_INTERVAL_TICK_COUNT = 50;
@@ -40,6 +51,9 @@ final class SlowMembers {
 
     boolean isFarBehind();
 
+    /** Returns whether its delay only stands for a lagging flush, which delays no verdict yet. */
+    boolean isFlushLagging();
+
     /** Moves the member's feeds and live uploads to {@code memberNames}. */
     void moveSites(List<String> memberNames);
   }
@@ -56,6 +70,11 @@ final class SlowMembers {
 
   private final Set<String> releasedNames = new HashSet<>();
   private long tickCount;
+  private @Nullable String busyLeaderName;
+  private long nextLeaderMoveTick;
+
+  /** Whether enough fast followers remain to take the work of a busy leader. */
+  private boolean sparesLeader;
 
   SlowMembers(Metrics metrics) {
     demotedMembers =
@@ -74,29 +93,44 @@ final class SlowMembers {
     return releasedNames;
   }
 
+  /** Names the leader while a storm lasts. */
+  void setBusyLeader(@Nullable String leaderName) {
+    busyLeaderName = leaderName;
+  }
+
+  /** Returns whether {@code name} should do little besides executing the log. */
+  boolean isStrained(String name) {
+    return slowNames.contains(name) || (sparesLeader && name.equals(busyLeaderName));
+  }
+
   void handleTick(List<? extends Member> readyMembers, boolean hasBacklog) {
-    // Without backlog, a moderate delay costs less than moving the sites.
-    long medianMicros = hasBacklog ? findMedianDelayMicros(readyMembers) : Integer.MAX_VALUE;
-    List<String> targetNames =
+    long medianMicros = findMedianDelayMicros(readyMembers);
+    List<String> fastNames =
         readyMembers.stream()
-            .filter(member -> !isSlow(member, medianMicros))
+            .filter(member -> !isSlow(member, medianMicros, hasBacklog))
             .map(Member::getMemberName)
             .filter(name -> !slowNames.contains(name))
             .toList();
+    List<String> followerNames =
+        fastNames.stream().filter(name -> !name.equals(busyLeaderName)).toList();
+    sparesLeader = followerNames.size() >= MIN_FAST_MEMBER_COUNT;
+    List<String> targetNames = sparesLeader ? followerNames : fastNames;
     boolean isMoveDue = ++tickCount % MOVE_INTERVAL_TICK_COUNT == 0;
     for (Member member : readyMembers) {
       String name = member.getMemberName();
       boolean isDemoted = slowNames.contains(name);
       boolean isSlow =
-          isSlow(member, medianMicros)
+          isSlow(member, medianMicros, hasBacklog)
               && (isDemoted
-                  || targetNames.size() >= (member.isFarBehind() ? 1 : MIN_FAST_MEMBER_COUNT));
+                  || fastNames.size() >= (member.isFarBehind() ? 1 : MIN_FAST_MEMBER_COUNT));
       if (isSlow == isDemoted) {
         differingTickCounts.remove(name);
         if (isDemoted && isMoveDue && member.isFarBehind() && !targetNames.isEmpty()) {
           member.moveSites(targetNames);
         }
-      } else if (differingTickCounts.merge(name, 1, Integer::sum) >= MIN_SLOW_TICK_COUNT) {
+      } else if (differingTickCounts.merge(
+              name, isSevere(member, medianMicros) ? TICKS_PER_SEVERE_TICK : 1, Integer::sum)
+          >= MIN_SLOW_TICK_COUNT) {
         differingTickCounts.remove(name);
         if (!slowNames.remove(name)) {
           slowNames.add(name);
@@ -105,6 +139,10 @@ final class SlowMembers {
         }
       }
       updateRelease(member);
+      if (sparesLeader && name.equals(busyLeaderName) && tickCount >= nextLeaderMoveTick) {
+        nextLeaderMoveTick = tickCount + MOVE_INTERVAL_TICK_COUNT;
+        member.moveSites(targetNames);
+      }
     }
   }
 
@@ -121,11 +159,21 @@ final class SlowMembers {
   }
 
   /** A demoted member has less work, so it must come closer to the median to count as fast. */
-  private boolean isSlow(Member member, long medianMicros) {
+  private boolean isSlow(Member member, long medianMicros, boolean hasBacklog) {
     long excessMicros = Math.max((MIN_DELAY_FACTOR - 1) * medianMicros, MIN_EXCESS_DELAY_MICROS);
     boolean isDemoted = slowNames.contains(member.getMemberName());
+    // Without backlog, a moderate delay costs less than moving the sites.
     return member.isFarBehind()
-        || member.getExecutionDelayMicros() >= medianMicros + excessMicros / (isDemoted ? 4 : 1);
+        || isSevere(member, medianMicros)
+        || (hasBacklog
+            && member.getExecutionDelayMicros()
+                >= medianMicros + excessMicros / (isDemoted ? 4 : 1));
+  }
+
+  private static boolean isSevere(Member member, long medianMicros) {
+    return !member.isFlushLagging()
+        && member.getExecutionDelayMicros()
+            >= MIN_DELAY_FACTOR * medianMicros + MIN_SEVERE_EXCESS_MICROS;
   }
 
   private static int findMedianDelayMicros(List<? extends Member> members) {

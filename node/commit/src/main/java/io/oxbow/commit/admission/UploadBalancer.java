@@ -11,41 +11,43 @@ import java.util.Objects;
 
 /**
  * Spreads backlog uploads over the members, since the member that terminates an upload also
- * prepares its blocks. The slowest member sets the pace of all, so each gets a share in inverse
- * proportion to its execution delay. A live upload is never moved, because reconnecting would delay
- * its verdicts. Owned by the main loop.
+ * prepares its blocks. Each gets a share in proportion to the pace of its preparers, so that all
+ * backlogs end together. A live upload is never moved, because reconnecting would delay its
+ * verdicts. Owned by the main loop.
  */
 final class UploadBalancer {
   /** A backlog below this multiple of the live lane's limit ends too soon to repay a move. */
   private static final long MIN_BACKLOG_FACTOR = 10;
 
-  /** Shorter delays are alike, and the longest keeps a quarter of the largest share. */
-  private static final int MIN_DELAY_MICROS = 6_000;
+  /** Faster preparers are alike: they have not had to wait for a processor. */
+  private static final int MIN_PREPARATION_MICROS = 50_000;
 
-  private static final int MAX_DELAY_MICROS = 4 * MIN_DELAY_MICROS;
+  /** The slowest preparers keep an eightieth of the share of those. */
+  private static final int MAX_PREPARATION_MICROS = 80 * MIN_PREPARATION_MICROS;
 
-  /** The delay of one of the {@link SlowMembers} is no fluctuation, so more of it counts. */
-  private static final int MAX_SLOW_DELAY_MICROS = 40 * MIN_DELAY_MICROS;
+  /** Divides the share of a member whose reads, hints and processors delay the ordered commands. */
+  private static final int STRAINED_MEMBER_FACTOR = 2;
 
-  /** Delays fluctuate, so a member keeps one upload in this many beyond its share. */
-  private static final int UPLOADS_PER_TOLERATED_UPLOAD = 5;
+  /** Paces fluctuate, so a member keeps one upload in this many beyond its share. */
+  private static final int UPLOADS_PER_TOLERATED_UPLOAD = 4;
 
-  /** Beyond this multiple of the mean, a member's live uploads count as load. */
-  private static final double TOLERATED_LIVE_FACTOR = 1.25;
+  /** A member's last upload moves only to one that is far faster. */
+  private static final double LAST_UPLOAD_WEIGHT = 0.2;
 
-  /** A live site at 200 writes a second costs its member about half as much as a draining one. */
-  private static final double LIVE_UPLOAD_WEIGHT = 0.5;
-
-  /** A member's backlog uploads, and the time that each of them stands for. */
-  record Load(long uploadCount, int delayMicros, boolean isSlow) {
+  /**
+   * A member's backlog uploads, and the time that it takes to prepare 1 MiB.
+   *
+   * @param isStrained whether it is one of the {@link SlowMembers}, or the leader in a storm
+   */
+  record Load(long uploadCount, int preparationMicros, boolean isStrained) {
     /** Returns the cost with {@code extraCount} more uploads. */
-    long computeCost(long extraCount) {
-      return (uploadCount + extraCount)
-          * Math.clamp(
-              delayMicros, MIN_DELAY_MICROS, isSlow ? MAX_SLOW_DELAY_MICROS : MAX_DELAY_MICROS);
+    double computeCost(long extraCount) {
+      return Math.max(uploadCount + extraCount, uploadCount == 0 ? 0 : LAST_UPLOAD_WEIGHT)
+          * Math.clamp(preparationMicros, MIN_PREPARATION_MICROS, MAX_PREPARATION_MICROS)
+          * (isStrained ? STRAINED_MEMBER_FACTOR : 1);
     }
 
-    long computeCostAfterLoss() {
+    double computeCostAfterLoss() {
       return computeCost(-1 - uploadCount / UPLOADS_PER_TOLERATED_UPLOAD);
     }
 
@@ -79,10 +81,10 @@ final class UploadBalancer {
     MemberSession target =
         readySessions.stream()
             .filter(each -> !slowMembers.getReleasedNames().contains(each.getMemberName()))
-            .min(Comparator.comparingLong(each -> getLoad(loads, each).computeCost(1)))
+            .min(Comparator.comparingDouble(each -> getLoad(loads, each).computeCost(1)))
             .orElse(null);
     List<MemberSession> sources = new ArrayList<>(readySessions);
-    sources.sort(Comparator.comparingLong(each -> -getLoad(loads, each).computeCostAfterLoss()));
+    sources.sort(Comparator.comparingDouble(each -> -getLoad(loads, each).computeCostAfterLoss()));
     for (MemberSession source : sources) {
       if (target == null
           || !getLoad(loads, source).shouldMoveTo(getLoad(loads, target))
@@ -117,36 +119,27 @@ final class UploadBalancer {
     }
   }
 
-  /**
-   * The sites of a failed member all go to the next one. Their work precedes its preparers', which
-   * its execution delay does not show.
-   */
+  /** A member that has not prepared anything counts as fast as the fastest of the others. */
   private Map<MemberSession, Load> computeLoads(List<MemberSession> readySessions) {
-    double meanLiveCount =
+    int defaultMicros =
         readySessions.stream()
-            .filter(session -> !slowMembers.getNames().contains(session.getMemberName()))
-            .mapToLong(UploadBalancer::countLiveUploads)
-            .average()
+            .mapToInt(MemberSession::getPreparationMicros)
+            .filter(micros -> micros > 0)
+            .min()
             .orElse(0);
     Map<MemberSession, Load> loads = new HashMap<>();
     for (MemberSession session : readySessions) {
-      double excessCount =
-          Math.max(0, countLiveUploads(session) - TOLERATED_LIVE_FACTOR * meanLiveCount);
       loads.put(
           session,
           new Load(
-              session.countBacklogUploads() + (long) (LIVE_UPLOAD_WEIGHT * excessCount),
-              session.getExecutionDelayMicros(),
-              slowMembers.getNames().contains(session.getMemberName())));
+              session.countBacklogUploads(),
+              Math.max(session.getPreparationMicros(), defaultMicros),
+              slowMembers.isStrained(session.getMemberName())));
     }
     return loads;
   }
 
   private static Load getLoad(Map<MemberSession, Load> loads, MemberSession session) {
     return Objects.requireNonNull(loads.get(session));
-  }
-
-  private static long countLiveUploads(MemberSession session) {
-    return session.getUploadCount() - session.countBacklogUploads();
   }
 }

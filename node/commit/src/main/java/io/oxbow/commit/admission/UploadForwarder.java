@@ -221,6 +221,7 @@ final class UploadForwarder implements LeaderLink.Listener {
     }
     batch.setIsFlushLagging(components.isFlushLagging().getAsBoolean());
     batch.setExecutionDelayMicros(components.executionDelayMicros().getAsInt());
+    batch.setPreparationMicros(components.preparer().getMicrosPerMebibyte());
     leader.sendMessage(Envelope.newBuilder().setMemberBatch(batch));
     clearBatch();
   }

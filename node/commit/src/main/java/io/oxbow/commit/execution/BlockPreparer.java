@@ -5,6 +5,7 @@ import io.oxbow.commit.execution.HintProducer.Preparation;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.state.StateDurations;
+import io.oxbow.replication.Blocks;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
@@ -52,8 +53,11 @@ public final class BlockPreparer {
   /** A block that is not applied by then counts as lost, or as covered by a checkpoint. */
   private static final long APPLY_TIMEOUT_MILLIS = 5_000;
 
-  /** While no preparation ends for this long, as on a stalled disk, blocks pass without hints. */
-  private static final long STALL_TIMEOUT_MILLIS = 2_000;
+  /**
+   * After this many checks without a finished preparation, as on a stalled disk, each further check
+   * lets one block of each link pass without a hint. A pause of the process delays the checks too.
+   */
+  private static final int STALLED_CHECK_COUNT = 4;
 
   /** Backlog counts as present for this long after its latest block has arrived. */
   private static final long BACKLOG_TIMEOUT_MILLIS = 1_000;
@@ -97,6 +101,7 @@ public final class BlockPreparer {
   private final Metrics.Counter bypassedBlocks;
   private final Metrics.Histogram preparationLatency;
   private final StateDurations<Limit> limits;
+  private final PreparationPace pace = new PreparationPace();
   private final Set<UploadStream> streams = new LinkedHashSet<>();
 
   /** The streams whose first block awaits a worker, in the order in which they began to wait. */
@@ -114,9 +119,8 @@ public final class BlockPreparer {
 
   private long recentAppliedMillis;
 
-  private long lastProgressMillis;
+  private int checkCountWithoutProgress;
   private long backlogEndMillis = Long.MIN_VALUE;
-  private boolean isStalled;
 
   BlockPreparer(
       Environment environment,
@@ -200,18 +204,23 @@ public final class BlockPreparer {
       while (running == null && !waiting.isEmpty()) {
         WaitingBlock block = waiting.element();
         // A live block must not wait for backlog, at the low priority of these workers.
-        boolean mayWait = !block.isLive() || clock.getMonotonicMillis() >= backlogEndMillis;
-        if (block.section().isLargeBlock(minBlockBytes)) {
-          if (!isStalled && mayWait) {
-            startable.add(this);
-            return;
-          }
-          bypassedBlocks.increment();
+        boolean mayWait =
+            !block.isLive() || (clock.getMonotonicMillis() >= backlogEndMillis && !isStalled());
+        if (mayWait && block.section().isLargeBlock(minBlockBytes)) {
+          startable.add(this);
+          return;
         }
-        startable.remove(this);
-        supplyValues.accept(block.section().payload());
-        waiting.remove().onPrepared().run();
+        releaseFirstBlock();
       }
+    }
+
+    private void releaseFirstBlock() {
+      WaitingBlock block = waiting.remove();
+      running = null;
+      startable.remove(this);
+      bypassedBlocks.add(block.section().isLargeBlock(minBlockBytes) ? 1 : 0);
+      supplyValues.accept(block.section().payload());
+      block.onPrepared().run();
     }
 
     private boolean mayStartPreparation() {
@@ -230,9 +239,7 @@ public final class BlockPreparer {
     private void startPreparation() {
       WaitingBlock block = waiting.element();
       boolean keepsChanges = needsLookahead();
-      if (runningCount++ == 0) {
-        lastProgressMillis = clock.getMonotonicMillis();
-      }
+      runningCount++;
       running = block;
       List<Predecessor> predecessors =
           unapplied.reversed().stream()
@@ -246,10 +253,8 @@ public final class BlockPreparer {
                   block.section(),
                   predecessors,
                   keepsChanges,
-                  preparation -> {
-                    preparationLatency.recordNanos(clock.getMonotonicNanos() - startNanos);
-                    loop.execute(() -> finishPreparation(this, block, preparation));
-                  }));
+                  preparation ->
+                      loop.execute(() -> finishPreparation(this, block, preparation, startNanos))));
     }
 
     private void releasePreparedBlock(Preparation preparation) {
@@ -292,6 +297,15 @@ public final class BlockPreparer {
     return stream;
   }
 
+  /** Returns the time that recent preparations took for each MiB of blocks, or 0 without any. */
+  public int getMicrosPerMebibyte() {
+    return isStalled() ? Integer.MAX_VALUE : pace.getMicrosPerMebibyte(clock.getMonotonicMillis());
+  }
+
+  private boolean isStalled() {
+    return checkCountWithoutProgress >= STALLED_CHECK_COUNT;
+  }
+
   /** Reports that the blocks with these digests have had their turn. Any thread may call this. */
   void reportApplied(List<ByteString> blockDigests) {
     for (ByteString digest : blockDigests) {
@@ -314,7 +328,7 @@ public final class BlockPreparer {
   }
 
   private void startPreparations() {
-    while (runningCount < maxRunningCount) {
+    while (runningCount < maxRunningCount && !isStalled()) {
       Optional<UploadStream> next =
           startable.stream().filter(UploadStream::mayStartPreparation).min(BY_LOOKAHEAD);
       if (next.isEmpty()) {
@@ -327,10 +341,14 @@ public final class BlockPreparer {
     limits.enterState(Limit.THREADS);
   }
 
-  private void finishPreparation(UploadStream stream, WaitingBlock block, Preparation preparation) {
+  private void finishPreparation(
+      UploadStream stream, WaitingBlock block, Preparation preparation, long startNanos) {
     runningCount--;
-    lastProgressMillis = clock.getMonotonicMillis();
-    isStalled = false;
+    checkCountWithoutProgress = 0;
+    long nanos = clock.getMonotonicNanos() - startNanos;
+    preparationLatency.recordNanos(nanos);
+    pace.addSample(
+        Blocks.peekRawBytes(block.section().payload()), nanos, clock.getMonotonicMillis());
     preparedBlocks.increment();
     if (block.equals(stream.running)) {
       stream.releasePreparedBlock(preparation);
@@ -340,15 +358,14 @@ public final class BlockPreparer {
 
   private void checkTimeouts() {
     long nowMillis = clock.getMonotonicMillis();
-    isStalled = runningCount > 0 && nowMillis - lastProgressMillis >= STALL_TIMEOUT_MILLIS;
+    checkCountWithoutProgress = runningCount == 0 ? 0 : checkCountWithoutProgress + 1;
     for (UploadStream stream : List.copyOf(streams)) {
       while (!stream.unapplied.isEmpty()
           && stream.unapplied.element().deadlineMillis() <= nowMillis) {
         stream.removeOldestBlock();
       }
-      if (isStalled) {
-        startable.remove(stream);
-        stream.running = null;
+      if (isStalled() && !stream.waiting.isEmpty()) {
+        stream.releaseFirstBlock();
         stream.releaseUnpreparedBlocks();
       }
     }

@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Committed commands on their way to execution. One site's blocks share most of their hot keys, so
  * a command is speculated after the earlier commands of its replica sets, on top of what they
- * wrote. A small section builds on them only if they are speculated already: consecutive live
- * commands nearly always share a replica set, and waiting would put a round trip to a worker
+ * wrote. Otherwise its sessions would be outdated, and the executor loop would have to run it in
+ * full, just when it is behind. A small section skips that wait for the nearest commands: those of
+ * a few sites nearly always share a replica set, and waiting would put a round trip to a worker
  * between any two.
  *
  * <p>Owned by the executor loop.
@@ -42,6 +43,9 @@ final class SpeculationQueue {
 
   /** Speculating commands of this total weight hold as many records as one final pass may. */
   private static final int WEIGHT_PER_MEMORY_BUDGET = 4 * MAX_COMMAND_WEIGHT;
+
+  /** A small section waits only for commands that are at least this far ahead of it. */
+  private static final int MIN_AWAITED_DISTANCE = 3;
 
   private static final Comparator<QueuedCommand> LOG_ORDER =
       Comparator.comparingLong(queued -> queued.index);
@@ -149,10 +153,13 @@ final class SpeculationQueue {
       }
       QueuedCommand previous = lastCommandBySet.put(section.replicaSet(), queued);
       if (previous != null && !previous.equals(queued)) {
-        queued.predecessors.add(previous);
+        if (!queued.predecessors.contains(previous)) {
+          queued.predecessors.add(previous);
+        }
         // A hint builds on the earlier blocks, so without them its reads would look changed.
         if (previous.job == null
-            && (section.payload().length > smallSectionBytes
+            && (queued.index - previous.index >= MIN_AWAITED_DISTANCE
+                || section.payload().length > smallSectionBytes
                 || section.isLargeBlock(preparedBlockBytes))) {
           queued.unpreparedPredecessorCount++;
           previous.successors.add(queued);
@@ -206,19 +213,28 @@ final class SpeculationQueue {
     }
   }
 
-  /** Returns the records of the nearest speculated commands that precede one, newest first. */
+  /**
+   * Returns the records of the nearest speculated commands that precede one, newest first. Its
+   * direct predecessors have its sessions, so theirs never displace them.
+   */
   private static List<Predecessor> listPredecessorRecords(QueuedCommand queued) {
-    List<Predecessor> records = new ArrayList<>();
-    NavigableSet<QueuedCommand> candidates = new TreeSet<>(LOG_ORDER);
-    candidates.addAll(queued.predecessors);
-    while (!candidates.isEmpty() && records.size() < WorkingSet.MAX_PREDECESSOR_COUNT) {
-      QueuedCommand newest = candidates.removeLast();
-      if (newest.job != null) {
-        records.add(newest.job.getRecords());
-        candidates.addAll(newest.predecessors);
+    NavigableSet<QueuedCommand> selected = new TreeSet<>(LOG_ORDER);
+    List<QueuedCommand> level = queued.predecessors;
+    while (!level.isEmpty()) {
+      NavigableSet<QueuedCommand> candidates = new TreeSet<>(LOG_ORDER);
+      candidates.addAll(level);
+      level = new ArrayList<>();
+      for (QueuedCommand candidate : candidates.reversed()) {
+        if (candidate.job != null
+            && selected.size() < WorkingSet.MAX_PREDECESSOR_COUNT
+            && selected.add(candidate)) {
+          level.addAll(candidate.predecessors);
+        }
       }
     }
-    return records;
+    return selected.reversed().stream()
+        .<Predecessor>map(earlier -> Objects.requireNonNull(earlier.job).getRecords())
+        .toList();
   }
 
   /** Runs on a worker. */

@@ -9,12 +9,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SlowMembersTest {
   private static final int FAR_BEHIND_MILLIS = 500;
 
   private final SlowMembers slowMembers = new SlowMembers(Metrics.DISCARDING);
   private final List<String> moves = new ArrayList<>();
+
+  /** Whether the members' delays only stand for lagging flushes, and so are never severe. */
+  private boolean isFlushLagging = true;
 
   @Test
   void twoMembersAreDemotedUntilTheyKeepUp() {
@@ -60,6 +65,29 @@ final class SlowMembersTest {
     runTicks(100, 10, 10, 200);
 
     assertThat(moves).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSevereDelayDemotesWithinHalfASecond(boolean hasBacklog) {
+    isFlushLagging = false;
+    int tickCount = SlowMembers.MIN_SLOW_TICK_COUNT / SlowMembers.TICKS_PER_SEVERE_TICK;
+    IntStream.range(1, tickCount)
+        .forEach(_ -> slowMembers.handleTick(createMembers(10, 10, 10, 80, 100), hasBacklog));
+    assertThat(moves).isEmpty();
+
+    slowMembers.handleTick(createMembers(10, 10, 10, 80, 100), hasBacklog);
+    assertThat(moves).containsExactly(hasBacklog ? "4 to [0, 1, 2]" : "4 to [0, 1, 2, 3]");
+  }
+
+  @Test
+  void aBusyLeaderLosesItsSitesOnlyIfThreeFastFollowersRemain() {
+    slowMembers.setBusyLeader("0");
+    runTicks(SlowMembers.MIN_SLOW_TICK_COUNT, 10, 10, 10, 10, 40);
+    assertThat(moves).containsExactly("0 to [1, 2, 3]", "4 to [1, 2, 3]");
+
+    runTicks(2 * SlowMembers.MOVE_INTERVAL_TICK_COUNT, 10, 10, 10, 40, 40);
+    assertThat(moves).hasSize(3).endsWith("3 to [0, 1, 2]");
   }
 
   @Test
@@ -145,6 +173,11 @@ final class SlowMembersTest {
       @Override
       public boolean isFarBehind() {
         return delayMicros >= 1_000 * FAR_BEHIND_MILLIS;
+      }
+
+      @Override
+      public boolean isFlushLagging() {
+        return isFlushLagging;
       }
 
       @Override

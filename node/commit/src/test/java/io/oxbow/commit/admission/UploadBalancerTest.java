@@ -11,15 +11,16 @@ final class UploadBalancerTest {
   @CsvSource({
     "2, 0, 0, 0, true",
     "2, 0, 1, 0, false",
-    "1, 100000, 0, 0, false",
-    "24, 9000, 24, 8000, false",
-    "24, 20000, 24, 8000, true",
-    "9, 100000, 32, 0, false"
+    "1, 150000, 0, 0, false",
+    "1, 4000000, 2, 100000, true",
+    "24, 120000, 24, 100000, false",
+    "24, 200000, 24, 100000, true",
+    "9, 200000, 32, 0, false"
   })
   void anUploadMovesOnlyToAMemberWithClearlyLessLoad(
       long sourceCount, int sourceMicros, long targetCount, int targetMicros, boolean expected) {
-    Load source = new Load(sourceCount, sourceMicros, /* isSlow= */ false);
-    Load target = new Load(targetCount, targetMicros, /* isSlow= */ false);
+    Load source = new Load(sourceCount, sourceMicros, /* isStrained= */ false);
+    Load target = new Load(targetCount, targetMicros, /* isStrained= */ false);
 
     assertThat(source.shouldMoveTo(target)).isEqualTo(expected);
     assertThat(target.shouldMoveTo(source)).isFalse();

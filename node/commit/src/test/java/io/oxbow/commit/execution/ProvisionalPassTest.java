@@ -35,6 +35,19 @@ final class ProvisionalPassTest {
   }
 
   @Test
+  void aSmallBlockBuildsOnItsSitesBlockSeveralCommandsEarlier() {
+    applyTogether(
+        site.buildReceipts(range(0, 3)),
+        otherSite.buildReceipts(range(10, 13)),
+        otherSite.buildReceipts(range(13, 16)),
+        site.buildReceipts(range(3, 6)));
+
+    // The third command does not wait for the second.
+    assertThat(member.takeCount("commit_final_passes")).isEqualTo(1);
+    assertThat(member.takeCount("commit_confirmed_passes")).isEqualTo(3);
+  }
+
+  @Test
   void aWrongStartCsnNeedsAFinalPass() {
     Command.Section block = site.buildReceipts(range(0, 5));
     applyTogether(block);

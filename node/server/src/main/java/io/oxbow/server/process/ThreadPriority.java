@@ -9,6 +9,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.IntConsumer;
+import java.util.function.ObjIntConsumer;
 
 /** Scheduling priority, which the JVM's own thread priorities do not set on Linux by default. */
 public final class ThreadPriority {
@@ -52,11 +53,19 @@ public final class ThreadPriority {
 
   /** Gives {@code action} the kernel's id of each thread whose name has {@code namePrefix}. */
   private static void visitThreads(String namePrefix, IntConsumer action) {
+    visitThreads(
+        (name, threadId) -> {
+          if (name.startsWith(namePrefix)) {
+            action.accept(threadId);
+          }
+        });
+  }
+
+  /** Gives {@code action} each thread's name, of at most 15 characters, and its kernel's id. */
+  static void visitThreads(ObjIntConsumer<String> action) {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREAD_DIRECTORY)) {
       for (Path thread : threads) {
-        if (readThreadName(thread).startsWith(namePrefix)) {
-          action.accept(Integer.parseInt(thread.getFileName().toString()));
-        }
+        action.accept(readThreadName(thread), Integer.parseInt(thread.getFileName().toString()));
       }
     } catch (IOException _) {
       // The system has no /proc.
@@ -73,7 +82,7 @@ public final class ThreadPriority {
   }
 
   /** A failure leaves the priority as it was, which costs only latency. */
-  private static void lowerThread(int threadId) {
+  static void lowerThread(int threadId) {
     if (IS_PER_THREAD) {
       try {
         var _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, threadId, BACKGROUND_NICE_VALUE);

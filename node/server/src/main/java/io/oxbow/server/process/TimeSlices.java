@@ -6,6 +6,8 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shortens a thread's time slice. From Linux 6.12 on, such a thread preempts one with a longer
@@ -41,35 +43,49 @@ public final class TimeSlices {
 
   private static final long CALLING_THREAD = 0;
 
+  private static final @Nullable MethodHandle SYSTEM_CALL =
+      SET_ATTRIBUTES == 0 ? null : linkSystemCall();
+
   private TimeSlices() {}
 
   /** Keeps the thread's nice value. A failure leaves the slice as it was, which costs latency. */
   public static void setForCurrentThread(long sliceNanos) {
+    setForThread(CALLING_THREAD, sliceNanos);
+  }
+
+  /** Like {@link #setForCurrentThread}, for the thread with the kernel's id {@code threadId}. */
+  static void setForThread(long threadId, long sliceNanos) {
     if (SET_ATTRIBUTES == 0) {
       return;
     }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
-      if (callKernel(SET_ATTRIBUTES + 1, attributes, ATTRIBUTE_BYTES) == 0
-          && attributes.get(ValueLayout.JAVA_INT, POLICY_OFFSET) == SCHED_OTHER) {
+      if (callKernel(SET_ATTRIBUTES + 1, threadId, attributes, ATTRIBUTE_BYTES) == 0
+          && attributes.get(ValueLayout.JAVA_INT, POLICY_OFFSET) == SCHED_OTHER
+          && attributes.get(ValueLayout.JAVA_LONG, RUNTIME_OFFSET) != sliceNanos) {
         attributes.set(ValueLayout.JAVA_LONG, FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
         attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
-        var _ = callKernel(SET_ATTRIBUTES, attributes, 0);
+        var _ = callKernel(SET_ATTRIBUTES, threadId, attributes, 0);
       }
     }
   }
 
   @SuppressWarnings("restricted")
-  private static long callKernel(long number, MemorySegment attributes, long thirdArgument) {
+  private static MethodHandle linkSystemCall() {
     Linker linker = Linker.nativeLinker();
     ValueLayout.OfLong word = ValueLayout.JAVA_LONG;
-    MethodHandle syscall =
-        linker.downcallHandle(
-            linker.defaultLookup().findOrThrow("syscall"),
-            FunctionDescriptor.of(word, word, word, ValueLayout.ADDRESS, word, word),
-            Linker.Option.firstVariadicArg(1));
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow("syscall"),
+        FunctionDescriptor.of(word, word, word, ValueLayout.ADDRESS, word, word),
+        Linker.Option.firstVariadicArg(1));
+  }
+
+  private static long callKernel(
+      long number, long threadId, MemorySegment attributes, long thirdArgument) {
     try {
-      return (long) syscall.invokeExact(number, CALLING_THREAD, attributes, thirdArgument, 0L);
+      return (long)
+          Objects.requireNonNull(SYSTEM_CALL)
+              .invokeExact(number, threadId, attributes, thirdArgument, 0L);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot make system call " + number, e);
     }

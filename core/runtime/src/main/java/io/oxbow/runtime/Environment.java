@@ -47,6 +47,14 @@ public interface Environment {
     return createWorkerPool(name, threadCount);
   }
 
+  /**
+   * Like {@link #createBackgroundPool}, for work that can fill every processor. Where that is safe,
+   * it gets only the time that no other thread wants. So do the threads that its tasks start.
+   */
+  default Executor createIdlePool(String name, int threadCount) {
+    return createBackgroundPool(name, threadCount);
+  }
+
   /** Stops the node at once, because of an I/O error, damaged data or a broken invariant. */
   void stopNode(Throwable cause);
 }

@@ -35,6 +35,14 @@ final class AdmissionTerm {
   /** A live block waits for its member's batch, and then for the round. */
   private static final int MAX_BATCH_INTERVAL_MILLIS = 3;
 
+  private static final int MAX_STORM_BATCH_INTERVAL_MILLIS = 5;
+
+  /** Rounds are no shorter than this fraction of the interval between a site's blocks. */
+  private static final int ROUNDS_PER_BLOCK_INTERVAL = 4;
+
+  /** Each round wakes a dozen threads at every member, whose processors a storm needs. */
+  private static final int STORM_ROUNDS_PER_BLOCK_INTERVAL = 3;
+
   private static final double MAX_BACKLOG_WEIGHT = 4;
 
   /** A storm's backlogs are this multiple of the live lane's limit, or seconds of work. */
@@ -149,7 +157,10 @@ final class AdmissionTerm {
         .setBacklogWindowBytes(getBacklogWindowBytes())
         .setBlockIntervalMillis(getBlockIntervalMillis())
         .setBatchIntervalMillis(
-            (int) Math.min(proposer.getRoundIntervalMillis(), MAX_BATCH_INTERVAL_MILLIS))
+            (int)
+                Math.min(
+                    proposer.getRoundIntervalMillis(),
+                    isStorm ? MAX_STORM_BATCH_INTERVAL_MILLIS : MAX_BATCH_INTERVAL_MILLIS))
         .build();
   }
 
@@ -241,7 +252,9 @@ final class AdmissionTerm {
 
   private void runTick() {
     if (!hasEnded) {
-      proposer.setBlockIntervalMillis(getBlockIntervalMillis());
+      proposer.setFleetRoundIntervalMillis(
+          getBlockIntervalMillis()
+              / (isStorm ? STORM_ROUNDS_PER_BLOCK_INTERVAL : ROUNDS_PER_BLOCK_INTERVAL));
       proposer.releaseThrough(
           followers.findProgress(slowMembers.getNames(), slowMembers.getReleasedNames()));
       List<MemberSession> readySessions =
@@ -253,6 +266,9 @@ final class AdmissionTerm {
       slowMembers.setBusyLeader(isStorm ? nodeName : null);
       slowMembers.handleTick(readySessions, backlogLinkCount > 0);
       balancer.moveUpload(readySessions);
+      proposer
+          .getBudget()
+          .setExecutionDelayMicros(slowMembers.findPacingDelayMicros(readySessions));
       if (slowMembers.getReleasedNames().contains(nodeName)) {
         log.resignLeadership(term, "it cannot keep up with its followers even without sites");
       }

@@ -203,12 +203,6 @@ final class MemberSession implements SlowMembers.Member {
   public void moveSites(List<String> memberNames) {
     reply.addAllFeedTargets(memberNames);
     scheduleReply();
-    int movedCount = 0;
-    for (Upload upload : listUploads()) {
-      if (upload.backlogWriteCount == 0) {
-        upload.closeLink(memberNames.get(movedCount++ % memberNames.size()));
-      }
-    }
   }
 
   /** Returns the time that the member takes to prepare 1 MiB, or 0 if that is unknown. */

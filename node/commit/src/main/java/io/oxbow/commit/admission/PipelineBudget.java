@@ -27,6 +27,9 @@ final class PipelineBudget {
    */
   private static final double MAX_ROUND_SHARE = 0.4;
 
+  /** After a probe, these rounds fill the pipeline again. Their low latency must not count. */
+  private static final int REFILL_ROUND_COUNT = 4;
+
   /** After this long without a base sample, the backlog in flight drains to allow one. */
   private static final long PROBE_INTERVAL_NANOS = 2_000_000_000;
 
@@ -44,9 +47,19 @@ final class PipelineBudget {
   private static final double MAX_SLOW_LAG_SHARE = 0.2;
 
   /**
+   * Busy networks and hosts raise a round's latency whatever the budget is. So while commands wait
+   * at the pacing member for less than this share of the target, the allowance is larger by {@link
+   * #SPARE_DELAY_FACTOR} times the difference.
+   */
+  private static final double EXECUTION_DELAY_SHARE = 0.75;
+
+  private static final double SPARE_DELAY_FACTOR = 2;
+
+  /**
    * The state of the pipeline when a round began.
    *
-   * @param isProbe backlog was held back for this round, so its latency does not reflect the budget
+   * @param isProbe backlog was held back for this round or just before it, so its latency does not
+   *     reflect the budget
    */
   record Round(long startNanos, boolean hasBacklogAhead, boolean isProbe) {}
 
@@ -71,7 +84,9 @@ final class PipelineBudget {
   private long liveBytes;
   private long lastBaseRoundNanos;
   private boolean isProbing;
+  private int remainingRefillRoundCount;
   private boolean hasSlowMember;
+  private double executionDelayNanos = Double.POSITIVE_INFINITY;
 
   /** Whether backlog has reached its budget since the last latency sample. */
   private boolean wasBudgetReached;
@@ -125,7 +140,9 @@ final class PipelineBudget {
 
   /** Call it before a round's proposals. */
   Round startRound(long nowNanos) {
-    Round round = new Round(nowNanos, backlogBytes > 0, isProbing);
+    Round round = new Round(nowNanos, backlogBytes > 0, isProbing || remainingRefillRoundCount > 0);
+    remainingRefillRoundCount =
+        isProbing ? REFILL_ROUND_COUNT : Math.max(0, remainingRefillRoundCount - 1);
     double decay =
         StrictMath.exp(-Math.max(0, nowNanos - lastRoundNanos) / THROUGHPUT_WINDOW_NANOS);
     recentBacklogBytes *= decay;
@@ -156,6 +173,11 @@ final class PipelineBudget {
     this.hasSlowMember = hasSlowMember;
   }
 
+  /** Sets the pacing member's recent time from a command's commit to its execution. */
+  void setExecutionDelayMicros(int micros) {
+    executionDelayNanos = 1e3 * micros;
+  }
+
   void addLaggingBytes(long bytes) {
     laggingBytes += bytes;
   }
@@ -179,7 +201,9 @@ final class PipelineBudget {
     double targetNanos =
         baseNanos.getMinimum()
             + Math.clamp(
-                1.5 * allowanceNanos - baseNanos.getMinimum(), allowanceNanos / 2, allowanceNanos);
+                1.5 * allowanceNanos - baseNanos.getMinimum(), allowanceNanos / 2, allowanceNanos)
+            + SPARE_DELAY_FACTOR
+                * Math.max(0, EXECUTION_DELAY_SHARE * allowanceNanos - executionDelayNanos);
     double error = Math.max(-1, 1 - latencyNanos.getMinimum() / targetNanos);
     // Low latency says nothing about a budget that is not used.
     if (error < 0 || wasBudgetReached) {

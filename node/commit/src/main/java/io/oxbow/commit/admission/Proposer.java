@@ -51,9 +51,8 @@ final class Proposer {
   private static final int COMMANDS_PER_LIVE_ROUND = 8;
 
   /** Below this size, a command's fixed cost outweighs the parallelism. */
-  private static final int MIN_LIVE_COMMAND_BYTES = 16 << 10;
+  private static final int MIN_LIVE_COMMAND_BYTES = 24 << 10;
 
-  private static final int MAX_ROUNDS_PER_BLOCK_INTERVAL = 4;
   private static final long MIN_ROUND_INTERVAL_MILLIS = 1;
   private static final long MAX_ROUND_INTERVAL_MILLIS = 25;
 
@@ -193,8 +192,8 @@ final class Proposer {
   }
 
   /** Lengthens the rounds by a delay that is small beside the interval between a site's blocks. */
-  void setBlockIntervalMillis(long blockIntervalMillis) {
-    fleetRoundIntervalMillis = blockIntervalMillis / MAX_ROUNDS_PER_BLOCK_INTERVAL;
+  void setFleetRoundIntervalMillis(long intervalMillis) {
+    fleetRoundIntervalMillis = intervalMillis;
   }
 
   void submit(SubmissionQueue queue, Submission submission) {

@@ -1,6 +1,7 @@
 package io.oxbow.commit.admission;
 
 import io.oxbow.runtime.Metrics;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -144,6 +145,18 @@ final class SlowMembers {
         member.moveSites(targetNames);
       }
     }
+  }
+
+  /** Returns the delay of the second slowest member, or of the slowest that is not demoted. */
+  int findPacingDelayMicros(List<? extends Member> readyMembers) {
+    List<Integer> delays =
+        readyMembers.stream()
+            .filter(member -> !slowNames.contains(member.getMemberName()))
+            .map(Member::getExecutionDelayMicros)
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    boolean skipsSlowest = delays.size() == readyMembers.size() && delays.size() > 1;
+    return delays.isEmpty() ? Integer.MAX_VALUE : delays.get(skipsSlowest ? 1 : 0);
   }
 
   private void updateRelease(Member member) {

@@ -42,7 +42,8 @@ final class UploadBalancer {
   record Load(long uploadCount, int preparationMicros, boolean isStrained) {
     /** Returns the cost with {@code extraCount} more uploads. */
     double computeCost(long extraCount) {
-      return Math.max(uploadCount + extraCount, uploadCount == 0 ? 0 : LAST_UPLOAD_WEIGHT)
+      return Math.max(
+              (double) (uploadCount + extraCount), uploadCount == 0 ? 0 : LAST_UPLOAD_WEIGHT)
           * Math.clamp(preparationMicros, MIN_PREPARATION_MICROS, MAX_PREPARATION_MICROS)
           * (isStrained ? STRAINED_MEMBER_FACTOR : 1);
     }

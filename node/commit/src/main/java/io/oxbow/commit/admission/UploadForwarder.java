@@ -14,7 +14,6 @@ import io.oxbow.replication.wire.UploadEnd;
 import io.oxbow.replication.wire.UploadEvent;
 import io.oxbow.replication.wire.UploadOpen;
 import io.oxbow.replication.wire.UploadPacing;
-import io.oxbow.replication.wire.UploadRedirect;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
@@ -156,6 +155,7 @@ final class UploadForwarder implements LeaderLink.Listener {
     pacing = reply.getPacing();
     if (reply.getFeedTargetsCount() > 0) {
       components.redirectFeeds().accept(reply.getFeedTargetsList());
+      redirectLiveUploads(reply.getFeedTargetsList());
     }
     echoedTick = Math.max(echoedTick, reply.getEchoedTick());
     for (long uploadId : reply.getExecutedUploadIdsList()) {
@@ -168,6 +168,16 @@ final class UploadForwarder implements LeaderLink.Listener {
       UploadLink upload = uploadsById.get(event.getUploadId());
       if (upload != null) {
         closeUpload(upload, event.getEnd().getNextMemberName());
+      }
+    }
+  }
+
+  /** Each upload continues here until its site has closed it, or has opened another. */
+  private void redirectLiveUploads(List<String> memberNames) {
+    int redirectCount = 0;
+    for (UploadLink upload : uploadsById.values()) {
+      if (!upload.isBacklogged()) {
+        upload.sendRedirect(memberNames.get(redirectCount++ % memberNames.size()));
       }
     }
   }
@@ -273,8 +283,7 @@ final class UploadForwarder implements LeaderLink.Listener {
     if (nextMemberName.isEmpty()) {
       upload.getLink().close();
     } else {
-      UploadRedirect.Builder redirect = UploadRedirect.newBuilder().setMemberName(nextMemberName);
-      upload.getLink().send(Envelope.newBuilder().setUploadRedirect(redirect));
+      upload.sendRedirect(nextMemberName);
       // Closing at once could discard the message.
       loop.schedule(REDIRECT_TIMEOUT_MILLIS, upload.getLink()::close);
     }

@@ -14,6 +14,7 @@ import io.oxbow.replication.wire.ReportReceipt;
 import io.oxbow.replication.wire.SiteReport;
 import io.oxbow.replication.wire.Upload;
 import io.oxbow.replication.wire.UploadEvent;
+import io.oxbow.replication.wire.UploadRedirect;
 import io.oxbow.replication.wire.UploadStart;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.ArrayDeque;
@@ -76,6 +77,16 @@ final class UploadLink {
 
   int getForwardedBlockCount() {
     return forwardedBlocks.size();
+  }
+
+  boolean isBacklogged() {
+    return isBacklogged;
+  }
+
+  void sendRedirect(String memberName) {
+    link.send(
+        Envelope.newBuilder()
+            .setUploadRedirect(UploadRedirect.newBuilder().setMemberName(memberName)));
   }
 
   /** Sends the first credit, with the vector at which the upload resumes. */

@@ -132,7 +132,10 @@ public final class BlockPreparer {
     this.loop = environment.getMainLoop();
     this.producer = producer;
     maxRunningCount = settings.workerThreadCount();
-    workers = environment.createBackgroundPool("commit-prepare", maxRunningCount);
+    workers =
+        producer.readsOnCallingThread()
+            ? environment.createIdlePool("commit-prepare", maxRunningCount)
+            : environment.createBackgroundPool("commit-prepare", maxRunningCount);
     minBlockBytes = settings.preparedBlockBytes();
     maxLookaheadBytes =
         Math.min(MAX_RETAINED_BYTES, settings.getHintStoreBytes() / MEMBERS_PER_HINT_STORE);

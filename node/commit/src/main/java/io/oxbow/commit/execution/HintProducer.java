@@ -40,6 +40,11 @@ final class HintProducer {
     this.publishHint = publishHint;
   }
 
+  /** Returns whether {@link #prepareBlock} needs no threads but the caller's. */
+  boolean readsOnCallingThread() {
+    return state.useStore(store -> store.getKeyValueStore().overlapsReads());
+  }
+
   /**
    * Runs {@code block} on the applied state and on {@code predecessors}, newest first. It blocks on
    * the disk, and {@code onPublished} may run on another thread.

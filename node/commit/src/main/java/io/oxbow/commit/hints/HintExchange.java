@@ -29,6 +29,12 @@ public final class HintExchange {
 
   private static final long MAX_QUEUED_VALUE_BYTES = 1 << 20;
 
+  /**
+   * An audit delays the live writes behind it by a block's whole execution, with its cold reads. So
+   * after one, none follows for this long for each hint that the sample skips: 4 s by default.
+   */
+  private static final long AUDIT_PAUSE_MILLIS_PER_SKIPPED_HINT = 16;
+
   private final Environment environment;
   private final EventLoop loop;
   private final String nodeName;
@@ -41,6 +47,8 @@ public final class HintExchange {
 
   /** Values have links of their own, since they would be late behind a backlog's hints. */
   private final MemberLinks valueLinks;
+
+  private long nextAuditMillis = Long.MIN_VALUE;
 
   public HintExchange(
       Environment environment,
@@ -122,8 +130,16 @@ public final class HintExchange {
     }
     // A hint's indexes and CSNs mean nothing in another history.
     if (message.getHint().getHistoryId() == log.getStatus().historyId()) {
-      boolean isAudited = environment.getRandom().nextInt(auditInterval) == 0;
-      store.addHint(new HeldHint(message.getHint(), link.getPeerName(), isAudited));
+      store.addHint(new HeldHint(message.getHint(), link.getPeerName(), drawAudit()));
     }
+  }
+
+  private boolean drawAudit() {
+    long nowMillis = environment.getClock().getMonotonicMillis();
+    if (environment.getRandom().nextInt(auditInterval) != 0 || nowMillis < nextAuditMillis) {
+      return false;
+    }
+    nextAuditMillis = nowMillis + AUDIT_PAUSE_MILLIS_PER_SKIPPED_HINT * (auditInterval - 1);
+    return true;
   }
 }

@@ -36,7 +36,7 @@ public record AdmissionSettings(
 
   public static final AdmissionSettings DEFAULTS =
       new AdmissionSettings(
-          true, 256 << 10, 2_000, 2 << 20, 96 << 20, 128 << 10, 64 << 20, 512 << 10, 16 << 20, 20);
+          true, 256 << 10, 2_000, 2 << 20, 96 << 20, 128 << 10, 64 << 20, 512 << 10, 16 << 20, 30);
 
   public AdmissionSettings {
     checkRange("admission.live_window_bytes", liveWindowBytes, 1, 64 << 20);

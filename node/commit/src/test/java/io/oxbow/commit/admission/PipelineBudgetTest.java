@@ -48,6 +48,20 @@ final class PipelineBudgetTest {
   }
 
   @Test
+  void theAllowanceIsLargerOnlyWhileThePacingMembersDelayIsShort() {
+    measureUtilization(5_000);
+    long budgetBytes = budget.getBudgetBytes();
+
+    budget.setExecutionDelayMicros(5_000);
+    measureUtilization(4_000);
+    assertThat(budget.getBudgetBytes()).isBetween(budgetBytes * 3 / 2, budgetBytes * 5 / 2);
+
+    budget.setExecutionDelayMicros(1_000 * TARGET_MILLIS);
+    measureUtilization(4_000);
+    assertThat(budget.getBudgetBytes()).isLessThan(budgetBytes * 5 / 4);
+  }
+
+  @Test
   void budgetShrinksWithTheCapacity() {
     measureUtilization(5_000);
     capacityBytesPerMilli /= 2;

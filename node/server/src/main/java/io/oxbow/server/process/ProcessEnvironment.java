@@ -5,6 +5,7 @@ import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.runtime.Network;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -90,6 +91,27 @@ public final class ProcessEnvironment implements Environment, Clock {
               ThreadPriority.lowerCurrentThread();
               task.run();
             });
+  }
+
+  /** A thread without privileges cannot leave the idle class, so each class has its own threads. */
+  @Override
+  public Executor createIdlePool(String name, int threadCount) {
+    Executor backgroundPool = createBackgroundPool(name, threadCount);
+    Executor idlePool = threads.createWorkerPool(name, threadCount);
+    ForeignCpuLoad foreignLoad =
+        new ForeignCpuLoad(Path.of("/proc"), Runtime.getRuntime().availableProcessors());
+    return task -> {
+      boolean isIdle = foreignLoad.isLow(getMonotonicMillis());
+      (isIdle ? idlePool : backgroundPool)
+          .execute(
+              () -> {
+                if (isIdle) {
+                  TimeSlices.enterIdleClass();
+                }
+                task.run();
+                foreignLoad.sampleLoad(getMonotonicMillis());
+              });
+    };
   }
 
   @Override

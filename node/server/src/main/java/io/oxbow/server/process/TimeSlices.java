@@ -7,6 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class TimeSlices {
   private static final long RUNTIME_OFFSET = 24;
 
   private static final int SCHED_OTHER = 0;
+  private static final int SCHED_IDLE = 5;
 
   /** The threads that the thread starts get the default slice. */
   private static final long SCHED_FLAG_RESET_ON_FORK = 1;
@@ -55,16 +57,34 @@ public final class TimeSlices {
 
   /** Like {@link #setForCurrentThread}, for the thread with the kernel's id {@code threadId}. */
   static void setForThread(long threadId, long sliceNanos) {
+    updateAttributes(
+        threadId,
+        attributes -> {
+          attributes.set(ValueLayout.JAVA_LONG, FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
+          attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
+        });
+  }
+
+  /**
+   * Leaves the calling thread only the time that no other wants. Any other thread preempts it at
+   * once, and the kernel counts its CPU as free when it places one. See journal/busy-members.md.
+   */
+  static void enterIdleClass() {
+    updateAttributes(
+        CALLING_THREAD,
+        attributes -> attributes.set(ValueLayout.JAVA_INT, POLICY_OFFSET, SCHED_IDLE));
+  }
+
+  /** Leaves a thread of any other class than the normal one as it is. */
+  private static void updateAttributes(long threadId, Consumer<MemorySegment> update) {
     if (SET_ATTRIBUTES == 0) {
       return;
     }
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
       if (callKernel(SET_ATTRIBUTES + 1, threadId, attributes, ATTRIBUTE_BYTES) == 0
-          && attributes.get(ValueLayout.JAVA_INT, POLICY_OFFSET) == SCHED_OTHER
-          && attributes.get(ValueLayout.JAVA_LONG, RUNTIME_OFFSET) != sliceNanos) {
-        attributes.set(ValueLayout.JAVA_LONG, FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
-        attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
+          && attributes.get(ValueLayout.JAVA_INT, POLICY_OFFSET) == SCHED_OTHER) {
+        update.accept(attributes);
         var _ = callKernel(SET_ATTRIBUTES, threadId, attributes, 0);
       }
     }

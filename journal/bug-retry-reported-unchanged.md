@@ -6,7 +6,7 @@
   - The commit group stores a duplicate's contradicted prediction beside the run (`CopyPredictions`), in its own replica set and, without the result, in the set that has the first verdict.
   - Until then the copy is in the tail. A site node indexes the copies that their session does not name (`OtherCopies`, in paged memory and in the view's checkpoint), and compares them when it reports the verdict.
   - One frame stores the record and removes the copy from the tail, so no reply falls between the two. A write without a second copy adds no work to either path; a reported verdict costs one more read of the store.
-- **A copy from release 0.6.0** was skipped at first, since its own verdict has no `changed`. It does hold its prediction, so it is now compared too. Only an independent test on real processes covers that.
+- **A copy from release 0.6.0** was skipped at first, since its own verdict has no `changed`. It does hold its prediction, so it is now compared too. `PreviousReleaseCopyTest` covers both comparisons.
 - **Test.** `RetryChangeTest`: look-ups, lists and retries without a token, before and after the copy commits, and across a restart.
 
 ## Options

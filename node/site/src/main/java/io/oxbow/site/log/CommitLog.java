@@ -94,8 +94,8 @@ public final class CommitLog {
   }
 
   /** Takes that CSN from a snapshot or a query's reply, whose verdicts are ahead of the frames. */
-  public void markUnprotected(long afterCsn) {
-    storedMark.markAfter(afterCsn);
+  public void markUnprotected(long afterCsn, Runnable onDurable) {
+    storedMark.markAfter(afterCsn, onDurable);
   }
 
   public long getSizeBytes() {

@@ -98,7 +98,7 @@ final class Components implements AutoCloseable {
     CommitLog commitLog =
         new CommitLog(
             storage.getCommitSegments(),
-            new UnprotectedMark(disk),
+            new UnprotectedMark(disk, storeLoop, mainLoop),
             logIndexPages,
             storage.getStore().getPosition(),
             clock,

@@ -5,6 +5,7 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.Query;
+import io.oxbow.replication.wire.QueryReply;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
@@ -14,9 +15,9 @@ import io.oxbow.service.Refusal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -44,7 +45,7 @@ public final class QueryLink implements QueryClient.Transport, MessageLink.Handl
   private long lastQueryIdAtOpen;
   private long highestAnsweredQueryId;
   private long idleMillis;
-  private LongConsumer onUnprotected = _ -> {};
+  private BiConsumer<Long, Runnable> onUnprotected = (_, onMarked) -> onMarked.run();
 
   /** {@code firstCandidateIndex} spreads the nodes' links over the candidates. */
   public QueryLink(
@@ -59,8 +60,11 @@ public final class QueryLink implements QueryClient.Transport, MessageLink.Handl
         new ReconnectingLink(environment, channel, candidateNames, firstCandidateIndex, this);
   }
 
-  /** {@code listener} gets a reply's {@code unprotected_after_csn}, before the reply is used. */
-  public void setUnprotectedListener(LongConsumer listener) {
+  /**
+   * {@code listener} gets a reply's {@code unprotected_after_csn}, and the task that uses the
+   * reply.
+   */
+  public void setUnprotectedListener(BiConsumer<Long, Runnable> listener) {
     onUnprotected = listener;
   }
 
@@ -122,15 +126,29 @@ public final class QueryLink implements QueryClient.Transport, MessageLink.Handl
     if (!message.hasQueryReply()) {
       throw new MalformedDataException(message.getBodyCase() + " on a query link");
     }
-    if (message.getQueryReply().hasUnprotectedAfterCsn()) {
-      onUnprotected.accept(message.getQueryReply().getUnprotectedAfterCsn());
+    QueryReply reply = message.getQueryReply();
+    if (reply.hasUnprotectedAfterCsn()) {
+      onUnprotected.accept(
+          reply.getUnprotectedAfterCsn(),
+          () -> {
+            try {
+              handleReply(reply);
+            } catch (MalformedDataException e) {
+              link.closeMalformed(e);
+            }
+          });
+    } else {
+      handleReply(reply);
     }
-    long queryId = message.getQueryReply().getQueryId();
+  }
+
+  private void handleReply(QueryReply message) {
+    long queryId = message.getQueryId();
     highestAnsweredQueryId = Math.max(highestAnsweredQueryId, queryId);
     Pending pending = pendingQueries.get(queryId);
     if (pending != null) {
       // A malformed reply throws here, and leaves the query to be sent again or to time out.
-      byte[] reply = message.getQueryReply().getPayload().toByteArray();
+      byte[] reply = message.getPayload().toByteArray();
       pending.onReply().accept(reply);
       pendingQueries.remove(queryId);
       pending.timer().cancel();

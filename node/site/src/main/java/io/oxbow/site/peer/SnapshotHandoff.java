@@ -345,7 +345,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
       stopReceiving();
     } else if (state == State.TRANSFERRING || state == State.PREFETCHING) {
       if (chunk.hasUnprotectedAfterCsn()) {
-        commitLog.markUnprotected(chunk.getUnprotectedAfterCsn());
+        commitLog.markUnprotected(chunk.getUnprotectedAfterCsn(), () -> {});
       }
       receiver.onChunk(chunk);
       relay.addChunk(chunk);

@@ -99,7 +99,8 @@ final class FramePartsTest {
     commitLog =
         new CommitLog(
             storage.getCommitSegments(),
-            new UnprotectedMark(node.getDisk()),
+            new UnprotectedMark(
+                node.getDisk(), environment.createLoop("store"), environment.getMainLoop()),
             new PageCache(node.getDisk(), SiteSettings.DEFAULTS.replay().getLogIndexLimits()),
             store.getPosition(),
             environment.getClock(),

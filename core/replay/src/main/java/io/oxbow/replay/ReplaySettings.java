@@ -15,7 +15,7 @@ public record ReplaySettings(
     @Setting("replay.min_cache_bytes") long minCacheBytes,
     @Setting("replay.max_cache_bytes") long maxCacheBytes,
     @Setting("replay.checkpoint_writes") long checkpointWrites) {
-  public static final ReplaySettings DEFAULTS = new ReplaySettings(128L << 20, 1L << 30, 1 << 16);
+  public static final ReplaySettings DEFAULTS = new ReplaySettings(80L << 20, 1L << 30, 1 << 16);
 
   private static final long MIN_INDEX_CACHE_BYTES = 8 << 20;
 

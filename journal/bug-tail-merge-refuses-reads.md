@@ -10,5 +10,9 @@
   If no peer covers the token, the node accepts the batch itself. So it does after `site.failure_timeout_millis` without an answer; it then reports no refusal as final, since the peer may hold a copy.
 - **Not chosen.** Refusing the write so that the client tries the next node would stop a client that cannot reach the first node. Keeping the client libraries at one node does not survive their hedging, and helps no other client.
   A second view that takes the peers' new writes doubles the view's memory.
-- **What remains.** If the first node fails during the merge, the next one takes the writes, and refuses the client's reads until the merge ends. Inline writes, built-in procedures and retries of exceptions are not forwarded.
-- **Test.** `TailMergeTest.tokenWithNewWritesOfTwoNodesIsServedDuringTheMerge` and `writeIsAcceptedOnceAlthoughThePeerThatTookItDoesNotAnswer`. `scannerWhoseFirstNodeDiesReadsDuringTheMerge` is expected to fail; its fix needs the second view.
+- **Second fix.** If the first node failed during the merge, the next one refused the client's reads until the merge ended. A merging node now names its published view in each block. That view holds the causal past
+  of its writes, so the receiver appends them ahead of the merged ones, as it does its own (`PeerViews`). A node does not name a view in which a write follows one that only its running rebase has.
+- **What remains.** A view takes only writes that sort after its last. If two nodes accept writes at the same moment, one of them cannot append the other's until the merge ends, and forwards the reads as before.
+  If that other node then dies, its clients' reads are refused until the merge ends. Inline writes, built-in procedures and retries of exceptions are not forwarded.
+- **Test.** `TailMergeTest.tokenWithNewWritesOfTwoNodesIsServedDuringTheMerge`, `writeIsAcceptedOnceAlthoughThePeerThatTookItDoesNotAnswer` and `scannerWhoseFirstNodeDiesReadsDuringTheMerge`.
+  `scannerWhoseFirstNodeDiesReadsAlthoughBothNodesHaveAcceptedWrites` is expected to fail; its fix needs the second view.

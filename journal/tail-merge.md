@@ -33,7 +33,7 @@ and read at the other got `session_ahead` for that long.
 
 | Option | Judgement |
 | --- | --- |
-| Peers report their published vectors, and a node appends what a peer has published | Not built. When both nodes accept writes, half of the peer's sort before the node's own, and need a rebase inside the running one |
+| Peers report their published vectors, and a node appends what a peer has published | [Added later](bug-tail-merge-refuses-reads.md), beside the last option. When both nodes accept writes, half of the peer's sort before the node's own, and need a rebase inside the running one |
 | Build the merged view beside the published one | Not built. It doubles the view's memory and the sessions' state, and the two nodes still publish at different times |
 | Let a peer that covers the token answer the read | Chosen. It also serves during a long rebase onto commits, and changes nothing in the view |
 

@@ -16,11 +16,14 @@ import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.testkit.ExpectedFailure;
+import io.oxbow.testkit.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two sides of a split site accept long tails on one record, and then rejoin. */
 final class TailMergeTest extends SessionTestBase {
@@ -44,9 +47,14 @@ final class TailMergeTest extends SessionTestBase {
     }
   }
 
-  @Test
-  void nodesThatNeverSplitReadEachOthersWritesDuringTheMerge() {
+  /** A node shows its peer's writes itself, unless its own sort among them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodesThatNeverSplitReadEachOthersWritesDuringTheMerge(boolean hasConcurrentWrites) {
     startSlowMerge();
+    if (hasConcurrentWrites) {
+      acceptConcurrentWrites();
+    }
 
     for (long sequence = 1; sequence <= 40; sequence++) {
       scanner.logWrite(
@@ -70,7 +78,8 @@ final class TailMergeTest extends SessionTestBase {
       cluster.getSimulation().runFor(100);
     }
 
-    assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_reads")).isGreaterThan(5);
+    assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_reads"))
+        .matches(count -> hasConcurrentWrites ? count > 5 : count == 0);
   }
 
   @Test
@@ -97,17 +106,17 @@ final class TailMergeTest extends SessionTestBase {
   @Test
   void scannerWhoseFirstNodeDiesReadsDuringTheMerge() {
     startSlowMerge();
-    long sequence = 0;
-    while (cluster.getSimulation().getCounterTotal("site_forwarded_reads") == 0) {
-      assertThat(++sequence).isLessThan(40);
-      cluster.getSimulation().runFor(100);
-      scanner.logWrite(NODE_A, createReceipt("live", sequence, 1));
-      var _ = readStock(NODE_B);
-    }
-    cluster.getSimulation().getNode(NODE_A).kill();
-    SimulatedCluster.Answer<RecordResult> answer = requestStock(NODE_B);
-    cluster.getSimulation().runFor(10_000);
-    assertThat(readStock(NODE_B)).isEqualTo(SIDE_WRITE_COUNT + sequence);
+    waitUntilMerging();
+
+    assertThat(readAfterFirstNodeDies().refusal()).isNull();
+  }
+
+  @Test
+  void scannerWhoseFirstNodeDiesReadsAlthoughBothNodesHaveAcceptedWrites() {
+    startSlowMerge();
+    acceptConcurrentWrites();
+
+    SimulatedCluster.Answer<RecordResult> answer = readAfterFirstNodeDies();
     ExpectedFailure.expectFailure(
         "tail-merge-refuses-reads", () -> assertThat(answer.refusal()).isNull());
   }
@@ -140,6 +149,52 @@ final class TailMergeTest extends SessionTestBase {
 
     assertThat((Long) readStock(NODE_B)).isBetween(stock + 1_000_000, 1_999_999L);
     assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_writes")).isOne();
+  }
+
+  private void waitUntilMerging() {
+    cluster
+        .getSimulation()
+        .runUntil(
+            () ->
+                cluster.findService(NODE_B).getStatus().tentativeCount()
+                    >= SIDE_WRITE_COUNT / 2 + 2 * BATCH_WRITE_COUNT,
+            NodePair.TIMEOUT_MILLIS);
+  }
+
+  /** Gives each of two nodes a write that sorts before one of the other's, in mid-merge. */
+  private void acceptConcurrentWrites() {
+    waitUntilMerging();
+    SimulatedNetwork network = cluster.getSimulation().getNetwork();
+    network.setDelayMillis(NODE_A, NODE_B, 20);
+    for (long sequence = 1; sequence <= 3; sequence++) {
+      for (String node : List.of(NODE_A, NODE_B)) {
+        List<WriteSubmission> batch =
+            List.of(
+                new WriteSubmission(
+                    WriteRequest.createCall("at-" + node, sequence, "noop", Map.of())));
+        cluster.<List<WriteResult>>sendRequest(
+            node,
+            NodePair.TIMEOUT_MILLIS,
+            (service, responder) -> service.submitWrites(NodePair.CONTEXT, batch, 0, responder),
+            answer -> assertThat(answer.value()).hasOnlyElementsOfType(WriteStatus.class));
+      }
+      cluster.getSimulation().runFor(3);
+    }
+    network.setDelayMillis(NODE_A, NODE_B, 0);
+    cluster.getSimulation().runFor(50);
+  }
+
+  /** Returns the next node's answer to a read that follows a write at the first. */
+  private SimulatedCluster.Answer<RecordResult> readAfterFirstNodeDies() {
+    scanner.logWrite(NODE_A, createReceipt("live", 1, 1));
+    cluster.getSimulation().getNode(NODE_A).kill();
+    assertThat(cluster.findService(NODE_B).getStatus().tentativeCount())
+        .as("the merge is still running")
+        .isLessThan(SIDE_WRITE_COUNT * 3 / 4);
+    SimulatedCluster.Answer<RecordResult> answer = requestStock(NODE_B);
+    cluster.getSimulation().runFor(10_000);
+    assertThat(readStock(NODE_B)).isEqualTo(SIDE_WRITE_COUNT + 1L);
+    return answer;
   }
 
   private SimulatedCluster.Answer<RecordResult> requestStock(String node) {

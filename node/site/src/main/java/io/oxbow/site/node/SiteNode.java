@@ -43,7 +43,6 @@ import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.TentativeLog;
-import io.oxbow.site.pacing.MergePolicy;
 import io.oxbow.site.peer.EntryStability;
 import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.replica.Replica;
@@ -132,7 +131,7 @@ public final class SiteNode implements NodeService {
         new WatchReads(support, recordReads, replica.getViewChanges(), replica.getOriginId());
     sessionReads = new SessionReads(support);
     writeCounters = new WriteReplyCollector.Counters(environment.getMetrics());
-    writeForwarding = new WriteForwarding(support, this::isMerging, this::acceptWrites);
+    writeForwarding = new WriteForwarding(support, replica::isMerging, this::acceptWrites);
     registerGauges(environment.getMetrics());
     // A covered token makes the read answer at once, so that it is never forwarded again.
     parts.peerReads.listen(
@@ -185,11 +184,6 @@ public final class SiteNode implements NodeService {
           new WriteAcceptance(
               support, validator, writes.context(), writes.submissions(), acceptanceQueue, reply));
     }
-  }
-
-  private boolean isMerging() {
-    return MergePolicy.isLongMerge(
-        replica.getTail().countWritesAfter(replica.getPublishedVector()));
   }
 
   @Override

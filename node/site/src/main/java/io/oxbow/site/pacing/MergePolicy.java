@@ -38,8 +38,8 @@ public final class MergePolicy {
   }
 
   /** Returns whether so many writes await their insertion that it may take long. */
-  public static boolean isLongMerge(long receivedCount) {
-    return receivedCount >= MIN_STREAM_WRITES;
+  public static boolean isLongMerge(long receivedCount, long maxInsertionCount) {
+    return receivedCount >= Math.min(MIN_STREAM_WRITES, maxInsertionCount);
   }
 
   public void handleTick(long elapsedMillis) {

@@ -256,6 +256,9 @@ public final class AntiEntropySession {
           return;
         }
         replica.receiveEntries(Blocks.decodeEntries(block));
+        if (block.hasView()) {
+          replica.addPeerView(link.getPeerName(), Vectors.fromWire(block.getView()));
+        }
         heldBlocks.removeFirst();
         heldBytes -= block.getSerializedSize();
         heldMillis = 0;

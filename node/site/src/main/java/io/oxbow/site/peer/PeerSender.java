@@ -3,6 +3,7 @@ package io.oxbow.site.peer;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.Vectors;
 import io.oxbow.replication.wire.Block;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.Frame;
@@ -177,7 +178,11 @@ final class PeerSender {
               ? builder.build(/* allowCompression= */ false)
               : builder.buildCompressed(replica.getPrefix().getCatalog());
       sentBlockBytes += block.getRawBytes();
-      link.send(Envelope.newBuilder().setBlock(block));
+      VersionVector view = peer.isSameSite() ? replica.findMergingViewVector() : null;
+      link.send(
+          Envelope.newBuilder()
+              .setBlock(
+                  view == null ? block : block.toBuilder().setView(Vectors.toWire(view)).build()));
     }
     windowFull = true;
   }

@@ -1,5 +1,7 @@
 package io.oxbow.site.replica;
 
+import io.oxbow.engine.Catalog;
+import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Stamp;
@@ -62,12 +64,18 @@ public final class PublishedView {
 
   /** Returns the CSN for which some write of {@code session} waits, or 0. */
   public long readAwaitedCsn(SessionKey session) {
-    return replica.readAwaitedCsn(session);
+    return replica.getPlacement().mayAwaitCommits()
+        ? VirtualRecords.readAwaitedCsn(replica.getView(), session)
+        : 0;
   }
 
   /** Returns the same if the view defers the write with {@code sequence}, and otherwise 0. */
   public long readAwaitedCsn(SessionKey session, long sequence) {
-    return replica.readAwaitedCsn(session, sequence);
+    long csn = readAwaitedCsn(session);
+    Stamp stamp = csn == 0 ? null : getSession(session).findStamp(sequence);
+    Prediction prediction = stamp == null ? null : replica.getView().getPrediction(stamp);
+    boolean isDeferred = prediction != null && prediction.outcome() == Outcome.DEFERRED;
+    return isDeferred && findFallbackPrediction(session, sequence) == null ? csn : 0;
   }
 
   /**
@@ -97,7 +105,13 @@ public final class PublishedView {
 
   /** Returns whether only this replica set can change the prediction of a write in the view. */
   public boolean hasSiteScope(Write write) {
-    return replica.hasSiteScope(write);
+    Catalog catalog = getPrefix().getCatalog();
+    return !ConflictScopes.getOwnedPartitions(catalog, write).isEmpty()
+        && ConflictScopes.haveSameRules(catalog, getTargetPrefix().getCatalog())
+        && replica
+                .getView()
+                .get(VirtualRecords.createSiteScopeKey(write.getSessionKey(), write.getSequence()))
+            != null;
   }
 
   /** Returns null if no tentative write changes the record. */
@@ -115,12 +129,14 @@ public final class PublishedView {
 
   /** Returns the prediction of a write that ran as, or after, a fallback, and otherwise null. */
   public @Nullable Prediction findFallbackPrediction(SessionKey session, long sequence) {
-    return replica.findFallbackPrediction(session, sequence);
+    TentativeValue state =
+        replica.getView().get(VirtualRecords.createWriteStateKey(session, sequence));
+    return VirtualRecords.decodeWriteState(state == null ? null : state.value());
   }
 
   /** Returns the tail's copies of a write that has its verdict. */
   public List<Write> listUncommittedCopies(SessionKey session, long sequence) {
-    return replica.listUncommittedCopies(session, sequence);
+    return replica.getPlacement().listUncommittedCopies(session, sequence);
   }
 
   public Write readWrite(Stamp stamp) {

@@ -1,17 +1,11 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.Promotion;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Stamp;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteId;
-import io.oxbow.replay.Prediction;
 import io.oxbow.replay.Rebase;
-import io.oxbow.replay.TentativeValue;
 import io.oxbow.replay.TentativeView;
 import io.oxbow.replay.WriteRunner;
 import io.oxbow.replay.memory.Archive;
@@ -24,8 +18,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +44,9 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   private final int maxInsertionCount;
   private final PublicationListener listener;
   private final ViewChanges viewChanges = new ViewChanges();
+  private final WritePlacement placement;
+  private final PeerViews peerViews;
+  private final Consumer<Write> appender = this::appendWrite;
 
   /** What the tail held at start-up, less what has committed, which a restore may lose again. */
   private VersionVector recoveredVector;
@@ -72,6 +69,9 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
    * Whether the next received entry waits for the running rebase, so that no step reads it again.
    */
   private boolean isAppendBlocked;
+
+  /** Whether an own write follows one that only the running rebase has. */
+  private boolean hasWriteAfterInsertion;
 
   /** How long the running rebase has lasted, in whole ticks. */
   private long rebaseMillis;
@@ -105,6 +105,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     this.view = parts.view();
     this.maxInsertionCount = maxInsertionCount;
     this.listener = listener;
+    placement = new WritePlacement(parts, this::getPrefix);
+    peerViews = new PeerViews(tail, this::subtractCommitted);
     recoveredVector = tail.getReceivedVector();
     prefix = applier.getLatestPrefix();
     lastCommittedTimestamp = prefix.getVector().getMaxTimestamp();
@@ -167,35 +169,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     return sessions.getSession(key);
   }
 
-  /** Returns the CSN for which some write of {@code session} waits, or 0. */
-  public long readAwaitedCsn(SessionKey session) {
-    return getCsn() < runner.getHighestAwaitedCsn()
-        ? VirtualRecords.readAwaitedCsn(view, session)
-        : 0;
-  }
-
-  /** Returns the same if the view defers the write with {@code sequence}, and otherwise 0. */
-  public long readAwaitedCsn(SessionKey session, long sequence) {
-    long csn = readAwaitedCsn(session);
-    Stamp stamp = csn == 0 ? null : getSession(session).findStamp(sequence);
-    Prediction prediction = stamp == null ? null : view.getPrediction(stamp);
-    boolean isDeferred = prediction != null && prediction.outcome() == Outcome.DEFERRED;
-    return isDeferred && findFallbackPrediction(session, sequence) == null ? csn : 0;
-  }
-
-  /** Returns the prediction of a write that ran as, or after, a fallback, and otherwise null. */
-  @Nullable Prediction findFallbackPrediction(SessionKey session, long sequence) {
-    TentativeValue state = view.get(VirtualRecords.createWriteStateKey(session, sequence));
-    return VirtualRecords.decodeWriteState(state == null ? null : state.value());
-  }
-
-  /** Returns whether only this replica set can change the prediction of a write in the view. */
-  public boolean hasSiteScope(Write write) {
-    Catalog catalog = prefix.getCatalog();
-    return !ConflictScopes.getOwnedPartitions(catalog, write).isEmpty()
-        && ConflictScopes.haveSameRules(catalog, getTargetPrefix().getCatalog())
-        && view.get(VirtualRecords.createSiteScopeKey(write.getSessionKey(), write.getSequence()))
-            != null;
+  WritePlacement getPlacement() {
+    return placement;
   }
 
   /** Returns whether a first snapshot has been published. */
@@ -280,6 +255,28 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     }
   }
 
+  /** Returns whether so many received writes await their insertion that it may take long. */
+  public boolean isMerging() {
+    return MergePolicy.isLongMerge(tail.countWritesAfter(publishedVector), maxInsertionCount);
+  }
+
+  /**
+   * Returns a vector for {@link #addPeerView} at the peers: during a merge, that of the published
+   * view if it holds the causal past of all its writes, and otherwise null.
+   */
+  public @Nullable VersionVector findMergingViewVector() {
+    return publishedVector.dominates(tail.getReceivedVector())
+            || hasWriteAfterInsertion
+            || !isMerging()
+        ? null
+        : publishedVector.merge(getCommittedVector());
+  }
+
+  /** Lets the view take the entries of {@code vector} ahead of those that await a merge. */
+  public void addPeerView(String peerName, VersionVector vector) {
+    peerViews.putVector(peerName, vector);
+  }
+
   @Override
   public long getTotalCostSteps() {
     return runner.getTotalCostSteps();
@@ -295,14 +292,15 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       SessionState session, Write write, Execution execution, boolean followsInsertion) {
     long timestamp = Math.max(tail.getLastTimestamp(), lastCommittedTimestamp) + 1;
     lastStamp = new Stamp(timestamp, originId, openWrites.size());
+    hasWriteAfterInsertion |= followsInsertion;
     Write accepted = write.getBindingReason() == null ? write.withPrediction(execution) : write;
     // As at the peers, a copy of a write that is in the view or looks decided is only logged.
     if (session.findStamp(write.getSequence()) != null) {
       session.markOtherCopy(write.getSequence());
-      addOtherCopy(write, lastStamp);
+      placement.addOtherCopy(write, lastStamp);
     } else if (write.getSequence() <= session.getVerdictSequence()
         || session.isDecidedInRebase(write.getSequence())) {
-      addOtherCopy(write, lastStamp);
+      placement.addOtherCopy(write, lastStamp);
     } else {
       if (followsInsertion) {
         view.appendUnexecuted(lastStamp, accepted);
@@ -372,49 +370,19 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
 
   /** Appends about {@code writeBudget} received writes to the view. Returns whether it had any. */
   public boolean appendReceivedEntries(int writeBudget) {
-    // Entries that a rebase inserts may be in the causal past of the next one.
-    if (pass != null && (isAppendBlocked || !pass.insertedVector().isEmpty())) {
-      return false;
-    }
     int writeCount = 0;
     long endCostSteps = getTotalCostSteps() + WriteRunner.SLICE_COST_STEPS;
     while (writeCount < writeBudget
         && getTotalCostSteps() < endCostSteps
         && !publishedVector.dominates(tail.getReceivedVector())) {
-      Entry entry = tail.readEntryAfter(publishedVector);
-      if (entry == null || entry.getStamp(0).compareTo(lastStamp) <= 0) {
-        isAppendBlocked = entry != null && pass != null;
+      int appendedCount = appendNextEntry();
+      if (appendedCount == 0) {
+        appendedCount = peerViews.appendNextEntry(publishedVector, this::tryAppendEntry);
+      }
+      if (appendedCount == 0) {
         break;
       }
-      List<Write> writes = entry.decodeWrites();
-      if (pass != null && !writes.stream().allMatch(this::isSettled)) {
-        isAppendBlocked = true;
-        break;
-      }
-      if (promotesFirstCopy(writes)) {
-        // One rebase inserts all received entries, since each promotion replays a suffix.
-        lastStamp = new Stamp(tail.getLastTimestamp(), Long.MAX_VALUE, Stamp.MAX_ENTRY_WRITES - 1);
-        isAppendBlocked = pass != null;
-        break;
-      }
-      for (int index = 0; index < writes.size(); index++) {
-        Write write = writes.get(index);
-        SessionState session = sessions.getSession(write.getSessionKey());
-        lastStamp = entry.getStamp(index);
-        if (write.getSequence() > session.getVerdictSequence()
-            && session.findStamp(write.getSequence()) == null) {
-          appendWrite(write);
-          session.putStamp(write.getSequence(), lastStamp);
-        } else {
-          addOtherCopy(write, lastStamp);
-          Stamp first = noteOtherCopy(session, write);
-          if (first != null && needsFallback(tail.readWrite(first), write)) {
-            appendWrite(createFallback(lastStamp, write));
-          }
-        }
-      }
-      publishedVector = publishedVector.advance(entry.originId(), entry.timestamp());
-      writeCount += writes.size();
+      writeCount += appendedCount;
     }
     if (writeCount > 0) {
       listener.onEntriesPublished();
@@ -422,17 +390,38 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     return writeCount > 0;
   }
 
-  /** Returns whether one of {@code writes} needs a promotion that the view lacks. */
-  private boolean promotesFirstCopy(List<Write> writes) {
-    for (Write write : writes) {
-      Stamp first = findUncommittedCopy(sessions.getSession(write.getSessionKey()), write);
-      if (first != null
-          && view.getPromotion(first) == Promotion.NONE
-          && needsPromotion(tail.readWrite(first), write)) {
-        return true;
-      }
+  /** Appends the first entry that the view lacks, and returns its write count, or 0. */
+  private int appendNextEntry() {
+    // Entries that a rebase inserts may be in the causal past of the next one.
+    if (pass != null && (isAppendBlocked || !pass.insertedVector().isEmpty())) {
+      return 0;
     }
-    return false;
+    Entry entry = tail.readEntryAfter(publishedVector);
+    int writeCount = entry == null ? 0 : tryAppendEntry(entry);
+    isAppendBlocked = entry != null && writeCount == 0 && pass != null;
+    return writeCount;
+  }
+
+  /** Returns the write count of {@code entry}, or 0 if only a rebase can take it. */
+  private int tryAppendEntry(Entry entry) {
+    if (entry.getStamp(0).compareTo(lastStamp) <= 0) {
+      return 0;
+    }
+    List<Write> writes = entry.decodeWrites();
+    if (pass != null && !writes.stream().allMatch(this::isSettled)) {
+      return 0;
+    }
+    if (placement.promotesFirstCopy(writes)) {
+      // One rebase inserts all received entries, since each promotion replays a suffix.
+      lastStamp = new Stamp(tail.getLastTimestamp(), Long.MAX_VALUE, Stamp.MAX_ENTRY_WRITES - 1);
+      return 0;
+    }
+    for (int index = 0; index < writes.size(); index++) {
+      lastStamp = entry.getStamp(index);
+      placement.appendReceivedWrite(lastStamp, writes.get(index), appender);
+    }
+    publishedVector = publishedVector.advance(entry.originId(), entry.timestamp());
+    return writes.size();
   }
 
   private void appendWrite(Write write) {
@@ -471,75 +460,6 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
         runner.watchCsn(write.getRequiredCsn());
       }
     }
-  }
-
-  private void addOtherCopy(Write write, Stamp stamp) {
-    sessions.getOtherCopies().addCopy(write.getSessionKey(), write.getSequence(), stamp);
-  }
-
-  /** Returns the tail's copies of a write that has its verdict. */
-  List<Write> listUncommittedCopies(SessionKey session, long sequence) {
-    // The session still names a copy if only the commit group, or the running rebase, has decided.
-    return Stream.concat(
-            Stream.ofNullable(getSession(session).findStamp(sequence)),
-            sessions.getOtherCopies().listStamps(session, sequence).stream())
-        .filter(tail::holdsWrite)
-        .map(tail::readWrite)
-        .toList();
-  }
-
-  /** Notes a received {@code write}, and returns the session's uncommitted copy of it, if any. */
-  private @Nullable Stamp noteOtherCopy(SessionState session, Write write) {
-    Stamp stamp = findUncommittedCopy(session, write);
-    if (stamp != null) {
-      session.markOtherCopy(write.getSequence());
-    }
-    return stamp;
-  }
-
-  private @Nullable Stamp findUncommittedCopy(SessionState session, Write write) {
-    Stamp stamp = session.findStamp(write.getSequence());
-    return stamp == null || stamp.timestamp() <= prefix.readTimestamp(stamp.originId())
-        ? null
-        : stamp;
-  }
-
-  private static boolean needsPromotion(Write firstCopy, Write laterCopy) {
-    return !TentativeRunner.isRunnable(firstCopy) && TentativeRunner.isRunnable(laterCopy);
-  }
-
-  /** Only a copy that its session had overtaken can precede its predecessor. */
-  private Rebase.PromotedCopy promoteCopy(Stamp stamp, Write copy) {
-    WriteId predecessor = copy.getPredecessor();
-    boolean followsPredecessor = true;
-    if (predecessor != null) {
-      SessionState session =
-          sessions.getSession(copy.getSessionKey().withSession(predecessor.session()));
-      Stamp predecessorStamp = session.findStamp(predecessor.sequence());
-      followsPredecessor =
-          predecessor.sequence() <= session.getNextVerdictSequence()
-              || (predecessorStamp != null && predecessorStamp.compareTo(stamp) < 0);
-    }
-    return new Rebase.PromotedCopy(
-        stamp, followsPredecessor ? Promotion.IN_POSITION : Promotion.AS_FALLBACK);
-  }
-
-  /** The first copy is runnable or promoted, so an unrunnable fallback may run too. */
-  private Write createFallback(Stamp stamp, Write copy) {
-    return TentativeRunner.isRunnable(copy)
-        ? copy.asFallback()
-        : copy.asFallback().withPromotion(promoteCopy(stamp, copy).promotion());
-  }
-
-  private boolean needsFallback(Write firstCopy, Write laterCopy) {
-    return mayDefer(firstCopy) || needsPromotion(firstCopy, laterCopy);
-  }
-
-  /** Returns whether the view needs later copies as fallbacks for {@code firstCopy}. */
-  private boolean mayDefer(Write firstCopy) {
-    return TentativeRunner.isRunnable(firstCopy)
-        && (getCsn() < runner.getHighestAwaitedCsn()
-            || firstCopy.getPredictedOutcome() == Outcome.DEFERRED);
   }
 
   private boolean isSettled(Write write) {
@@ -635,65 +555,14 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       }
       List<Write> writes = entry.decodeWrites();
       for (int index = 0; index < writes.size(); index++) {
-        collectInsertion(entry.getStamp(index), writes.get(index), targetCsn, insertions, removals);
+        placement.collectInsertion(
+            entry.getStamp(index), writes.get(index), targetCsn, insertions, removals);
       }
       cursor = cursor.advance(entry.originId(), entry.timestamp());
       insertedVector = insertedVector.advance(entry.originId(), entry.timestamp());
       writeCount += writes.size();
     }
     return insertedVector;
-  }
-
-  private void collectInsertion(
-      Stamp stamp,
-      Write write,
-      long targetCsn,
-      Collection<Rebase.Insertion> insertions,
-      Collection<Stamp> removals) {
-    SessionState session = sessions.getSession(write.getSessionKey());
-    Stamp otherCopy = session.findStamp(write.getSequence());
-    boolean hasUncommittedCopy = noteOtherCopy(session, write) != null;
-    if (write.getSequence() <= session.getNextVerdictSequence()) {
-      addOtherCopy(write, stamp);
-      return;
-    }
-    if (otherCopy != null) {
-      addOtherCopy(write, otherCopy.compareTo(stamp) < 0 ? stamp : otherCopy);
-    }
-    boolean isWaiting = write.getRequiredCsn() > targetCsn;
-    if (otherCopy != null && otherCopy.compareTo(stamp) < 0) {
-      Write first = hasUncommittedCopy ? tail.readWrite(otherCopy) : null;
-      if (first != null && needsFallback(first, write)) {
-        Rebase.PromotedCopy promoted =
-            needsPromotion(first, write) ? promoteCopy(otherCopy, first) : null;
-        insertions.add(
-            new Rebase.Insertion(stamp, createFallback(stamp, write), isWaiting, null, promoted));
-      }
-      return;
-    }
-    boolean keepsOtherCopy = hasUncommittedCopy && mayDefer(write);
-    Rebase.PromotedCopy promoted = null;
-    if (otherCopy != null && hasUncommittedCopy && !TentativeRunner.isRunnable(write)) {
-      keepsOtherCopy = TentativeRunner.isRunnable(tail.readWrite(otherCopy));
-      if (keepsOtherCopy || view.getPromotion(otherCopy) != Promotion.NONE) {
-        promoted = promoteCopy(stamp, write);
-      }
-    } else if (otherCopy != null && keepsOtherCopy) {
-      Write displaced = tail.readWrite(otherCopy);
-      promoted = TentativeRunner.isRunnable(displaced) ? null : promoteCopy(otherCopy, displaced);
-    }
-    if (otherCopy != null && !keepsOtherCopy) {
-      removals.add(otherCopy);
-    }
-    session.markInserting();
-    session.putStamp(write.getSequence(), stamp);
-    insertions.add(
-        new Rebase.Insertion(
-            stamp,
-            write,
-            isWaiting || keepsOtherCopy,
-            keepsOtherCopy ? otherCopy : null,
-            promoted));
   }
 
   /** Returns what {@code batch} changes in the published prefix, or null if that is not known. */
@@ -710,6 +579,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   private void publishRebase(Pass finished) {
     pass = null;
     isAppendBlocked = false;
+    hasWriteAfterInsertion = false;
     cleaning = true;
     FrameApplier.Batch batch = finished.batch();
     viewChanges.publishRebase(getCommittedChanges(batch));

@@ -42,7 +42,7 @@ final class LinkMeter {
   private static final long MIN_QUEUE_MILLIS = 100;
 
   /** The bytes that follow a probe in its packet arrive in no time. */
-  private static final int PACKET_BYTES = 1500;
+  static final int PACKET_BYTES = 1500;
 
   /** A shorter time is below the precision of the event loops. */
   private static final long MIN_SERVICE_MILLIS = 10;
@@ -70,6 +70,10 @@ final class LinkMeter {
   private long roundTripMillis;
   private long minRoundTripMillis = Long.MAX_VALUE;
   private long bytesPerSecond;
+
+  /** The best lower bound of the rate since that was last lowered. */
+  private long provenBytesPerSecond;
+
   private long slackMillis = MIN_SLACK_MILLIS;
   private long windowBytes = MIN_WINDOW_BYTES;
 
@@ -189,7 +193,8 @@ final class LinkMeter {
     for (Segment earlier : answeredSegments.reversed()) {
       if (byteCount > 0) {
         long millis = arrivalMillis - (earlier.endMillis() + baseMillis);
-        bytesPerSecond = Math.max(bytesPerSecond, computeRate(byteCount, millis));
+        provenBytesPerSecond = Math.max(provenBytesPerSecond, computeRate(byteCount, millis));
+        bytesPerSecond = Math.max(bytesPerSecond, provenBytesPerSecond);
       }
       byteCount += earlier.byteCount();
     }
@@ -201,10 +206,14 @@ final class LinkMeter {
     if (samples.size() >= MIN_SAMPLE_COUNT) {
       // One pause of the receiver, or one short outage, does not make a link slow.
       Sample longest = Collections.max(samples, Comparator.comparingLong(Sample::serviceMillis));
-      bytesPerSecond =
+      long sampledBytesPerSecond =
           computeRate(
               samples.stream().mapToLong(Sample::byteCount).sum() - longest.byteCount(),
               samples.stream().mapToLong(Sample::serviceMillis).sum() - longest.serviceMillis());
+      // The segments behind a lost packet arrive at once, which does not make it fast either. A
+      // lower bound includes the queue, and so is about two thirds of the rate.
+      provenBytesPerSecond = Math.min(provenBytesPerSecond, sampledBytesPerSecond);
+      bytesPerSecond = Math.min(sampledBytesPerSecond, Math.max(1, provenBytesPerSecond * 3 / 2));
     }
   }
 

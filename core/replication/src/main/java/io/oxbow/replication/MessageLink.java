@@ -10,12 +10,9 @@ import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Link;
 import io.oxbow.runtime.LinkActivity;
-import io.oxbow.runtime.LinkListener;
 import io.oxbow.runtime.LinkProtocol;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Setting;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +29,11 @@ public final class MessageLink {
   private static final Logger LOG = LoggerFactory.getLogger(MessageLink.class);
   private static final byte[] HEARTBEAT =
       Envelope.newBuilder().setHeartbeat(Heartbeat.getDefaultInstance()).build().toByteArray();
+  private static final byte[] LAST_HEARTBEAT =
+      Envelope.newBuilder()
+          .setHeartbeat(Heartbeat.newBuilder().setIsLast(true))
+          .build()
+          .toByteArray();
 
   /** The longest step of a set-up: a round trip of 10 s, with some queueing. */
   public static final long MAX_STEP_MILLIS = 15_000;
@@ -39,8 +41,11 @@ public final class MessageLink {
   /** A link below 1 Mbit/s is slow. */
   public static final long SLOW_BYTES_PER_SECOND = 125_000;
 
-  /** A heartbeat may wait for this many bytes of the site's other connections. */
-  private static final long SILENT_BYTES = 16 << 10;
+  /** The longest silence of a set-up: a lost packet at that round trip. */
+  static final long MAX_SET_UP_SILENCE_MILLIS = 3 * MAX_STEP_MILLIS;
+
+  /** A link with this round trip is long. */
+  public static final long LONG_ROUND_TRIP_MILLIS = 2000;
 
   /** The default windows fill a link of 20 Mbit/s up to this round trip. */
   private static final long SHORT_ROUND_TRIP_MILLIS = 200;
@@ -52,10 +57,17 @@ public final class MessageLink {
   public static final int MIN_PADDING_BYTES = 3 << 10;
 
   private static final int LONG_LINK_PADDING_BYTES = 8 << 10;
-  private static final int MAX_PADDING_BYTES = 64 << 10;
 
   /** Smaller messages compress badly. */
   private static final int MIN_MESSAGE_BYTES = 8 << 10;
+
+  /** How far the set-up of an outgoing link has come. */
+  public enum Stage {
+    CONNECTING,
+    /** The other end's kernel has answered, as it does for a paused process. */
+    CONNECTED,
+    ANSWERED
+  }
 
   /** Receives one link's events. A {@link MalformedDataException} from it closes the link. */
   public interface Handler {
@@ -66,9 +78,12 @@ public final class MessageLink {
     /** Called once, never from inside a call to the link; also if it never opened. */
     void onClose(MessageLink link);
 
+    /** Called after each step of a remote link's set-up. */
+    default void onSetUpStep(MessageLink link) {}
+
     /**
-     * Called once if a step of a remote link's set-up outlasts its timeout. Returns whether the
-     * attempt goes on, with {@link #MAX_STEP_MILLIS} for each step.
+     * Called if a step of a remote link's set-up outlasts its timeout. Returns whether that step
+     * goes on, for at least {@link #MAX_STEP_MILLIS}.
      */
     default boolean extendAttempt(MessageLink link) {
       return false;
@@ -92,6 +107,7 @@ public final class MessageLink {
       Clock clock,
       EventLoop loop,
       Timeouts timeouts,
+      PathEstimate path,
       PartialMessages partialMessages,
       String senderKey) {}
 
@@ -101,38 +117,37 @@ public final class MessageLink {
   private final Link link;
   private final LinkActivity activity;
   private final Handler handler;
-  private @Nullable PacedStream stream;
-  private long stepTimeoutMillis;
+  private final LinkSetUp setUp;
+  private final LinkEchoes echoes;
 
-  /** Stands for the round trip of a remote link until that is measured. */
-  private long assumedRoundTripMillis;
+  /** Both are null unless the link joins two locations. */
+  private @Nullable PacedStream stream;
+
+  private @Nullable LinkTimeouts pathTimeouts;
+  private boolean isStepExtended;
 
   /** Whether this end has accepted a remote link, and the last step of its set-up is under way. */
   private boolean awaitsFirstMessage;
 
   private long silentMillis;
   private boolean needsRate;
-  private boolean isSetUpAnswered;
   private boolean hasTimedOut;
   private boolean isLost;
   private boolean open;
   private boolean closed;
   private long millisWithoutData;
-  private long handshakeStepCount;
+  private long millisSinceHeartbeat;
   private long receivedMessageBytes;
-  private long sentBytes;
-  private long sentBytesAtEchoRequest;
-  private long deliveredBytes;
-  private boolean awaitsEcho;
 
   private MessageLink(Context context, Link link, Handler handler) {
     this.context = context;
     this.loop = context.loop();
     this.timeouts = context.timeouts();
-    stepTimeoutMillis = timeouts.connectMillis();
+    setUp = new LinkSetUp(context.clock().getMonotonicMillis());
     this.link = link;
     this.activity = new LinkActivity(link, HEARTBEAT);
     this.handler = handler;
+    echoes = new LinkEchoes(this, activity);
     millisWithoutData = Integer.MAX_VALUE;
     loop.schedule(timeouts.heartbeatMillis(), this::checkLiveness);
   }
@@ -152,6 +167,7 @@ public final class MessageLink {
         nodeName,
         channel,
         handler,
+        new PathEstimate(),
         new PartialMessages(environment.getMetrics()));
   }
 
@@ -163,12 +179,14 @@ public final class MessageLink {
       String nodeName,
       Channel channel,
       Handler handler,
+      PathEstimate path,
       PartialMessages partialMessages) {
-    Dispatcher dispatcher = new Dispatcher(null);
+    LinkDispatcher dispatcher = new LinkDispatcher(null);
     Link link = environment.getNetwork().connect(nodeName, channel, loop, dispatcher);
-    Context context = new Context(environment.getClock(), loop, timeouts, partialMessages, "");
+    Context context =
+        new Context(environment.getClock(), loop, timeouts, path, partialMessages, "");
     MessageLink created = new MessageLink(context, link, handler);
-    dispatcher.links.put(link, created);
+    dispatcher.addLink(link, created);
     return created;
   }
 
@@ -184,12 +202,17 @@ public final class MessageLink {
         link -> {
           Context context =
               new Context(
-                  environment.getClock(), loop, timeouts, partialMessages, link.getPeerName());
+                  environment.getClock(),
+                  loop,
+                  timeouts,
+                  new PathEstimate(),
+                  partialMessages,
+                  link.getPeerName());
           MessageLink accepted = new MessageLink(context, link, handlerFactory.apply(link));
           accepted.awaitsFirstMessage = link.isRemote();
           return accepted;
         };
-    environment.getNetwork().listen(channel, loop, new Dispatcher(acceptor));
+    environment.getNetwork().listen(channel, loop, new LinkDispatcher(acceptor));
   }
 
   public String getPeerName() {
@@ -230,17 +253,12 @@ public final class MessageLink {
 
   /** Returns the round trip of a link between two locations, and 0 for any other. */
   public long getRoundTripMillis() {
-    if (stream == null) {
-      return 0;
-    }
-    return hasMeasurements() ? stream.getMeter().getRoundTripMillis() : assumedRoundTripMillis;
+    return pathTimeouts == null ? 0 : pathTimeouts.getRoundTripMillis();
   }
 
   /** The same, without the queues that have built up since the link opened. */
   public long getMinRoundTripMillis() {
-    return stream != null && hasMeasurements()
-        ? stream.getMeter().getMinRoundTripMillis()
-        : getRoundTripMillis();
+    return pathTimeouts == null ? 0 : pathTimeouts.getMinRoundTripMillis();
   }
 
   public boolean hasMeasurements() {
@@ -287,35 +305,15 @@ public final class MessageLink {
         MAX_EXTRA_WINDOW_BYTES);
   }
 
-  /**
-   * Gives both ends the silence timeout of {@code other} while that is slow and saturated. An idle
-   * link cannot measure the queue that they share, and would take its growth for silence.
-   */
-  public void shareTimeoutOf(MessageLink other) {
-    if (stream != null && isOpen()) {
-      boolean isSlow = other.getSaturatedBytesPerSecond() < SLOW_BYTES_PER_SECOND;
-      boolean isIdle = getSaturatedBytesPerSecond() == Long.MAX_VALUE;
-      stream.shareTimeout(isSlow && isIdle ? other.getMeasuredTimeoutMillis() : 0);
-    }
-  }
-
-  /** Returns whether the last link that this one took a timeout from was slow. */
-  public boolean sharesSlowLink() {
-    return stream != null && stream.getSharedTimeoutMillis() > 0;
+  /** Returns the interval of a periodic message that has {@code intervalMillis} on a fast link. */
+  public long scaleIntervalMillis(long intervalMillis) {
+    return pathTimeouts == null
+        ? intervalMillis
+        : Math.max(intervalMillis, pathTimeouts.getMinIntervalMillis());
   }
 
   private long getSilenceTimeoutMillis() {
-    return Math.max(
-        getMeasuredTimeoutMillis(), stream == null ? 0 : stream.getSharedTimeoutMillis());
-  }
-
-  /** A lost packet stops a connection for about three round trips, two of them with its queue. */
-  private long getMeasuredTimeoutMillis() {
-    long transferMillis =
-        Math.min(MAX_STEP_MILLIS, SILENT_BYTES * 1000 / getSaturatedBytesPerSecond());
-    return Math.max(
-        timeouts.silenceMillis(),
-        getMinRoundTripMillis() + 2 * getRoundTripMillis() + transferMillis);
+    return pathTimeouts == null ? timeouts.silenceMillis() : pathTimeouts.getSilenceTimeoutMillis();
   }
 
   /**
@@ -324,15 +322,24 @@ public final class MessageLink {
    * when it is idle, unless it {@code isKnownSlow}.
    */
   public void prepareTransfer(boolean isKnownSlow) {
-    if (stream != null && getMinRoundTripMillis() >= timeouts.connectMillis()) {
+    if (stream != null && getMinRoundTripMillis() >= LONG_ROUND_TRIP_MILLIS) {
       stream.measureRate(LONG_LINK_PADDING_BYTES);
     }
     needsRate = !isKnownSlow;
   }
 
-  /** Returns whether a step of the set-up has taken a long time, and has then been answered. */
-  public boolean isSetUpAnswered() {
-    return isSetUpAnswered;
+  public Stage getStage() {
+    return setUp.getStage();
+  }
+
+  /** Returns the time since the attempt started. */
+  public long getAgeMillis() {
+    return context.clock().getMonotonicMillis() - setUp.getStartMillis();
+  }
+
+  /** Returns whether the path seems cut, although the link's timeout has not ended. */
+  public boolean isSilent() {
+    return pathTimeouts != null && silentMillis >= pathTimeouts.getExpectedSilenceMillis();
   }
 
   /** Returns whether silence closed the link. */
@@ -355,7 +362,7 @@ public final class MessageLink {
     if (!isOpen()) {
       return;
     }
-    sentBytes += envelope.length;
+    echoes.recordSentBytes(envelope.length);
     if (stream == null) {
       activity.sendMessage(envelope);
     } else {
@@ -384,34 +391,8 @@ public final class MessageLink {
     return receivedMessageBytes + link.getPartialMessageBytes();
   }
 
-  /** Returns the bytes that were sent before the last echo request that has been answered. */
-  public long getDeliveredBytes() {
-    return deliveredBytes;
-  }
-
-  /** Requests an echo, which waits behind the queued messages of both directions. */
-  public void requestEcho() {
-    awaitsEcho = true;
-    sentBytesAtEchoRequest = sentBytes;
-    send(Envelope.newBuilder().setHeartbeat(Heartbeat.newBuilder().setRequestsEcho(true)));
-  }
-
-  /** Requests an echo that passes the queued messages, with padding in each direction. */
-  public void requestPaddedEcho(int sentPaddingBytes, int echoPaddingBytes) {
-    awaitsEcho = true;
-    sendPadded(
-        Heartbeat.newBuilder().setRequestsEcho(true).setEchoPaddingBytes(echoPaddingBytes),
-        sentPaddingBytes);
-  }
-
-  private void sendPadded(Heartbeat.Builder heartbeat, int paddingBytes) {
-    heartbeat.setPadding(
-        ByteString.copyFrom(new byte[Math.clamp(paddingBytes, 0, MAX_PADDING_BYTES)]));
-    activity.sendMessage(Envelope.newBuilder().setHeartbeat(heartbeat).build().toByteArray());
-  }
-
-  public boolean awaitsEcho() {
-    return awaitsEcho;
+  public LinkEchoes getEchoes() {
+    return echoes;
   }
 
   /** Closes the link because the peer sent something that {@code cause} describes. */
@@ -424,7 +405,7 @@ public final class MessageLink {
     if (!closed) {
       closed = true;
       if (stream != null && !isLost) {
-        sendPadded(Heartbeat.newBuilder().setIsLast(true), 0);
+        activity.sendMessage(LAST_HEARTBEAT);
       }
       if (hasTimedOut) {
         link.discardUnsent();
@@ -437,7 +418,7 @@ public final class MessageLink {
     }
   }
 
-  private void closeAsLost() {
+  void closeAsLost() {
     isLost |= !closed;
     close();
   }
@@ -448,67 +429,79 @@ public final class MessageLink {
     }
     silentMillis = activity.recordTick() * timeouts.heartbeatMillis();
     millisWithoutData = activity.isReceiving() ? 0 : millisWithoutData + timeouts.heartbeatMillis();
-    if (!open) {
-      long stepCount = link.getHandshakeStepCount();
-      // A paused node's kernel accepts at once, which must not delay the move to another node.
-      if (stepCount > handshakeStepCount && silentMillis > timeouts.heartbeatMillis()) {
-        activity.resetSilence();
-        silentMillis = 0;
-        isSetUpAnswered = true;
-      }
-      handshakeStepCount = stepCount;
-    }
-    long timeoutMillis = awaitsFirstMessage ? MAX_STEP_MILLIS : getSilenceTimeoutMillis();
+    long timeoutMillis = awaitsFirstMessage ? MAX_SET_UP_SILENCE_MILLIS : getSilenceTimeoutMillis();
     if (open ? silentMillis >= timeoutMillis : checkStepOverdue()) {
       hasTimedOut = true;
       closeAsLost();
       return;
     }
-    if (stream != null) {
+    if (stream != null && pathTimeouts != null) {
       if (needsRate && stream.getMeter().isIdleAndUnmeasured()) {
         stream.measureRate(MIN_PADDING_BYTES);
       }
+      pathTimeouts.handleTick(context.clock().getMonotonicMillis());
+      stream.announceTimeout(pathTimeouts.computeAnnouncementMillis());
       stream.handleTick();
     }
-    if (open) {
+    millisSinceHeartbeat += timeouts.heartbeatMillis();
+    if (open && millisSinceHeartbeat >= scaleIntervalMillis(timeouts.heartbeatMillis())) {
+      millisSinceHeartbeat = 0;
       activity.sendHeartbeatIfIdle();
     }
     loop.schedule(timeouts.heartbeatMillis(), this::checkLiveness);
   }
 
   private boolean checkStepOverdue() {
-    if (silentMillis >= stepTimeoutMillis
-        && stepTimeoutMillis < MAX_STEP_MILLIS
-        && link.isRemote()
-        && handler.extendAttempt(this)) {
-      stepTimeoutMillis = MAX_STEP_MILLIS;
+    if (!link.isRemote()) {
+      return silentMillis >= timeouts.connectMillis();
     }
-    return silentMillis >= stepTimeoutMillis;
+    if (!isStepExtended
+        && silentMillis
+            >= setUp.computeStepTimeoutMillis(timeouts.connectMillis(), context.path())) {
+      isStepExtended = handler.extendAttempt(this);
+      return !isStepExtended;
+    }
+    return isStepExtended && silentMillis >= setUp.computeExtendedTimeoutMillis();
   }
 
-  private void handleOpen() {
-    if (!closed) {
-      open = true;
+  void handleSetUpStep() {
+    if (!closed && !open) {
       activity.resetSilence();
-      if (link.isRemote() && hasCurrentProtocol()) {
-        assumedRoundTripMillis = link.getHandshakeRoundTripMillis();
-        FragmentReceiver receiver =
-            new FragmentReceiver(context.partialMessages(), context.senderKey());
-        stream = new PacedStream(context.clock(), link, activity, receiver);
+      isStepExtended = false;
+      setUp.recordStep(context.clock().getMonotonicMillis());
+      if (link.isRemote()) {
+        handler.onSetUpStep(this);
       }
-      handler.onOpen(this);
     }
   }
 
-  private void handleMessage(byte[] bytes) {
+  void handleOpen() {
+    if (closed) {
+      return;
+    }
+    open = true;
+    activity.resetSilence();
+    if (link.isRemote() && hasCurrentProtocol()) {
+      long nowMillis = context.clock().getMonotonicMillis();
+      setUp.reportRate(context.path(), link.getHandshakeRoundTripMillis(), nowMillis);
+      FragmentReceiver receiver =
+          new FragmentReceiver(context.partialMessages(), context.senderKey());
+      stream = new PacedStream(context.clock(), link, activity, receiver);
+      pathTimeouts = new LinkTimeouts(timeouts, link, stream, context.path(), nowMillis);
+      stream.announceTimeout(pathTimeouts.computeAnnouncementMillis());
+    }
+    handler.onOpen(this);
+  }
+
+  void handleMessage(byte[] bytes) {
     if (closed) {
       return;
     }
     activity.resetSilence();
-    if (awaitsFirstMessage) {
-      awaitsFirstMessage = false;
-      assumedRoundTripMillis = silentMillis;
+    if (awaitsFirstMessage && pathTimeouts != null) {
+      pathTimeouts.setAssumedRoundTripMillis(silentMillis);
     }
+    awaitsFirstMessage = false;
     receivedMessageBytes += bytes.length;
     try {
       Envelope message = Envelope.parseFrom(bytes);
@@ -520,69 +513,16 @@ public final class MessageLink {
         }
         message = Envelope.parseFrom(joined);
       }
-      if (message.hasHeartbeat()) {
-        handleHeartbeat(message.getHeartbeat());
+      if (message.getHeartbeat().getIsLast()) {
+        close();
+      } else if (message.hasHeartbeat()) {
+        echoes.handleHeartbeat(message.getHeartbeat());
       } else if (stream == null || !stream.handleControlMessage(message)) {
         millisWithoutData = 0;
         handler.onMessage(this, message);
       }
     } catch (InvalidProtocolBufferException | MalformedDataException e) {
       closeMalformed(e);
-    }
-  }
-
-  private void handleHeartbeat(Heartbeat heartbeat) {
-    if (heartbeat.getIsLast()) {
-      close();
-      return;
-    }
-    if (heartbeat.getIsEcho()) {
-      awaitsEcho = false;
-      deliveredBytes = sentBytesAtEchoRequest;
-    }
-    // Echoes that the peer does not read must not accumulate here.
-    if (heartbeat.getRequestsEcho() && getQueuedBytes() < Link.MAX_MESSAGE_BYTES) {
-      Heartbeat.Builder echo = Heartbeat.newBuilder().setIsEcho(true);
-      if (heartbeat.getEchoPaddingBytes() == 0) {
-        send(Envelope.newBuilder().setHeartbeat(echo));
-      } else {
-        sendPadded(echo, heartbeat.getEchoPaddingBytes());
-      }
-    }
-  }
-
-  /** Routes the network's events to the wrapper of each link. */
-  private static final class Dispatcher implements LinkListener {
-    private final Map<Link, MessageLink> links = new HashMap<>();
-    private final @Nullable Function<Link, MessageLink> acceptor;
-
-    Dispatcher(@Nullable Function<Link, MessageLink> acceptor) {
-      this.acceptor = acceptor;
-    }
-
-    @Override
-    public void onOpen(Link link) {
-      MessageLink target =
-          acceptor == null ? links.get(link) : links.computeIfAbsent(link, acceptor);
-      if (target != null) {
-        target.handleOpen();
-      }
-    }
-
-    @Override
-    public void onMessage(Link link, byte[] message) {
-      MessageLink target = links.get(link);
-      if (target != null) {
-        target.handleMessage(message);
-      }
-    }
-
-    @Override
-    public void onClose(Link link) {
-      MessageLink target = links.remove(link);
-      if (target != null) {
-        target.closeAsLost();
-      }
     }
   }
 }

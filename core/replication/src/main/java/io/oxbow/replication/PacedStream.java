@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * links share. Owned by the link's loop.
  */
 final class PacedStream {
-  private static final int MAX_SHARED_TIMEOUT_MILLIS = 32_000;
+  private static final int MAX_TIMEOUT_MILLIS = 48_000;
 
   private final Clock clock;
   private final Link link;
@@ -26,8 +26,8 @@ final class PacedStream {
   private final FragmentSender sender = new FragmentSender();
   private final FragmentReceiver receiver;
   private long peerSaturatedBytesPerSecond;
-  private int sharedTimeoutMillis;
-  private int peerSharedTimeoutMillis;
+  private int ownTimeoutMillis;
+  private int peerTimeoutMillis;
   private boolean hasSentPadding;
 
   /** Starts on a link that has just opened. */
@@ -71,17 +71,20 @@ final class PacedStream {
         peerSaturatedBytesPerSecond > 0 ? peerSaturatedBytesPerSecond : Long.MAX_VALUE);
   }
 
-  /** Returns the timeout that either end has taken over from its other links, or 0. */
-  int getSharedTimeoutMillis() {
-    return Math.max(sharedTimeoutMillis, peerSharedTimeoutMillis);
+  /** Returns the longer of the timeouts that the two ends have announced, or 0. */
+  int getAnnouncedTimeoutMillis() {
+    return Math.max(ownTimeoutMillis, peerTimeoutMillis);
   }
 
-  /** Tells the other end of each change by a factor of two. */
-  void shareTimeout(long timeoutMillis) {
-    int roundedMillis =
-        Math.clamp(2 * Long.highestOneBit(timeoutMillis), 0, MAX_SHARED_TIMEOUT_MILLIS);
-    if (roundedMillis != sharedTimeoutMillis) {
-      sharedTimeoutMillis = roundedMillis;
+  /** Tells the other end if {@code timeoutMillis} has changed. */
+  void announceTimeout(long timeoutMillis) {
+    int limitedMillis = Math.clamp(timeoutMillis, 0, MAX_TIMEOUT_MILLIS);
+    if (limitedMillis < ownTimeoutMillis) {
+      // The other end has been sending its heartbeats for the longer timeout.
+      activity.resetSilence();
+    }
+    if (limitedMillis != ownTimeoutMillis) {
+      ownTimeoutMillis = limitedMillis;
       sendProbe();
     }
   }
@@ -117,8 +120,8 @@ final class PacedStream {
     switch (message.getBodyCase()) {
       case PROBE -> {
         peerSaturatedBytesPerSecond = message.getProbe().getSaturatedBytesPerSecond();
-        peerSharedTimeoutMillis =
-            Math.clamp(message.getProbe().getSharedTimeoutMillis(), 0, MAX_SHARED_TIMEOUT_MILLIS);
+        peerTimeoutMillis =
+            Math.clamp(message.getProbe().getTimeoutMillis(), 0, MAX_TIMEOUT_MILLIS);
         // Replies that the peer does not read must not accumulate here.
         if (link.getQueuedBytes() >= Link.MAX_MESSAGE_BYTES) {
           link.close();
@@ -168,7 +171,7 @@ final class PacedStream {
         Envelope.newBuilder()
             .setProbe(
                 Probe.newBuilder()
-                    .setSharedTimeoutMillis(sharedTimeoutMillis)
+                    .setTimeoutMillis(ownTimeoutMillis)
                     .setSaturatedBytesPerSecond(meter.getSaturatedBytesPerSecond())));
   }
 

@@ -28,6 +28,12 @@ public final class PartialMessages {
     return discardCount;
   }
 
+  /** Drops all prefixes, whose messages are no longer needed and so count as completed. */
+  public void clear() {
+    prefixesBySender.clear();
+    discardCount = 0;
+  }
+
   ByteString getPrefix(String sender) {
     return prefixesBySender.getOrDefault(sender, ByteString.EMPTY);
   }

@@ -34,6 +34,12 @@ public interface Link {
    */
   default void setFragmentBytes(int byteCount) {}
 
+  /**
+   * Limits the interval between the retransmissions of a packet to {@code extraMillis} more than
+   * two round trips, where the system supports that. 0 restores the system's limit.
+   */
+  default void limitRetransmissionInterval(long extraMillis) {}
+
   /** Returns how many sent bytes the operating system has not taken yet. */
   long getQueuedBytes();
 
@@ -42,11 +48,6 @@ public interface Link {
    * stay open, from a silent one.
    */
   default long getPartialMessageBytes() {
-    return 0;
-  }
-
-  /** Returns a count that grows whenever the other end answers a step of the link's set-up. */
-  default long getHandshakeStepCount() {
     return 0;
   }
 

@@ -28,10 +28,8 @@ final class BadUplinkTest {
   private static final long PAYLOAD_BYTES = (long) RECORD_COUNT * RANDOM_BYTES_PER_RECORD;
   private static final long STEP_MILLIS = 100;
 
-  /**
-   * The feed and then the upload open in one simulated round trip each, and a request takes one.
-   */
-  private static final int HANDSHAKE_ROUND_TRIPS = 3;
+  /** A simulated link opens in one round trip, and the first request takes another. */
+  private static final int HANDSHAKE_ROUND_TRIPS = 2;
 
   enum Workload {
     /** The site has written the records, in small writes. */

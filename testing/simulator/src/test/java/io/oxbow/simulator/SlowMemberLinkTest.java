@@ -79,18 +79,22 @@ final class SlowMemberLinkTest {
   void delayOfEarlierTrialsDoesNotOutlastAnOutage() {
     fleet.killNodes(NODES.subList(1, 3));
     fleet.simulation.runFor(10_000);
-    COMMIT_NODES.forEach(this::throttleMember);
-    fleet.submitWrite(NODE_A, createPut(100), 0);
-    fleet.simulation.runFor(40_000);
-    long trialCount = fleet.simulation.getCounterTotal("site_slow_link_trials");
-    assertThat(trialCount).isGreaterThanOrEqualTo(2);
+    COMMIT_NODES.forEach(
+        member -> network.setBandwidthOneWay(NODE_A, member, SLOW_BYTES_PER_SECOND));
+    // Each block takes 30 s.
+    for (int index = 0; index < 8; index++) {
+      fleet.submitWrite(NODE_A, createPut(100), 0);
+    }
+    fleet.simulation.runFor(120_000);
+    assertThat(fleet.simulation.getCounterTotal("site_slow_link_trials")).isEqualTo(3);
     fleet.cutSite(SITE);
     fleet.simulation.runFor(400_000);
 
     network.healAll();
-    fleet.simulation.runFor(20_000);
+    fleet.simulation.runFor(45_000);
 
-    assertThat(fleet.simulation.getCounterTotal("site_slow_link_trials")).isGreaterThan(trialCount);
+    // The first trial is due after any outage of this length, and the second only after a reset.
+    assertThat(fleet.simulation.getCounterTotal("site_slow_link_trials")).isEqualTo(5);
   }
 
   @Test

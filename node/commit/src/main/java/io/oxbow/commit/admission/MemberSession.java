@@ -70,6 +70,7 @@ final class MemberSession implements SlowMembers.Member {
     private long arrivedWriteCount;
 
     private long arrivedBytes;
+    private boolean isSilent;
 
     /** The member's CSN when the last of those writes arrived. */
     private long arrivalCsn;
@@ -122,6 +123,11 @@ final class MemberSession implements SlowMembers.Member {
               .setUploadId(id)
               .setEnd(UploadEnd.newBuilder().setNextMemberName(nextMemberName)));
       scheduleReply();
+    }
+
+    /** Returns whether the link is open, and its site has been heard recently. */
+    boolean isResponsive() {
+      return isOpen() && !isSilent;
     }
 
     boolean isOpen() {
@@ -276,6 +282,7 @@ final class MemberSession implements SlowMembers.Member {
       case BLOCK -> upload.queueBlock(event.getBlock());
       case REPORT ->
           leadership.getReports().recordReport(upload.start.getSite(), upload, event.getReport());
+      case IS_SILENT -> upload.isSilent = event.getIsSilent();
       case END -> upload.withdrawBlocks();
       default ->
           throw new MalformedDataException(event.getBodyCase() + " in open upload " + upload.id);

@@ -70,7 +70,7 @@ public final class SiteReports {
     public SiteSummary summarize(long nowMillis) {
       long ageMillis = nowMillis - receiveMillis;
       // On a slow link, one block can take longer than the limit.
-      boolean isConnected = ageMillis <= MAX_CONNECTED_AGE_MILLIS || upload.isOpen();
+      boolean isConnected = ageMillis <= MAX_CONNECTED_AGE_MILLIS || upload.isResponsive();
       SiteSummary.Builder summary =
           SiteSummary.newBuilder()
               .setSite(site)

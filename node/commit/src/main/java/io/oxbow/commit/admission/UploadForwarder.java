@@ -19,9 +19,11 @@ import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,10 @@ final class UploadForwarder implements LeaderLink.Listener {
   private final LeaderLink leader;
   private final Metrics.Counter resentBlocks;
   private final Map<Long, UploadLink> uploadsById = new LinkedHashMap<>();
+
+  /** The uploads whose links the leader knows to be silent. */
+  private final Set<Long> silentUploadIds = new HashSet<>();
+
   private final AtomicBoolean isReportScheduled = new AtomicBoolean();
   private MemberBatch.Builder batch = MemberBatch.newBuilder();
   private UploadPacing pacing = UploadPacing.getDefaultInstance();
@@ -138,6 +144,7 @@ final class UploadForwarder implements LeaderLink.Listener {
 
   @Override
   public void onLeaderConnected() {
+    silentUploadIds.clear();
     echoedTick = tickCount;
     clearBatch();
     for (UploadLink upload : uploadsById.values()) {
@@ -188,10 +195,19 @@ final class UploadForwarder implements LeaderLink.Listener {
       // Each site then tries the next member.
       List.copyOf(uploadsById.values()).forEach(upload -> closeUpload(upload, ""));
     }
+    uploadsById.values().forEach(this::forwardSilence);
     batch.setTick(++tickCount);
     sendBatch();
     reportDelay();
     loop.schedule(TICK_MILLIS, this::runTick);
+  }
+
+  /** Tells the leader when the link of {@code upload} becomes silent, and when that ends. */
+  private void forwardSilence(UploadLink upload) {
+    boolean isSilent = upload.getLink().isSilent();
+    if (isSilent ? silentUploadIds.add(upload.getId()) : silentUploadIds.remove(upload.getId())) {
+      addEvent(UploadEvent.newBuilder().setUploadId(upload.getId()).setIsSilent(isSilent));
+    }
   }
 
   private void reportDelay() {
@@ -279,6 +295,7 @@ final class UploadForwarder implements LeaderLink.Listener {
     if (uploadsById.remove(upload.getId()) == null) {
       return;
     }
+    silentUploadIds.remove(upload.getId());
     upload.stopPreparation();
     if (nextMemberName.isEmpty()) {
       upload.getLink().close();

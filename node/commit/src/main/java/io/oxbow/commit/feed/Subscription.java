@@ -107,7 +107,7 @@ final class Subscription {
   void sendPaced(boolean hasLeader) {
     long idleMillis = context.clock().getMonotonicMillis() - lastFrameMillis;
     FeedSettings settings = context.settings();
-    urgent |= hasLeader && idleMillis >= settings.idleMillis();
+    urgent |= hasLeader && idleMillis >= link.scaleIntervalMillis(settings.idleMillis());
     if (urgent || (idleMillis >= settings.pacingMillis() && sentCsn < getSourceCsn())) {
       sendFrames();
     }

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
   private static final long RECHECK_INTERVAL_MILLIS = 2000;
 
+  /** A handshake must not sleep through the next period in which a flapping path is up. */
+  private static final long HANDSHAKE_RETRANSMISSION_MILLIS = 2500;
+
   private final SocketNetwork network;
   private final MessageDecoder decoder;
   private final @Nullable Hello outgoingHello;
@@ -62,6 +65,7 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    SocketTuning.limitRetransmissionInterval(context.channel(), HANDSHAKE_RETRANSMISSION_MILLIS);
     if (outgoingHello != null) {
       // The proxy and TLS handlers hold this back until their own handshakes are done.
       var _ =
@@ -164,6 +168,7 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
       @Nullable NodeIdentity identity,
       int version) {
     cancelTimer();
+    SocketTuning.limitRetransmissionInterval(context.channel(), 0);
     isOpen = true;
     Runnable recheckPeer =
         () -> {

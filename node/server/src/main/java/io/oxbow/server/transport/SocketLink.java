@@ -3,9 +3,6 @@ package io.oxbow.server.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoEventLoop;
 import io.netty.handler.ssl.SslHandler;
@@ -46,7 +43,6 @@ final class SocketLink implements Link {
   private final AtomicBoolean isCloseReported = new AtomicBoolean();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicLong undeliveredBytes = new AtomicLong();
-  private final AtomicLong handshakeStepCount = new AtomicLong();
   private volatile @Nullable Channel socket;
   private volatile @Nullable String handshakeFailure;
   private volatile int protocolVersion;
@@ -94,6 +90,11 @@ final class SocketLink implements Link {
   }
 
   @Override
+  public void limitRetransmissionInterval(long extraMillis) {
+    runOnSocketThread(channel -> SocketTuning.limitRetransmissionInterval(channel, extraMillis));
+  }
+
+  @Override
   public int getProtocolVersion() {
     return protocolVersion;
   }
@@ -137,11 +138,6 @@ final class SocketLink implements Link {
   }
 
   @Override
-  public long getHandshakeStepCount() {
-    return handshakeStepCount.get();
-  }
-
-  @Override
   public long getHandshakeRoundTripMillis() {
     return handshakeRoundTripMillis;
   }
@@ -159,23 +155,10 @@ final class SocketLink implements Link {
     handshakeFailure = failure;
   }
 
-  /** Returns a handler that counts those steps. It must precede the proxy and TLS handlers. */
-  ChannelHandler createHandshakeCounter() {
-    return new ChannelInboundHandlerAdapter() {
-      @Override
-      public void channelActive(ChannelHandlerContext context) {
-        handshakeStepCount.incrementAndGet();
-        context.fireChannelActive();
-      }
-
-      @Override
-      public void channelRead(ChannelHandlerContext context, Object bytes) {
-        if (!isOpen) {
-          handshakeStepCount.incrementAndGet();
-        }
-        context.fireChannelRead(bytes);
-      }
-    };
+  void reportSetUpStep() {
+    if (!isOpen) {
+      notifyListener(() -> listener.onSetUpStep(this));
+    }
   }
 
   @Override

@@ -241,12 +241,12 @@ public final class SocketNetwork implements Network {
       return;
     }
     socket.config().setOption(ChannelOption.TCP_NODELAY, true);
-    socket.pipeline().addLast(link.createHandshakeCounter());
     if (proxy != null) {
       HttpProxyHandler tunnel = new HttpProxyHandler(proxy);
       tunnel.setConnectTimeoutMillis(options.settings().handshakeTimeoutMillis());
       socket.pipeline().addLast(tunnel);
     }
+    socket.pipeline().addLast(new SetUpReporter(link, proxy != null));
     if (options.tls() != null) {
       addTlsHandler(socket, options.tls().get().linkClient());
     }
@@ -269,6 +269,7 @@ public final class SocketNetwork implements Network {
   private void addTlsHandler(io.netty.channel.Channel socket, SslContext context) {
     SslHandler tls = context.newHandler(socket.alloc());
     tls.setHandshakeTimeoutMillis(options.settings().handshakeTimeoutMillis());
+    SocketTuning.disableSessionTickets(tls);
     socket.pipeline().addLast(tls);
   }
 

@@ -29,13 +29,16 @@ final class EchoTimer {
    */
   boolean checkLate(MessageLink link, long elapsedMillis) {
     millisSinceRequest += elapsedMillis;
-    if (!isMeasuring(link) || (!link.awaitsEcho() && millisSinceRequest >= ECHO_INTERVAL_MILLIS)) {
+    long intervalMillis = link.scaleIntervalMillis(ECHO_INTERVAL_MILLIS);
+    if (!isMeasuring(link)
+        || (!link.getEchoes().awaitsEcho() && millisSinceRequest >= intervalMillis)) {
       measuredLink = link;
       millisSinceRequest = 0;
       receivedBytesAtRequest = link.getReceivedBytes();
-      link.requestEcho();
+      link.getEchoes().requestEcho();
     }
-    return getQueuedMillis() >= LATE_MILLIS
+    return link.getEchoes().awaitsEcho()
+        && getQueuedMillis() >= LATE_MILLIS
         && getReceivedBytesPerSecond(link) < MessageLink.SLOW_BYTES_PER_SECOND;
   }
 

@@ -60,7 +60,7 @@ final class LinkTrial implements MessageLink.Handler {
     if (!link.isOpen()) {
       return false;
     }
-    boolean isFaster = !link.awaitsEcho();
+    boolean isFaster = !link.getEchoes().awaitsEcho();
     remainingMillis -= elapsedMillis;
     if (isFaster || remainingMillis < 0) {
       link.close();
@@ -79,7 +79,7 @@ final class LinkTrial implements MessageLink.Handler {
 
   @Override
   public void onOpen(MessageLink opened) {
-    opened.requestPaddedEcho(isUpload ? paddingBytes : 0, isUpload ? 0 : paddingBytes);
+    opened.getEchoes().requestPaddedEcho(isUpload ? paddingBytes : 0, isUpload ? 0 : paddingBytes);
   }
 
   @Override

@@ -2,11 +2,14 @@ package io.oxbow.site.peer;
 
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.PartialMessages;
+import io.oxbow.replication.PathEstimate;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps one link open to any of several nodes, trying them in turn with jittered backoff. Owned by
  * the main loop.
  *
- * <p>An attempt gets a short timeout, so that a paused node or a long outage costs little. One
- * remote attempt at a time continues beyond it as the <em>spare</em>, in case the round trip is
- * long.
+ * <p>An attempt gets a short timeout, so that a paused node or a long outage costs little. A remote
+ * attempt continues beyond it as a <em>spare</em>, in case the round trip is long. The attempt that
+ * completes a step ends those behind it, so that only one handshake loads a slow path.
  *
  * <p>After the loss of a slow link, it returns to the same node if that is in reach. No other may
  * be able to continue the interrupted message.
@@ -34,13 +37,21 @@ public final class ReconnectingLink implements MessageLink.Handler {
   /** While a transfer is interrupted, only one attempt in this many goes to another node. */
   private static final int ATTEMPTS_PER_OTHER_NODE = 4;
 
+  private static final int MAX_SPARE_COUNT = 8;
+
+  /** A set-up that has lasted this long is slow. */
+  private static final long SLOW_SET_UP_MILLIS = 1000;
+
   private final Environment environment;
   private final Channel channel;
   private final Supplier<List<String>> candidateNames;
   private final MessageLink.Handler handler;
   private final PartialMessages partialMessages;
-  private MessageLink.Timeouts timeouts = MessageLink.Timeouts.DEFAULT;
-  private @Nullable MessageLink spare;
+  private final PathEstimate path;
+  private final List<MessageLink> spares = new ArrayList<>();
+
+  /** What the silence timeout of the last measured link added to the default. */
+  private long extraTimeoutMillis;
 
   /** The node of the interrupted transfer, also while the link that resumes it is open. */
   private @Nullable String resumeName;
@@ -70,6 +81,18 @@ public final class ReconnectingLink implements MessageLink.Handler {
       Supplier<List<String>> candidateNames,
       int firstCandidateIndex,
       MessageLink.Handler handler) {
+    this(environment, channel, candidateNames, firstCandidateIndex, handler, new PathEstimate());
+  }
+
+  /** The same, for a link that shares {@code path} with others. */
+  public ReconnectingLink(
+      Environment environment,
+      Channel channel,
+      Supplier<List<String>> candidateNames,
+      int firstCandidateIndex,
+      MessageLink.Handler handler,
+      PathEstimate path) {
+    this.path = path;
     this.environment = environment;
     this.channel = channel;
     this.candidateNames = candidateNames;
@@ -109,9 +132,16 @@ public final class ReconnectingLink implements MessageLink.Handler {
     }
   }
 
-  /** Returns whether the other end has answered an attempt that outlasted the short timeout. */
-  public boolean isSpareAnswered() {
-    return spare != null && spare.isSetUpAnswered();
+  public PathEstimate getPath() {
+    return path;
+  }
+
+  /** Returns whether an attempt has reached its node, and is taking long to open. */
+  public boolean hasSlowSetUp() {
+    return link != null
+        && !link.isOpen()
+        && link.getStage() != MessageLink.Stage.CONNECTING
+        && link.getAgeMillis() >= SLOW_SET_UP_MILLIS;
   }
 
   public List<String> getCandidateNames() {
@@ -129,9 +159,9 @@ public final class ReconnectingLink implements MessageLink.Handler {
     return resumeName != null && ageMillis < RESUMPTION_MILLIS + opened.getExtraTimeoutMillis();
   }
 
-  private static boolean isSlow(MessageLink link) {
+  private boolean isSlow(MessageLink link) {
     return link.getMessageAgeMillis() >= MIN_RESUMED_MILLIS
-        || link.sharesSlowLink()
+        || path.isMeasuredSlow()
         || link.getSaturatedBytesPerSecond() < MessageLink.SLOW_BYTES_PER_SECOND;
   }
 
@@ -145,9 +175,8 @@ public final class ReconnectingLink implements MessageLink.Handler {
     }
   }
 
-  /** See {@link PartialMessages#getDiscardCount}. */
-  public int getDiscardCount() {
-    return partialMessages.getDiscardCount();
+  public PartialMessages getPartialMessages() {
+    return partialMessages;
   }
 
   private void abandonTransfer() {
@@ -156,17 +185,15 @@ public final class ReconnectingLink implements MessageLink.Handler {
   }
 
   private void closeLinks() {
-    closeSpare();
+    closeSpares(_ -> true);
     if (link != null) {
       link.close();
     }
   }
 
-  private void closeSpare() {
-    if (spare != null) {
-      spare.close();
-      spare = null;
-    }
+  private void closeSpares(Predicate<MessageLink> condition) {
+    spares.stream().filter(condition).forEach(MessageLink::close);
+    spares.removeIf(condition);
   }
 
   /** Closes the link, and tries {@code nodeName} next; the next candidate if it is empty. */
@@ -207,14 +234,21 @@ public final class ReconnectingLink implements MessageLink.Handler {
     }
     connectMillis = environment.getClock().getMonotonicMillis();
     isLastReturnAttempt = isReturning;
+    MessageLink.Timeouts defaults = MessageLink.Timeouts.DEFAULT;
+    // The transfer is abandoned if this attempt times out, so it gets the time that the path needs.
+    long timeoutMillis = defaults.connectMillis() + (isReturning ? extraTimeoutMillis : 0);
     link =
         MessageLink.connect(
             environment,
             environment.getMainLoop(),
-            timeouts,
+            new MessageLink.Timeouts(
+                defaults.heartbeatMillis(),
+                defaults.silenceMillis(),
+                Math.min(timeoutMillis, MessageLink.MAX_STEP_MILLIS)),
             chooseTarget(),
             channel,
             this,
+            path,
             partialMessages);
   }
 
@@ -234,17 +268,37 @@ public final class ReconnectingLink implements MessageLink.Handler {
   }
 
   @Override
-  public void onOpen(MessageLink opened) {
-    if (resumeName != null && !resumeName.equals(opened.getPeerName())) {
-      opened.close();
+  public void onSetUpStep(MessageLink attempt) {
+    boolean isBehind = link != null && attempt.getStage().compareTo(link.getStage()) < 0;
+    if (isBehind) {
+      attempt.close();
+    } else if (tryPromote(attempt)) {
+      closeSpares(spare -> spare.getStage().compareTo(attempt.getStage()) < 0);
+    }
+  }
+
+  /** Makes {@code attempt} the link, unless it only shows that a transfer can be resumed. */
+  private boolean tryPromote(MessageLink attempt) {
+    if (resumeName != null && !resumeName.equals(attempt.getPeerName())) {
+      attempt.close();
       returnToTransfer();
+      return false;
+    }
+    if (spares.remove(attempt)) {
+      if (link != null) {
+        spares.add(link);
+      }
+      link = attempt;
+    }
+    return true;
+  }
+
+  @Override
+  public void onOpen(MessageLink opened) {
+    if (!tryPromote(opened)) {
       return;
     }
-    if (opened.equals(spare)) {
-      spare = link;
-      link = opened;
-    }
-    closeSpare();
+    closeSpares(_ -> true);
     hasOpened = true;
     openMillis = environment.getClock().getMonotonicMillis();
     isReturning = false;
@@ -259,21 +313,22 @@ public final class ReconnectingLink implements MessageLink.Handler {
 
   @Override
   public boolean extendAttempt(MessageLink attempt) {
-    // The timeouts suit the slow link, which a second handshake would only delay.
-    if (spare != null || (resumeName != null && resumeAttemptCount < ATTEMPTS_PER_OTHER_NODE)) {
-      return false;
+    if (attempt.equals(link)) {
+      if (spares.size() >= MAX_SPARE_COUNT) {
+        spares.removeFirst().close();
+      }
+      spares.add(attempt);
+      endAttempt(attempt);
     }
-    spare = attempt;
-    endAttempt(attempt);
     return true;
   }
 
   @Override
   public void onClose(MessageLink closed) {
-    if (closed.equals(spare)) {
-      spare = null;
-    } else if (closed.equals(link)) {
+    if (closed.equals(link)) {
       endAttempt(closed);
+    } else {
+      spares.remove(closed);
     }
   }
 
@@ -304,14 +359,8 @@ public final class ReconnectingLink implements MessageLink.Handler {
 
   /** Derives the next attempts' timeout and target from a link that was open. */
   private void recordMeasurements(MessageLink closed) {
-    MessageLink.Timeouts defaults = MessageLink.Timeouts.DEFAULT;
     if (closed.hasMeasurements()) {
-      long extraMillis = closed.getExtraTimeoutMillis();
-      timeouts =
-          new MessageLink.Timeouts(
-              defaults.heartbeatMillis(),
-              defaults.silenceMillis(),
-              Math.min(defaults.connectMillis() + extraMillis, MessageLink.MAX_STEP_MILLIS));
+      extraTimeoutMillis = closed.getExtraTimeoutMillis();
     }
     boolean isUnresolved = closed.hasTimedOut() && isResuming(closed);
     boolean shouldReturn = enabled && closed.isLost() && (isSlow(closed) || isUnresolved);

@@ -70,7 +70,7 @@ final class SlowLinkDetector {
     if (millisWithoutLink > 0 || !echoes.isMeasuring(link)) {
       hasMeasuredLinkBeenLate = false;
       receivedBytesAtStart = link.getReceivedBytes();
-      deliveredBytesAtStart = link.getDeliveredBytes();
+      deliveredBytesAtStart = link.getEchoes().getDeliveredBytes();
     }
     millisWithoutLink = 0;
     boolean isLate = echoes.checkLate(link, elapsedMillis);
@@ -95,6 +95,6 @@ final class SlowLinkDetector {
   private boolean hasProvedFast(MessageLink link) {
     return !hasMeasuredLinkBeenLate
         && link.getReceivedBytes() - receivedBytesAtStart >= RESET_BYTES
-        && link.getDeliveredBytes() - deliveredBytesAtStart >= RESET_BYTES;
+        && link.getEchoes().getDeliveredBytes() - deliveredBytesAtStart >= RESET_BYTES;
   }
 }

@@ -17,6 +17,9 @@ public final class SlowMemberDetector {
   private static final long MAX_DELAY_MILLIS = 320_000;
   private static final long DELAY_FACTOR = 4;
 
+  /** A trial's handshake and padding take a twentieth of this. */
+  private static final long MIN_BYTES_BETWEEN_TRIALS = 160 << 10;
+
   /** An upload that has just become slow gets this long to measure its rate. */
   private static final long MAX_MEASUREMENT_MILLIS = 20_000;
 
@@ -73,9 +76,15 @@ public final class SlowMemberDetector {
     }
     if (trial != null) {
       continueTrial(trial, link, elapsedMillis);
-    } else if (link != null && isLate && hasReceived && millisSinceTrial >= delayMillis) {
+    } else if (link != null && isLate && hasReceived && isTrialDue(link)) {
       startTrial(link);
     }
+  }
+
+  /** On a long path, a new connection's first window would beat any link that is in slow start. */
+  private boolean isTrialDue(MessageLink link) {
+    return millisSinceTrial >= delayMillis
+        && link.getMinRoundTripMillis() < MessageLink.LONG_ROUND_TRIP_MILLIS;
   }
 
   private void startTrial(MessageLink link) {
@@ -90,7 +99,12 @@ public final class SlowMemberDetector {
     if (others.isEmpty() || (isRateUnknown && echoes.getQueuedMillis() < MAX_MEASUREMENT_MILLIS)) {
       return;
     }
-    delayMillis = Math.clamp(DELAY_FACTOR * delayMillis, MIN_DELAY_MILLIS, MAX_DELAY_MILLIS);
+    long transferMillis = connection.getPath().computeTransferMillis(MIN_BYTES_BETWEEN_TRIALS);
+    delayMillis =
+        Math.clamp(
+            Math.max(DELAY_FACTOR * delayMillis, transferMillis),
+            MIN_DELAY_MILLIS,
+            MAX_DELAY_MILLIS);
     millisSinceTrial = 0;
     trials.increment();
     int index = connection.getCandidateNames().indexOf(link.getPeerName()) + trialCount++;
@@ -110,6 +124,7 @@ public final class SlowMemberDetector {
       leftLink = link;
       delayMillis = 0;
       moves.increment();
+      connection.getPath().reset();
       connection.switchTarget(current.getMemberName());
     }
     if (current.isEnded()) {

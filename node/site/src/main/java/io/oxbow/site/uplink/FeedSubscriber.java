@@ -134,6 +134,7 @@ final class FeedSubscriber implements MessageLink.Handler {
     }
     acknowledgementDue = true;
     if (isOvertaken()) {
+      connection.getPartialMessages().clear();
       connection.redirect(link.getPeerName());
       return;
     }
@@ -197,7 +198,8 @@ final class FeedSubscriber implements MessageLink.Handler {
                 Subscribe.newBuilder()
                     .setPosition(subscribedPosition)
                     .setFollowedHistoryId(handoff.getHistoryGuard().getFollowedHistoryId())
-                    .setPrefersSnapshot(connection.getDiscardCount() >= MAX_DISCARDED_FRAMES)
+                    .setPrefersSnapshot(
+                        connection.getPartialMessages().getDiscardCount() >= MAX_DISCARDED_FRAMES)
                     .setResumesTransfer(connection.hasSlowTransfer())
                     .setAcceptsPrefetch(subscribedWithPrefetch)));
   }

@@ -1,10 +1,10 @@
 package io.oxbow.site.uplink;
 
+import io.oxbow.engine.Catalog;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.wire.SiteNodeState;
 import io.oxbow.replication.wire.SiteReport;
-import io.oxbow.replication.wire.Upload;
 import io.oxbow.runtime.Clock;
 import io.oxbow.site.log.TentativeLog;
 import io.oxbow.site.replica.Replica;
@@ -55,18 +55,19 @@ final class TailUploadSource implements UploadSource {
   }
 
   @Override
-  public Upload buildUpload(int maxRawBytes) {
+  public PendingBlock takeBlock(int maxRawBytes) {
     TentativeLog tail = replica.getTail();
     // The commit group knows what has committed, so the base names only what may be in flight.
     BlockBuilder builder = new BlockBuilder(sentVector.subtract(replica.getCommittedVector()));
     tail.fillBlock(builder, sentVector, Math.min(blockBytes, maxRawBytes));
     sentVector = sentVector.merge(builder.getEnd());
     tracer.recordUpload(builder.getEnd().getTimestamp(replica.getOriginId()));
-
-    return Upload.newBuilder()
-        .setBlock(builder.buildCompressed(replica.getPrefix().getCatalog()))
-        .setUnsentWriteCount(tail.countWritesAfter(sentVector))
-        .build();
+    Catalog catalog = replica.getPrefix().getCatalog();
+    return new PendingBlock(
+        builder.getRawBytes(),
+        builder.getWriteCount(),
+        tail.countWritesAfter(sentVector),
+        () -> builder.buildCompressed(catalog));
   }
 
   @Override

@@ -62,6 +62,12 @@ public final class Uplink {
   private static final long MAX_CLAIM_MILLIS = 1500;
   private static final int CLAIM_ROUND_TRIPS = 4;
 
+  /** What may precede the first answers on a slow path. */
+  private static final long CLAIM_BYTES = 16 << 10;
+
+  /** Slow set-ups do not use up a claim until they have lasted this long together. */
+  private static final long MAX_SET_UP_MILLIS = 4 * MessageLink.MAX_STEP_MILLIS;
+
   /** A node whose attempts have failed for this long may claim again. */
   private static final long CLAIM_RENEWAL_MILLIS = 2000;
 
@@ -98,6 +104,7 @@ public final class Uplink {
   private final Resubmitter resubmitter;
   private long vacantMillis;
   private long claimedMillis;
+  private long setUpMillis;
   private long unlinkedMillis;
   private long millisSinceReport;
   private long thinReportCount;
@@ -141,6 +148,8 @@ public final class Uplink {
                 environment.getClock(),
                 this::listNodeStates,
                 settings.siteBlockBytes()),
+            feed.getConnection().getPath(),
+            environment.createLoop("upload-encoder"),
             onEvent);
     slowUploadDetector =
         new SlowMemberDetector(environment, uploader.getConnection(), /* isUpload= */ true);
@@ -161,9 +170,9 @@ public final class Uplink {
     return !isClaimExpired() && isLinked() && canCarryUplink() && !isConnected();
   }
 
-  /** Returns whether this node precedes its peers, because of a transfer on a slow link. */
+  /** Returns whether this node precedes its peers, because its links are slow or long. */
   public boolean hasSlowTransfer() {
-    return (feed.getConnection().hasSlowTransfer() || uploader.getConnection().hasSlowTransfer())
+    return (isSlowOrLong(feed.getConnection()) || isSlowOrLong(uploader.getConnection()))
         && !isClaimExpired()
         && canCarryUplink();
   }
@@ -175,8 +184,25 @@ public final class Uplink {
         && peers.stream().noneMatch(PeerState::hasSlowTransfer);
   }
 
+  private boolean hasSlowSetUp() {
+    return feed.getConnection().hasSlowSetUp() || uploader.getConnection().hasSlowSetUp();
+  }
+
+  private static boolean isSlowOrLong(ReconnectingLink connection) {
+    return connection.hasSlowTransfer()
+        || isLong(connection)
+        || (connection.getOpenLink() != null && connection.getPath().isSlow());
+  }
+
+  private static boolean isLong(ReconnectingLink connection) {
+    MessageLink link = connection.getOpenLink();
+    return link != null && link.getMinRoundTripMillis() >= MessageLink.LONG_ROUND_TRIP_MILLIS;
+  }
+
   private boolean isLinked() {
-    return feed.getConnection().isOpenOrSwitching() || uploader.getConnection().isOpenOrSwitching();
+    return feed.getConnection().isOpenOrSwitching()
+        || uploader.getConnection().isOpenOrSwitching()
+        || hasSlowSetUp();
   }
 
   /** One link may open several round trips after the other, and then needs one for its answer. */
@@ -184,7 +210,8 @@ public final class Uplink {
     long roundTripMillis =
         Math.max(
             getRoundTripMillis(feed.getConnection()), getRoundTripMillis(uploader.getConnection()));
-    return claimedMillis >= MAX_CLAIM_MILLIS + CLAIM_ROUND_TRIPS * roundTripMillis;
+    long queueMillis = feed.getConnection().getPath().computeTransferMillis(CLAIM_BYTES);
+    return claimedMillis >= MAX_CLAIM_MILLIS + CLAIM_ROUND_TRIPS * roundTripMillis + queueMillis;
   }
 
   private static long getRoundTripMillis(ReconnectingLink connection) {
@@ -256,6 +283,9 @@ public final class Uplink {
     unlinkedMillis = isLinked() || !shouldConnect() ? 0 : unlinkedMillis + elapsedMillis;
     if (!vacant || isConnected() || unlinkedMillis >= CLAIM_RENEWAL_MILLIS) {
       claimedMillis = 0;
+      setUpMillis = 0;
+    } else if (hasSlowSetUp() && setUpMillis < MAX_SET_UP_MILLIS) {
+      setUpMillis += elapsedMillis;
     } else if (isLinked() && (isFeedMessageArriving() || hasSlowTransfer())) {
       claimedMillis = Math.min(claimedMillis + elapsedMillis, CONTEST_MILLIS);
     } else if (isClaiming()) {
@@ -265,7 +295,6 @@ public final class Uplink {
       feed.getConnection().returnToTransfer();
       uploader.getConnection().returnToTransfer();
     }
-    shareTimeouts();
     feed.handleTick(elapsedMillis);
     slowUploadDetector.handleTick(elapsedMillis);
     leaderWatch.setEnabled((feed.isConnected() || uploader.isConnected()) && !hasSlowTransfer());
@@ -276,20 +305,13 @@ public final class Uplink {
     sendDueReport(elapsedMillis);
   }
 
-  private void shareTimeouts() {
-    MessageLink feedLink = feed.getConnection().getOpenLink();
-    MessageLink uploadLink = uploader.getConnection().getOpenLink();
-    if (feedLink != null && uploadLink != null) {
-      feedLink.shareTimeoutOf(uploadLink);
-      uploadLink.shareTimeoutOf(feedLink);
-    }
-  }
-
   private void sendDueReport(long elapsedMillis) {
     MessageLink link = uploader.getConnection().getOpenLink();
     boolean isThin = link != null && link.getSaturatedBytesPerSecond() < THIN_BYTES_PER_SECOND;
     millisSinceReport += elapsedMillis;
-    if (millisSinceReport >= (isThin ? THIN_REPORT_INTERVAL_MILLIS : REPORT_INTERVAL_MILLIS)) {
+    long intervalMillis = isThin ? THIN_REPORT_INTERVAL_MILLIS : REPORT_INTERVAL_MILLIS;
+    if (millisSinceReport
+        >= (link == null ? intervalMillis : link.scaleIntervalMillis(intervalMillis))) {
       millisSinceReport = 0;
       if (!isThin || ++thinReportCount % THIN_REPORTS_PER_UPLOAD_REPORT == 0) {
         uploader.sendReport();
@@ -320,15 +342,16 @@ public final class Uplink {
       feed.sendRequests();
       MessageLink uploadLink = uploader.getConnection().getOpenLink();
       if (uploadLink != null) {
-        uploadLink.prepareTransfer(hasSlowTransfer());
+        uploadLink.prepareTransfer(
+            feed.getConnection().hasSlowTransfer() || uploader.getConnection().hasSlowTransfer());
       }
       uploader.sendNextBlock();
     }
   }
 
   /**
-   * Lets mostly one link of one node probe an uplink that is down. A TLS handshake takes 6 KB, so a
-   * dozen at once would fill a thin link for longer than their timeouts.
+   * Lets mostly one node probe an uplink that is down. A TLS handshake takes 4 KB, so a dozen at
+   * once would fill a thin link for longer than their timeouts.
    */
   private void limitAttempts() {
     ReconnectingLink probe = feed.getConnection();
@@ -345,11 +368,9 @@ public final class Uplink {
         unlinkedMillis % TURN_INTERVAL_MILLIS >= TURN_INTERVAL_MILLIS - TURN_MILLIS
             || unlinkedMillis % LONG_TURN_INTERVAL_MILLIS
                 >= LONG_TURN_INTERVAL_MILLIS - LONG_TURN_MILLIS;
-    boolean isAnswered = probe.getOpenLink() != null || probe.isSpareAnswered();
+    boolean isAnswered = probe.getOpenLink() != null || probe.hasSlowSetUp();
     probe.setPaused(defersToPeer && !isOwnTurn && !isAnswered);
-    uploader
-        .getConnection()
-        .setPaused((isDown || defersToPeer || hasSlowTransfer()) && !isAnswered);
+    uploader.getConnection().setPaused(defersToPeer && !isAnswered);
   }
 
   /** Returns whether the published view, whose vector uploads build on, is of a former history. */

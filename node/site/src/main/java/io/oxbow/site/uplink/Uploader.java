@@ -1,6 +1,7 @@
 package io.oxbow.site.uplink;
 
 import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.PathEstimate;
 import io.oxbow.replication.Vectors;
 import io.oxbow.replication.wire.Block;
 import io.oxbow.replication.wire.Credit;
@@ -13,8 +14,8 @@ import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.site.SiteIdentity;
-import io.oxbow.site.pacing.PacingPolicy;
 import io.oxbow.site.peer.ReconnectingLink;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +32,17 @@ public final class Uploader implements MessageLink.Handler {
 
   private static final long MAX_QUEUED_BYTES = 256 << 10;
 
+  /** Compressing a full block takes 2 ms, for which no request should wait. */
+  private static final int MIN_ENCODER_BYTES = 32 << 10;
+
+  private static final int MAX_ENCODING_COUNT = 2;
+
   private final Environment environment;
   private final UploadSource source;
   private final ReconnectingLink connection;
+
+  /** Compresses large blocks, in their order. */
+  private final Executor encoder;
 
   private final Runnable onEvent;
   private final Metrics.Counter uploadedWrites;
@@ -50,14 +59,19 @@ public final class Uploader implements MessageLink.Handler {
   private long delayMillis;
   private UploadDelay delay = new UploadDelay(0);
   private long blockIntervalMillis = MIN_BLOCK_INTERVAL_MILLIS;
+  private int encodingCount;
   private boolean paused;
 
   public Uploader(
-      Environment environment, SiteIdentity identity, UploadSource source, Runnable onEvent) {
-
+      Environment environment,
+      SiteIdentity identity,
+      UploadSource source,
+      PathEstimate path,
+      Executor encoder,
+      Runnable onEvent) {
     this.environment = environment;
     this.source = source;
-
+    this.encoder = encoder;
     this.onEvent = onEvent;
     connection =
         new ReconnectingLink(
@@ -65,7 +79,8 @@ public final class Uploader implements MessageLink.Handler {
             Channel.UPLOAD,
             identity.commitNodeNames(),
             identity.siteName().hashCode(),
-            this);
+            this,
+            path);
     Metrics metrics = environment.getMetrics();
     uploadedWrites = metrics.getCounter("site_uploaded_writes", "Writes sent to the leader");
     uploadedBytes = metrics.getCounter("site_uploaded_bytes", "Block bytes sent to the leader");
@@ -101,6 +116,7 @@ public final class Uploader implements MessageLink.Handler {
         || link == null
         || !credited
         || sentBytes >= limitBytes
+        || encodingCount >= MAX_ENCODING_COUNT
         || !source.hasUnsentWrites()) {
       return;
     }
@@ -108,23 +124,45 @@ public final class Uploader implements MessageLink.Handler {
       pause(MIN_BLOCK_INTERVAL_MILLIS);
       return;
     }
-    long startNanos = environment.getClock().getMonotonicNanos();
-    Upload upload = source.buildUpload(link.getMessageBytes(Integer.MAX_VALUE));
-    Block block = upload.getBlock();
-    unsentWriteCount = upload.getUnsentWriteCount();
-    sentWriteCount += block.getWriteCount();
-    link.send(
-        Envelope.newBuilder()
-            .setUpload(upload.toBuilder().setTotalWriteCount(sentWriteCount + unsentWriteCount)));
-    sentBytes += block.getRawBytes();
+    UploadSource.PendingBlock pending = source.takeBlock(link.getMessageBytes(Integer.MAX_VALUE));
+    unsentWriteCount = pending.unsentWriteCount();
+    sentWriteCount += pending.writeCount();
+    sentBytes += pending.rawBytes();
+    Upload.Builder upload =
+        Upload.newBuilder()
+            .setUnsentWriteCount(unsentWriteCount)
+            .setTotalWriteCount(sentWriteCount + unsentWriteCount);
+    if (encodingCount == 0 && pending.rawBytes() < MIN_ENCODER_BYTES) {
+      sendBlock(link, upload, pending.encoder().get());
+    } else {
+      encodeBlock(link, upload, pending);
+    }
+    pause(unsentWriteCount > 0 ? 0 : blockIntervalMillis);
+  }
+
+  private void encodeBlock(
+      MessageLink link, Upload.Builder upload, UploadSource.PendingBlock pending) {
+    encodingCount++;
+    encoder.execute(
+        () -> {
+          Block block = pending.encoder().get();
+          environment
+              .getMainLoop()
+              .execute(
+                  () -> {
+                    encodingCount--;
+                    sendBlock(link, upload, block);
+                    sendNextBlock();
+                  });
+        });
+  }
+
+  /** A link that has closed meanwhile drops the block, and the next one starts the upload again. */
+  private void sendBlock(MessageLink link, Upload.Builder upload, Block block) {
+    link.send(Envelope.newBuilder().setUpload(upload.setBlock(block)));
     uploadedWrites.add(block.getWriteCount());
     uploadedBytes.add(block.getSerializedSize());
     columnBlocks.add(block.getHasColumns() ? 1 : 0);
-    long busyNanos = environment.getClock().getMonotonicNanos() - startNanos;
-    pause(
-        unsentWriteCount > 0
-            ? PacingPolicy.computeBusyPauseMillis(busyNanos)
-            : blockIntervalMillis);
   }
 
   public void sendReport() {

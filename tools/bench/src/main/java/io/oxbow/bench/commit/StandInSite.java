@@ -6,6 +6,7 @@ import io.oxbow.bench.load.LoadException;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.Entry;
 import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.PathEstimate;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
 import io.oxbow.replication.state.Effect;
@@ -72,7 +73,9 @@ final class StandInSite implements MessageLink.Handler, SnapshotReceiver.Listene
     SetRecords records = new SetRecords(identity.siteName());
     originKey = records.createOriginKey(originId);
     setPartition = records.getPartition();
-    uploader = new Uploader(environment, identity, tail, this::sendNextBlock);
+    uploader =
+        new Uploader(
+            environment, identity, tail, new PathEstimate(), Runnable::run, this::sendNextBlock);
     feed =
         new ReconnectingLink(
             environment,

@@ -5,7 +5,6 @@ import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.Entry;
 import io.oxbow.replication.wire.SiteReport;
-import io.oxbow.replication.wire.Upload;
 import io.oxbow.site.uplink.UploadSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -93,14 +92,15 @@ final class StandInTail implements UploadSource {
   }
 
   @Override
-  public Upload buildUpload(int maxRawBytes) {
+  public PendingBlock takeBlock(int maxRawBytes) {
     if (unsentBlocks.isEmpty()) {
       closeBlock();
     }
     StampedBlock next = unsentBlocks.removeFirst();
     sentBlocks.add(next);
     unsentWriteCount -= next.block().getWriteCount();
-    return Upload.newBuilder().setBlock(next.block()).setUnsentWriteCount(unsentWriteCount).build();
+    return new PendingBlock(
+        next.block().getRawBytes(), next.block().getWriteCount(), unsentWriteCount, next::block);
   }
 
   @Override

@@ -115,7 +115,9 @@ final class FleetChangeReads {
               || !isAtBoundary()
               || (toCsn >= token.csn() && hasTimedOut())) {
             pendingCount--;
-            responder.respond(changes, token.advanceCsn(toCsn));
+            // A part shows commits after toCsn, which a restore could lose.
+            responder.respond(
+                changes, token.advanceCsn(changes.nextPart() == null ? toCsn : changes.nodeCsn()));
           } else {
             scannedCsn = toCsn;
             scanWhen(() -> state.getApplied().csn() > toCsn || hasTimedOut());

@@ -131,7 +131,9 @@ final class FleetChangeScan {
   }
 
   private Result readPage(StateView view) {
-    // In this order, the feed log has every generation that the state or the window lacks.
+    long currentStoredCsn = source.state().getStore().getPosition().getCsn();
+    // In this order, the feed log has every generation that the store has, or the state or the
+    // window lacks.
     AppliedState applied = source.state().getApplied();
     CacheWindow window = source.state().getCache().getWindow();
     long loggedCsn = source.feedLog().getEndCsn();
@@ -141,6 +143,10 @@ final class FleetChangeScan {
               ErrorCode.COMMIT_UNREACHABLE,
               "a restore has lost CSN %d, which the node that was asked has yet to learn"
                   .formatted(csn)));
+    }
+    if (currentStoredCsn > loggedCsn) {
+      // A checkpoint has replaced the store, and the feed log has yet to start again at its CSN.
+      return new AwaitsFlush(loggedCsn);
     }
     if (csn >= loggedCsn && startPart == null) {
       readUnflushedChanges(view, applied, window);

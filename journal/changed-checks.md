@@ -252,3 +252,12 @@ A site now moves a slow link only to a member that has proved faster ([resumable
 `RestoreLedger` still leaves out a lost verdict that no site node held. No surviving disk has it, so no restore could compare it. Its write must take effect once like any other.
 
 `LostCatalogChangesTest` expected a lost finalization to be repeated after the resubmission. It now expects it before, which is [the fix](bug-gap-loses-finalization.md).
+
+## Signed delivery and the offline example
+
+| Check | Change |
+| --- | --- |
+| `NetworkScenarios.probesASilentNodeBeforeRepeatingAScan` | It passes `/v1/signing-keys` on without counting it, since every opened session now sends that request |
+| `check-browser.ts` | It closes and deletes the last opened database that is not `#signing`. Without that filter it would no longer hit the outbox |
+| `check-example.ts` | The buttons are now "Sign in" and "Sign out". It waits for the stock line without "may lack", and no longer requires the number and the note to change in one step: the local copy can show a write just before its acknowledgement arrives |
+| `SimulatedTransport.toSubmission` | It reads a write's fields from its JSON, so that signed batches take the same path |

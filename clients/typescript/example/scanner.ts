@@ -1,16 +1,19 @@
-// A scanner page: receives and reserves stock, and shows each write's prediction and verdict.
+// A scanner page: receives and reserves stock, and shows each write's prediction and verdict. It
+// loads, reads and scans without a network.
 import {
   Freight,
   IndexedDbStore,
   OxbowClient,
   PersistenceDeniedError,
-  RefusedError,
+  UnavailableError,
+  type LocalCopy,
   type Session,
   type Stock,
   type SubmittedWrite,
 } from "../src/index.js";
 import { NoticeStore } from "./notice-store.js";
-import { WriteList } from "./write-list.js";
+import { StatusBar, formatAge, setText } from "./status-bar.js";
+import { WriteList, type StockArguments } from "./write-list.js";
 
 const DEVICE_SETTINGS = ["nodes", "partition", "session"];
 /** The token lasts as long as the tab, so the next user of a shared device does not inherit it. */
@@ -18,17 +21,28 @@ const TAB_SETTINGS = [...DEVICE_SETTINGS, "token"];
 
 /** A barcode has more digits, also one with leading zeros. */
 const MAX_PLAUSIBLE_QUANTITY_DIGITS = 4;
-/** Another scanner's write can make a line tentative, and this page gets no verdict for that. */
-const TENTATIVE_REFRESH_MILLIS = 2000;
+const STATUS_INTERVAL_MILLIS = 1000;
+const STOCK_PREFIX = "stock/";
 
-const connectForm = getElement("connect") as HTMLFormElement;
+const signInForm = getElement("sign-in") as HTMLFormElement;
 const scanForm = getElement("scan") as HTMLFormElement;
-/** Counts reads and writes, since a later one outdates the answer to a read. */
-let actionCount = 0;
-/** The writes that a read may lack, since no node has acknowledged them. */
-let unacknowledgedCount = 0;
-/** Repeats the read behind the stock line, unless a write has cleared that line. */
-let refreshStock: (() => Promise<void>) | undefined;
+/** The SKU of the stock line, unless a write has cleared that line. */
+let shownSku: string | undefined;
+/** The writes that the local copy may lack. */
+let uncopiedCount = 0;
+
+/** What a signed-in page works with. */
+interface Scanner {
+  session: Session;
+  stock: LocalCopy;
+  freight: Freight;
+  list: WriteList;
+  statusBar: StatusBar;
+}
+
+navigator.serviceWorker?.register("/service-worker.js", { type: "module" }).catch(() => {
+  getElement("warning").textContent = "This browser cannot load the page without a network.";
+});
 
 // The second click of a double click would repeat an action, or dismiss the next notice.
 document.addEventListener(
@@ -41,20 +55,16 @@ document.addEventListener(
   },
   { capture: true },
 );
-handleSubmit(connectForm, connectScanner);
-getElement("disconnect").onclick = () => {
-  sessionStorage.clear();
-  location.reload();
-};
+handleSubmit(signInForm, signIn);
 for (const name of TAB_SETTINGS) {
   const input = getInput(name);
   input.value = sessionStorage.getItem(name) ?? localStorage.getItem(name) ?? input.value;
 }
-if (connectForm.checkValidity()) {
-  connectForm.requestSubmit();
+if (signInForm.checkValidity()) {
+  signInForm.requestSubmit();
 }
 
-async function connectScanner(): Promise<void> {
+async function signIn(): Promise<void> {
   const client = new OxbowClient({
     nodeUrls: getValue("nodes").split(/[\s,]+/),
     bearerToken: getValue("token"),
@@ -64,74 +74,117 @@ async function connectScanner(): Promise<void> {
   if (principal === undefined) {
     throw new Error("The token is malformed: expected a JSON Web Token with a sub claim.");
   }
-  // Scanning must not wait for a node, so a node's refusal of the token is shown later.
-  client.getRecord(freight.partition, "stock/").catch((error: Error) => {
-    if (error instanceof RefusedError) {
-      showError(error);
-    }
-  });
   const notices = new NoticeStore(`${principal}/${getValue("session")}`);
   const list = new WriteList(getElement("writes"), getElement("notices"), notices, showError);
   const session: Session = await client.openSession(getValue("session"), new IndexedDbStore(), {
-    onVerdict: (write, verdict) => {
-      refreshStock?.().catch(showError);
-      return list.showReply(write, verdict);
-    },
-    onPredictionChanged: (write, prediction) => list.showReply(write, prediction),
+    onVerdict: (write, verdict) => list.showReply(write, verdict),
+    onPredictionChanged: (write, prediction) => list.showChangedPrediction(write, prediction),
     onRefusal: (write, problem) => list.addNotice(write, "rejected", `refused: ${problem.detail}`),
     onOutcomeUnknown: (write, problem) =>
       list.addNotice(write, "unknown", `outcome unknown, check the stock: ${problem.detail}`),
-    onError: (error) => {
-      showError(error);
-      showWaitingWrites(session, list);
-    },
+    onError: showError,
   });
-  session.getPendingWrites().forEach((write) => trackWrite(list, write));
-  showWaitingWrites(session, list);
+  const statusBar = new StatusBar(
+    getElement("connection"),
+    getElement("waiting"),
+    session,
+    principal,
+  );
+  const stock = await session
+    .openCopy(freight.partition, {
+      prefix: STOCK_PREFIX,
+      onUpdate: () => {
+        if (statusBar.hasFailed) {
+          statusBar.hasFailed = false;
+          getElement("error").textContent = "";
+        }
+        refreshPage(scanner);
+      },
+      onError: (error) => {
+        statusBar.hasFailed = true;
+        showError(error);
+      },
+    })
+    .catch((error: unknown) => session.close().then(() => Promise.reject(error)));
+  const scanner: Scanner = { session, stock, freight, list, statusBar };
+  session.getPendingWrites().forEach((write) => trackWrite(scanner, write));
+  for (const entry of session.listPendingWrites()) {
+    if (entry.principal === principal && entry.acknowledged) {
+      list.showProgress(entry.write, "tentative", "at the site, not yet final");
+    }
+  }
   await list.showStoredNotices();
   DEVICE_SETTINGS.forEach((name) => localStorage.setItem(name, getValue(name)));
   TAB_SETTINGS.forEach((name) => sessionStorage.setItem(name, getValue(name)));
   handleSubmit(scanForm, (action) =>
-    action === "read" ? showStock(client, freight) : submitScan(session, freight, list, action),
+    action === "read" ? selectStock(scanner) : submitScan(scanner, action),
   );
-  connectForm.hidden = true;
-  scanForm.hidden = false;
+  getElement("sign-out").onclick = () => signOut(session).catch(showError);
+  setInterval(() => refreshPage(scanner), STATUS_INTERVAL_MILLIS);
+  refreshPage(scanner);
+  signInForm.hidden = true;
+  scanForm.hidden = getElement("sign-out").hidden = false;
   getInput("sku").focus();
 }
 
-function showStock(client: OxbowClient, freight: Freight): Promise<void> {
-  const sku = getValue("sku");
+/** The next worker's token then delivers the scans that are still on the device. */
+async function signOut(session: Session): Promise<void> {
+  scanForm.hidden = true;
+  sessionStorage.clear();
+  await session.signOut();
+  location.reload();
+}
+
+function refreshPage(scanner: Scanner): void {
+  showBlockedWrites(scanner);
+  Promise.all([scanner.statusBar.showStatus(scanner.stock), showStock(scanner)]).catch(showError);
+}
+
+function selectStock(scanner: Scanner): Promise<void> {
+  shownSku = getValue("sku");
   // The next scan replaces the selected text.
   getInput("sku").select();
-  refreshStock = () => readStock(client, freight, sku);
-  return refreshStock();
+  return showStock(scanner);
 }
 
-async function readStock(client: OxbowClient, freight: Freight, sku: string): Promise<void> {
-  const actionNumber = ++actionCount;
-  const mayLackWrites = unacknowledgedCount > 0;
-  const stock = await client.getRecord<Stock>(freight.partition, `stock/${sku}`);
-  if (actionNumber !== actionCount) {
+/** Reads from the local copy, so it answers at once. */
+async function showStock({ stock, statusBar }: Scanner): Promise<void> {
+  const sku = shownSku;
+  if (sku === undefined) {
     return;
   }
-  const note = mayLackWrites
-    ? " (may lack writes that are saved on this device)"
-    : stock?.tentative
-      ? " (tentative)"
-      : "";
-  getElement("stock").textContent = `${sku}: ${stock?.value.available ?? 0} available${note}`;
-  if (stock?.tentative) {
-    scheduleRefresh(actionNumber);
+  const read = await stock
+    .getRecord<Stock>(STOCK_PREFIX + sku)
+    .catch((error: unknown) =>
+      error instanceof UnavailableError ? undefined : Promise.reject(error),
+    );
+  if (sku !== shownSku) {
+    return;
   }
+  if (!read) {
+    showStockLines(`${sku}: unknown until this device has connected`, "");
+    return;
+  }
+  const age = statusBar.isCurrent(read.ageMillis) ? "" : ` ${formatAge(read.ageMillis)} ago`;
+  const note =
+    uncopiedCount > 0
+      ? " (may lack writes that are saved on this device)"
+      : read.record?.tentative
+        ? " (tentative)"
+        : "";
+  const unsent = read.listPendingWrites().flatMap(({ write, acknowledged }) => {
+    const args = write.args as StockArguments;
+    return acknowledged || args.sku !== sku ? [] : `${write.procedure} ${args.quantity}`;
+  });
+  showStockLines(
+    `${sku}: ${read.record?.value.available ?? 0} available${age}${note}`,
+    unsent.length > 0 ? `Waiting on this device: ${unsent.join(", ")}` : "",
+  );
 }
 
-/** Repeats the read `actionNumber`, until it succeeds or a later action outdates it. */
-function scheduleRefresh(actionNumber: number): void {
-  setTimeout(() => {
-    if (actionNumber === actionCount) {
-      refreshStock?.().catch(() => scheduleRefresh(actionNumber + 1));
-    }
-  }, TENTATIVE_REFRESH_MILLIS);
+function showStockLines(stock: string, unsent: string): void {
+  setText(getElement("stock"), stock);
+  setText(getElement("unsent"), unsent);
 }
 
 /** Asks in a dialog whose default button cancels, since a barcode reader ends with Enter. */
@@ -143,12 +196,8 @@ function confirmQuantity(question: string): Promise<boolean> {
   return new Promise((resolve) => (dialog.onclose = () => resolve(dialog.returnValue === "yes")));
 }
 
-async function submitScan(
-  session: Session,
-  freight: Freight,
-  list: WriteList,
-  action: string | undefined,
-): Promise<void> {
+async function submitScan(scanner: Scanner, action: string | undefined): Promise<void> {
+  const { session, freight } = scanner;
   const args = { sku: getValue("sku"), quantity: BigInt(getValue("quantity")) };
   if (
     getValue("quantity").length > MAX_PLAUSIBLE_QUANTITY_DIGITS &&
@@ -169,22 +218,23 @@ async function submitScan(
   skuInput.value = "";
   skuInput.focus();
   // The write makes the shown stock out of date.
-  actionCount++;
-  refreshStock = undefined;
-  getElement("stock").textContent = "";
+  shownSku = undefined;
+  showStockLines("", "");
   // A read can also begin while the write is being saved.
-  unacknowledgedCount++;
+  uncopiedCount++;
   try {
-    trackWrite(list, await session.submitWrite(call));
+    trackWrite(scanner, await session.submitWrite(call));
   } catch (error) {
     skuInput.value ||= args.sku;
     throw error;
   } finally {
-    unacknowledgedCount--;
+    uncopiedCount--;
   }
+  refreshPage(scanner);
 }
 
-function trackWrite(list: WriteList, write: SubmittedWrite): void {
+function trackWrite(scanner: Scanner, write: SubmittedWrite): void {
+  const { list, stock } = scanner;
   list.showProgress(write.body, "saved", "saved on this device");
   // The listener shows verdicts and refusals.
   write.acknowledgement.then(
@@ -194,37 +244,28 @@ function trackWrite(list: WriteList, write: SubmittedWrite): void {
     },
     () => {},
   );
-  unacknowledgedCount++;
-  void Promise.allSettled([write.acknowledgement]).then(() => {
-    if (--unacknowledgedCount === 0) {
-      refreshStock?.().catch(showError);
-    }
-  });
+  uncopiedCount++;
+  void Promise.allSettled([write.acknowledgement])
+    .then(() => stock.waitForRefresh())
+    .then(() => --uncopiedCount === 0 && refreshPage(scanner));
 }
 
-/** Shows the writes that wait for another user or another site. */
-function showWaitingWrites(session: Session, list: WriteList): void {
-  const entries = session.listPendingWrites();
+/** Shows the writes that wait for another site. */
+function showBlockedWrites({ session, list }: Scanner): void {
   const ownWrites = new Set(session.getPendingWrites().map((write) => write.body));
-  const principals = entries.flatMap((entry) =>
-    ownWrites.has(entry.write) ? [] : entry.principal,
-  );
-  getElement("waiting").textContent =
-    principals.length > 0
-      ? `Writes that wait for ${[...new Set(principals)].join(", ")} to connect: ${principals.length}`
-      : "";
-  for (const { write, blockingProblem } of entries) {
+  for (const { write, blockingProblem } of session.listPendingWrites()) {
     if (blockingProblem && ownWrites.has(write)) {
       list.showBlock(write, blockingProblem, () => session.abandonWrite(write.sequence));
     }
   }
 }
 
+/** The status bar says when no node answers. */
 function showError(error: Error): void {
   if (error instanceof PersistenceDeniedError) {
     getElement("warning").textContent =
       "This browser may delete unsent scans when its storage is low. Install this page as an app to prevent that.";
-  } else {
+  } else if (!(error instanceof UnavailableError)) {
     getElement("error").textContent = error.message;
   }
 }

@@ -1,12 +1,22 @@
 // The list of writes. Outcomes that need the worker's attention are kept until they are dismissed.
-import { formatJson, type Problem, type WriteBody, type WriteReply } from "../src/index.js";
+import {
+  formatJson,
+  type Prediction,
+  type Problem,
+  type WriteBody,
+  type WriteReply,
+} from "../src/index.js";
 import type { Notice, NoticeStore } from "./notice-store.js";
 
 const MAX_DISPLAYED_WRITES = 200;
+const VIBRATION_MILLIS = 300;
 
-type StockArguments = { sku: string; quantity: number };
+export type StockArguments = { sku: string; quantity: number };
 
 export class WriteList {
+  /** The pending writes for which the worker has seen a prediction. */
+  readonly #answeredSequences = new Set<number>();
+
   constructor(
     private readonly writeList: HTMLElement,
     private readonly noticeList: HTMLElement,
@@ -19,7 +29,7 @@ export class WriteList {
   }
 
   showProgress(write: WriteBody, state: string, description: string): void {
-    if (this.noticeList.querySelector(`#write-${write.sequence}:not(.blocked)`)) {
+    if (this.#hasNotice(write)) {
       return;
     }
     showItem(this.writeList, createNotice(write, state, description));
@@ -27,36 +37,62 @@ export class WriteList {
   }
 
   async showReply(write: WriteBody, reply: WriteReply): Promise<void> {
-    const requested = (write.args as StockArguments).quantity;
-    const granted = (reply.result as { quantity?: number } | undefined)?.quantity ?? requested;
-    const isPartial = granted < requested;
-    const detail = isPartial
-      ? `only ${granted} of ${requested}`
-      : (reply.reason?.message ?? formatJson(reply.result ?? {}));
-    const change = reply.predicted
-      ? `\nfirst answer: ${reply.predicted.outcome} ${formatJson(reply.predicted.result ?? {})}`
-      : "";
-    const description = `${reply.status}: ${reply.outcome} ${detail}${change}`;
+    const isPartial = findGranted(write, reply) < (write.args as StockArguments).quantity;
+    const description = describeReply(write, reply);
+    if (reply.status === "tentative" && reply.outcome !== "deferred") {
+      this.#answeredSequences.add(write.sequence);
+    } else {
+      this.#answeredSequences.delete(write.sequence);
+    }
+    const headline = reply.predicted
+      ? `Result changed\nFirst ${summarizeOutcome(write, reply.predicted)}, finally ${summarizeOutcome(write, reply)}`
+      : undefined;
     if (reply.status === "rejected") {
-      await this.addNotice(write, "rejected", description);
+      await this.addNotice(write, "rejected", description, headline);
     } else if (reply.status === "committed" && (isPartial || reply.changed)) {
-      await this.addNotice(write, isPartial ? "partial" : "changed", description);
+      await this.addNotice(write, isPartial ? "partial" : "changed", description, headline);
+    } else if (reply.status === "committed" && this.#hasNotice(write)) {
+      const confirmation = `Result changed back\nFinally ${summarizeOutcome(write, reply)}`;
+      await this.addNotice(write, "changed", description, confirmation);
     } else {
       this.showProgress(write, reply.status, description);
     }
   }
 
+  /** The worker may have acted on the first answer, so this does not wait for the verdict. */
+  showChangedPrediction(write: WriteBody, prediction: WriteReply): Promise<void> {
+    const hasAnswer = this.#answeredSequences.has(write.sequence);
+    const headline = `Result changed\nNow ${summarizeOutcome(write, prediction)}, not yet final`;
+    return hasAnswer
+      ? this.addNotice(write, "changed", describeReply(write, prediction), headline)
+      : this.showReply(write, prediction);
+  }
+
   /** Shows a write that this site refuses, and that another site may hold. */
   showBlock(write: WriteBody, problem: Problem, abandonWrite: () => Promise<void>): void {
-    const notice = createNotice(write, "blocked", `blocked: ${problem.detail}`);
-    this.#addButton(showItem(this.noticeList, notice), "Abandon", abandonWrite);
+    if (!this.noticeList.querySelector(`#write-${write.sequence}.blocked`)) {
+      const notice = createNotice(write, "blocked", `blocked: ${problem.detail}`);
+      this.#addButton(showItem(this.noticeList, notice), "Abandon", abandonWrite);
+    }
   }
 
   /** A listener returns this promise, so the write leaves the outbox after the notice is durable. */
-  async addNotice(write: WriteBody, state: string, description: string): Promise<void> {
-    const notice = createNotice(write, state, description);
+  async addNotice(
+    write: WriteBody,
+    state: string,
+    description: string,
+    headline?: string,
+  ): Promise<void> {
+    const notice = createNotice(write, state, description, headline);
     await this.store.putNotice(notice);
     this.#showNotice(notice);
+    if (navigator.userActivation?.hasBeenActive) {
+      navigator.vibrate?.(VIBRATION_MILLIS);
+    }
+  }
+
+  #hasNotice({ sequence }: WriteBody): boolean {
+    return this.noticeList.querySelector(`#write-${sequence}:not(.blocked)`) !== null;
   }
 
   #showNotice(notice: Notice): void {
@@ -73,10 +109,39 @@ export class WriteList {
   }
 }
 
-function createNotice(write: WriteBody, state: string, description: string): Notice {
+function findGranted(write: WriteBody, { result }: Prediction | WriteReply): number {
+  return (
+    (result as { quantity?: number } | undefined)?.quantity ??
+    (write.args as StockArguments).quantity
+  );
+}
+
+function summarizeOutcome(write: WriteBody, reply: Prediction | WriteReply): string {
+  if (reply.outcome === "conflict" || reply.outcome === "deferred") {
+    return reply.outcome === "conflict" ? "not granted" : "undecided";
+  }
+  return `${findGranted(write, reply)} granted`;
+}
+
+function describeReply(write: WriteBody, reply: WriteReply): string {
+  const requested = (write.args as StockArguments).quantity;
+  const granted = findGranted(write, reply);
+  const detail =
+    granted < requested
+      ? `only ${granted} of ${requested}`
+      : (reply.reason?.message ?? formatJson(reply.result ?? {}));
+  return `${reply.status}: ${reply.outcome} ${detail}`;
+}
+
+function createNotice(
+  write: WriteBody,
+  state: string,
+  description: string,
+  headline?: string,
+): Notice {
   const { sku, quantity } = write.args as StockArguments;
   const text = `#${write.sequence} ${write.procedure} ${quantity} × ${sku}\n${description}\n`;
-  return { sequence: write.sequence, state, text };
+  return { sequence: write.sequence, state, text: headline ? `${headline}\n${text}` : text };
 }
 
 function showItem(list: HTMLElement, { sequence, state, text }: Notice): HTMLElement {

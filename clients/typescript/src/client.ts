@@ -12,6 +12,7 @@ import { FleetReader, formatIndexRange, type IndexRange } from "./fleet-reader.j
 import { formatJson, type Json } from "./json.js";
 import { NodePool, type ClientOptions } from "./node-pool.js";
 import type { OutboxStore } from "./outbox-store.js";
+import { openSigningState } from "./signing-state.js";
 import { Outbox } from "./outbox.js";
 import { readRecords } from "./pages.js";
 import type {
@@ -113,8 +114,9 @@ export class OxbowClient {
       throw new TypeError("listener.onVerdict must be a function");
     }
     const outbox = await Outbox.open(name, store, this.#pool);
+    const signing = await openSigningState(name, store);
     this.#outboxes.set(name, outbox);
-    return new Session(outbox, store, this.#pool, listener);
+    return new Session(outbox, store, signing, this.#pool, listener);
   }
 
   /** Returns the record, or undefined if it does not exist. `Value` is not checked at run time. */

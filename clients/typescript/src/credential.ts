@@ -15,6 +15,9 @@ export class CredentialSource {
   /** Called when `principal` has changed. */
   readonly changeListeners = new Set<() => void>();
 
+  /** What the source last returned, which may be no token at all. */
+  suppliedToken: string | undefined;
+
   #subject: string | undefined;
 
   constructor(private readonly source: BearerTokenSource) {}
@@ -22,6 +25,7 @@ export class CredentialSource {
   async readCredential(): Promise<Credential> {
     const { source } = this;
     const bearerToken = (typeof source === "string" ? source : await source()).trim();
+    this.suppliedToken = bearerToken;
     this.#subject = findSubject(bearerToken);
     // The error of `fetch` would print the token.
     if (!/^[!-~]+$/.test(bearerToken)) {
@@ -57,12 +61,17 @@ export function requirePrincipal(principal: string | undefined): string {
   return principal;
 }
 
-export function decodeBase64Url(text: string): Uint8Array {
+export function decodeBase64Url(text: string): Uint8Array<ArrayBuffer> {
   const binary = atob(text.replaceAll("-", "+").replaceAll("_", "/"));
   return Uint8Array.from(binary, (character) => character.charCodeAt(0));
 }
 
-function findSubject(bearerToken: string): string | undefined {
+export function encodeBase64Url(bytes: Uint8Array): string {
+  const base64 = btoa(String.fromCharCode(...bytes));
+  return base64.replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
+}
+
+export function findSubject(bearerToken: string): string | undefined {
   try {
     const claims = decodeBase64Url(bearerToken.split(".")[1] ?? "");
     const { sub } = JSON.parse(new TextDecoder().decode(claims)) as { sub?: unknown };

@@ -16,6 +16,10 @@ export class IndexedDbStore implements OutboxStore {
   /** `lockTimeoutMillis` lets a reloaded page wait for its previous instance to be unloaded. */
   constructor(private readonly lockTimeoutMillis = 1000) {}
 
+  openSigningStore(session: string): Promise<StoredOutbox> {
+    return this.openOutbox(`${session}#signing`);
+  }
+
   async openOutbox(session: string): Promise<StoredOutbox> {
     const name = `oxbow-outbox/${session}`;
     const releaseLock = await acquireLock(name, this.lockTimeoutMillis);
@@ -37,14 +41,7 @@ export class IndexedDbStore implements OutboxStore {
 class OutboxDatabase implements StoredOutbox {
   initialState: string | undefined;
   initialWrites: string[] = [];
-  /** A browser may ask the user first, so opening does not wait for the answer. */
-  readonly warning = requestPersistence().then((isGranted) =>
-    isGranted
-      ? undefined
-      : new PersistenceDeniedError(
-          `the browser denies persistent storage, and may evict ${this.name} when its disk is low`,
-        ),
-  );
+  #warning: Promise<Error | undefined> | undefined;
   readonly #content = new OutboxContent();
   #database: IDBDatabase | undefined;
 
@@ -52,6 +49,17 @@ class OutboxDatabase implements StoredOutbox {
     private readonly name: string,
     private readonly releaseLock: () => Promise<void>,
   ) {}
+
+  /** A browser may ask the user first, so opening does not wait for the answer. */
+  get warning(): Promise<Error | undefined> {
+    return (this.#warning ??= requestPersistence().then((isGranted) =>
+      isGranted
+        ? undefined
+        : new PersistenceDeniedError(
+            `the browser denies persistent storage, and may evict ${this.name} when its disk is low`,
+          ),
+    ));
+  }
 
   async loadContent(): Promise<void> {
     this.#database = await openDatabase(this.name);

@@ -104,6 +104,9 @@ export class NodePool {
     if (principal !== (request.principal ?? principal)) {
       throw new UnavailableError(`bearerToken is of ${principal}, expected ${request.principal}`);
     }
+    if (bearerToken !== (request.bearerToken ?? bearerToken)) {
+      throw new UnavailableError("bearerToken has changed since the request was made");
+    }
     const sessionTokens = this.getSessionTokens(principal);
     if (!request.dropsReadGuarantees) {
       await sessionTokens.pendingDrop?.catch(() => {});

@@ -8,6 +8,12 @@ export interface OutboxStore {
    * Rejects with `OutboxInUseError` if it has an owner.
    */
   openOutbox(session: string): Promise<StoredOutbox>;
+
+  /**
+   * Opens the storage of the session's signing key and signed writes, apart from its outbox. It must
+   * honor `erasesHistory`. Without this method, writes wait for their own principal.
+   */
+  openSigningStore?(session: string): Promise<StoredOutbox>;
 }
 
 /** One session's opaque strings. The client never makes two calls at a time. */

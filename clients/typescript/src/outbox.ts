@@ -28,6 +28,9 @@ const ASSIGNED_FIELDS = ["session", "sequence", ...ORDERING_FIELDS];
 export class Outbox {
   readonly queues = new Map<string, WriteQueue>();
   nextKey = 1;
+
+  /** Precedes each submission, so that no key signs what another token has submitted. */
+  prepareSubmission: ((bearerToken: string | undefined) => Promise<void>) | undefined;
   /** The keys of all pending writes, in ascending order. */
   readonly #keys = new Set<number>();
   readonly #mutex = new Semaphore(1);
@@ -84,12 +87,18 @@ export class Outbox {
         followsReads: options.writes_follow_reads,
       };
     });
-    const principal = this.pool.credentials.refreshPrincipal();
+    const { credentials } = this.pool;
+    // Both values are from one call of the token's source.
+    const credential = credentials
+      .refreshPrincipal()
+      .then(() => [credentials.principal, credentials.suppliedToken] as const);
     return this.runExclusively(async () => {
       if (this.#keys.size + copies.length > MAX_PENDING_WRITES) {
         throw new OxbowError(`an outbox holds at most ${MAX_PENDING_WRITES} pending writes`);
       }
-      const queue = this.#getQueue(requirePrincipal(await principal));
+      const [principal, bearerToken] = await credential;
+      const queue = this.#getQueue(requirePrincipal(principal));
+      await this.prepareSubmission?.(bearerToken);
       // Later tokens name the write itself, so no node covers them once its only copy is lost.
       const { tokens } = this.pool.getSessionTokens(queue.principal).takeSnapshot();
       const fitsHeader = selectHeaderTokens(tokens).length === tokens.length;

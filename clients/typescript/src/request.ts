@@ -13,6 +13,8 @@ export interface NodeRequest {
   namesValidationScope?: boolean;
   /** If set, the request is sent only with a bearer token of this principal. */
   principal?: string;
+  /** If set, the request is sent only with this bearer token. */
+  bearerToken?: string;
   /** The node to ask first. Default: the current one. */
   firstNodeIndex?: number;
   /** Whether this is the request that drops the read guarantees, for which all others wait. */

@@ -10,6 +10,8 @@ import type { Outbox } from "./outbox.js";
 import type { SubmittedWrite } from "./pending-write.js";
 import type { ProcedureCall } from "./protocol.js";
 import type { OutboxEntry, SessionListener } from "./session-listener.js";
+import { SignIns } from "./sign-ins.js";
+import type { SigningState } from "./signing-state.js";
 import type { WriteQueue } from "./write-queue.js";
 import { WriteWindow } from "./write-window.js";
 
@@ -21,8 +23,8 @@ const PRINCIPAL_CHECK_INTERVAL_MILLIS = 1000;
  * A sequence of writes with a durable outbox.
  *
  * A submitted write stays in the outbox until its verdict. The session sends it, and sends it again
- * after a failover, a restart or a node's loss of it; it takes effect once. It is sent only with a
- * token of the principal that submitted it.
+ * after a failover, a restart or a node's loss of it; it takes effect once. It is sent with a token
+ * of the principal that submitted it, or with that principal's signature.
  */
 export class Session {
   readonly #lifetime = new AbortController();
@@ -33,9 +35,16 @@ export class Session {
   readonly #copies = new Set<LocalCopy>();
   readonly #pool: NodePool;
   readonly #callbacks: CallbackDispatcher;
+  readonly #signIns: SignIns | undefined;
   #closing: Promise<void> | undefined;
 
-  constructor(outbox: Outbox, store: OutboxStore, pool: NodePool, listener: SessionListener) {
+  constructor(
+    outbox: Outbox,
+    store: OutboxStore,
+    signing: SigningState | Error | undefined,
+    pool: NodePool,
+    listener: SessionListener,
+  ) {
     this.#outbox = outbox;
     this.#store = store;
     this.#pool = pool;
@@ -43,6 +52,12 @@ export class Session {
     // The listener may use the session, so it is not called before `openSession` has returned it.
     setTimeout(() => void this.#callbacks.runCallbacks(() => this.#handleFinishedWrites()));
     void outbox.warning?.then((error) => error && this.#callbacks.queueError(error));
+    const reportError = (error: unknown) => this.#callbacks.reportError(error);
+    if (signing instanceof Error) {
+      this.#callbacks.queueError(signing);
+    } else if (signing) {
+      this.#signIns = new SignIns(outbox, pool, signing, reportError, this.#lifetime.signal);
+    }
     pool.credentials.changeListeners.add(this.#resumeWork);
     this.#resumeWork();
     void this.#watchPrincipal();
@@ -77,6 +92,24 @@ export class Session {
   /** Returns what is waiting for whom: the writes of all principals. */
   listPendingWrites(): OutboxEntry[] {
     return [...this.#outbox.queues.keys()].flatMap((principal) => this.#listWrites(principal));
+  }
+
+  /**
+   * Returns whether a node has certified the current token's signing key. Until then, the writes that
+   * are pending at a sign-out wait for their principal.
+   */
+  async hasCertifiedKey(): Promise<boolean> {
+    return (await this.#signIns?.hasCertifiedKey()) ?? false;
+  }
+
+  /**
+   * Signs the current principal's pending writes, so that the next principal's token can deliver
+   * them, and erases the signing key. Call it when a worker leaves. A change of the token has the
+   * same effect within a second.
+   */
+  async signOut(): Promise<void> {
+    this.#checkOpen();
+    await this.#signIns?.signOut();
   }
 
   /**
@@ -135,6 +168,7 @@ export class Session {
     return (this.#closing ??= this.#callbacks
       .removeDeliveredWrites()
       .finally(() => this.#outbox.close())
+      .finally(() => this.#signIns?.close())
       .finally(() => Promise.all(Array.from(this.#copies, (copy) => copy.close())))
       .finally(() => {
         const error = new UnavailableError("the session was closed; the write stays in the outbox");
@@ -152,11 +186,12 @@ export class Session {
 
   #listWrites(principal: string): OutboxEntry[] {
     const queue = this.#outbox.queues.get(principal);
+    const isDelivered = this.#signIns?.createDeliveryTest(principal) ?? (() => false);
     return Array.from(queue?.writes.values() ?? [], (write) => ({
       principal,
       write: write.body,
       blockingProblem: queue!.findBlockingProblem(write.sequence),
-      acknowledged: write.acknowledged || write.observations !== undefined,
+      acknowledged: write.acknowledged || write.observations !== undefined || isDelivered(write),
     }));
   }
 

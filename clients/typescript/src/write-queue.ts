@@ -1,3 +1,4 @@
+import { encodeBase64Url } from "./credential.js";
 import { OxbowError, RefusedError } from "./errors.js";
 import { formatJson } from "./json.js";
 import {
@@ -153,6 +154,14 @@ export class WriteQueue {
     return added;
   }
 
+  /** Takes all pending writes to be at any node. The caller is inside `Outbox.runExclusively`. */
+  async releaseWrites(): Promise<void> {
+    const next = structuredClone(this.state);
+    next.chains.forEach((chain) => (chain.attemptedSequence = chain.lastSequence));
+    await this.#commitState(next, []);
+    this.writes.forEach((write) => (write.possiblyAccepted = true));
+  }
+
   /** Changes the chain that holds `sequence`, unless all its writes have left the outbox. */
   updateChain(sequence: number, fields: Partial<ChainState>): Promise<void> {
     return this.#changeState((next) => Object.assign(findChain(next, sequence) ?? {}, fields));
@@ -272,8 +281,7 @@ export class WriteQueue {
 
 function createSessionSuffix(): string {
   const bytes = crypto.getRandomValues(new Uint8Array(SESSION_RANDOM_BYTES));
-  const base64 = btoa(String.fromCharCode(...bytes));
-  return `.${base64.replaceAll("+", "-").replaceAll("/", "_")}`;
+  return `.${encodeBase64Url(bytes)}`;
 }
 
 function createDependencyProblem(code: string, detail: string): Problem {

@@ -2,21 +2,15 @@ import type { CallbackDispatcher } from "./callback-dispatcher.js";
 import { Notifier } from "./concurrency.js";
 import { RefusedError } from "./errors.js";
 import { formatJson } from "./json.js";
-import { findChain, isSkipped, type ChainState, type Refusal } from "./outbox-state.js";
-import { joinObjects, type Outcome, type PendingWrite } from "./pending-write.js";
+import { findChain, type ChainState, type Refusal } from "./outbox-state.js";
+import type { Outcome, PendingWrite } from "./pending-write.js";
 import { findPrediction, haveSameOutcome } from "./predictions.js";
-import {
-  ORDERING_FIELDS,
-  type BatchResult,
-  type Problem,
-  type WriteId,
-  type WriteReply,
-} from "./protocol.js";
+import { ORDERING_FIELDS, type BatchResult, type Problem, type WriteReply } from "./protocol.js";
 import type { Destination } from "./request.js";
+import { formatWrite } from "./write-format.js";
 import type { WriteQueue } from "./write-queue.js";
 
 const MAX_BATCH_WRITES = 1000;
-const MAX_SKIPPED_IDS = 1024;
 
 /** Why the rest of a batch was not accepted. */
 export interface BatchFailure {
@@ -317,42 +311,12 @@ export class WriteWindow {
 
   /** Returns the JSON of `write` with its ordering fields. */
   #formatWrite(write: PendingWrite): string {
-    const { finishedSequence, previous: lastFinished } = this.chain!;
-    let sequence = write.sequence - 1;
-    while (sequence > finishedSequence && isSkipped(this.queue.state.refusals[sequence])) {
-      sequence--;
-    }
-    const previous = sequence > finishedSequence ? this.#getId(sequence) : lastFinished;
-    const skip: WriteId[] = [];
-    const firstSkipped = previous ? previous.sequence + 1 : this.firstSequence;
-    for (
-      let skipped = Math.max(firstSkipped, write.sequence - MAX_SKIPPED_IDS);
-      skipped < write.sequence;
-      skipped++
-    ) {
-      skip.push(this.#getId(skipped));
-    }
-    const isImplied =
-      previous?.session === write.session && skip.length === 0 && sequence > finishedSequence;
-    const fields = {
-      first: previous ? undefined : true,
-      previous: isImplied ? undefined : previous,
-      skip: skip.length > 0 ? skip : undefined,
-      acknowledged_sequence: finishedSequence || undefined,
-      attempt: this.queue.hasBindingConflict(write) ? "after_conflict" : undefined,
-      on_refusal: write.submittedRefusal && "submit",
-      observations: write.observations,
-      resend_age_ms: write.findResendAgeMillis(),
-    };
+    const { session, sequence } = write;
     write.sentAsNoop = write.verdict !== undefined && this.#findNoopRefusal(write) !== undefined;
     const text = write.sentAsNoop
-      ? formatJson({ ...this.#getId(write.sequence), procedure: "noop", args: {} })
+      ? formatJson({ session, sequence, procedure: "noop", args: {} })
       : write.text;
-    return joinObjects(formatJson(fields), text);
-  }
-
-  #getId(sequence: number): WriteId {
-    return { session: this.queue.findSession(sequence)!, sequence };
+    return formatWrite(this.queue, this.chain!, write, text);
   }
 
   /**

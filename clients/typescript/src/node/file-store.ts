@@ -18,6 +18,10 @@ const MAX_FILE_NAME_LENGTH = 255;
 export class FileStore implements OutboxStore {
   constructor(private readonly directory: string) {}
 
+  openSigningStore(session: string): Promise<StoredOutbox> {
+    return this.openOutbox(`${session}#signing`);
+  }
+
   async openOutbox(session: string): Promise<StoredOutbox> {
     const directory = await createDirectory(join(this.directory, formatDirectoryName(session)));
     const unlock = await lockDirectory(directory);

@@ -85,7 +85,10 @@ async function openPendingSessions({
   const call = new Freight("site-001").receiveStock({ sku: "browser", quantity: 1 });
   const openDatabase = indexedDB.open.bind(indexedDB);
   let lastOpening!: IDBOpenDBRequest;
-  indexedDB.open = (...parameters) => (lastOpening = openDatabase(...parameters));
+  indexedDB.open = (name, version) => {
+    const opening = openDatabase(name, version);
+    return name.endsWith("#signing") ? opening : (lastOpening = opening);
+  };
   const verdicts: string[] = [];
   const openSession = (name: string) =>
     client.openSession(name, new IndexedDbStore(), {

@@ -58,7 +58,7 @@ await checkOneWritePerScan(secondTab);
 await checkNoticesStay(secondTab);
 await checkLateReadIsDropped(secondTab);
 await checkReadIsRepeatedAfterAcknowledgement(secondTab);
-await secondTab.getByRole("button", { name: "Disconnect" }).click();
+await secondTab.getByRole("button", { name: "Sign out" }).click();
 await secondTab.getByLabel("Token").waitFor();
 assert.equal(await secondTab.getByLabel("Token").inputValue(), "");
 await browser.close();
@@ -121,8 +121,7 @@ async function checkReadIsRepeatedAfterAcknowledgement(target: Page): Promise<vo
   await target.getByRole("button", { name: "Show stock" }).click();
   await waitForText(target, "#stock", "unsent: 0 available (may lack writes");
   await target.unroute("**/v1/writes/batch*");
-  await waitForText(target, "#stock", "unsent: 1 available");
-  assert.doesNotMatch(await target.locator("#stock").innerText(), /may lack/);
+  await target.locator("#stock", { hasText: /^unsent: 1 available( \(tentative\))?$/ }).waitFor();
 }
 
 async function checkNoticesStay(target: Page): Promise<void> {
@@ -161,7 +160,7 @@ async function connectScanner(
   await target.getByLabel("Node URLs").fill(nodeUrls);
   await target.getByLabel("Token").fill(bearerToken);
   await target.getByLabel("Session").fill(session);
-  await target.getByRole("button", { name: "Connect", exact: true }).click();
+  await target.getByRole("button", { name: "Sign in", exact: true }).click();
 }
 
 async function pressButton(target: Page, name: string, quantity: string): Promise<void> {

@@ -28,9 +28,10 @@ export function launchChromium(
 export async function startBrowserCheck() {
   const [directory = ".", nodeUrls = ""] = process.argv.slice(2);
   const token = readFileSync(0, "utf8");
-  const { port } = (await startPageServer(0)).address() as AddressInfo;
+  const pageServer = await startPageServer(0);
+  const { port } = pageServer.address() as AddressInfo;
   const browser = await launchChromium(join(directory, "profile"));
   browser.setDefaultTimeout(120_000);
   browser.on("weberror", (error) => assert.fail(error.error()));
-  return { browser, directory, pageUrl: `http://127.0.0.1:${port}/`, nodeUrls, token };
+  return { browser, directory, pageUrl: `http://127.0.0.1:${port}/`, nodeUrls, token, pageServer };
 }

@@ -31,7 +31,7 @@ type Command =
       key: string;
       view: Exclude<View, "latest">;
     }
-  | { command: "refresh-copy" }
+  | { command: "refresh-copy" | "await-key" | "sign-out" | "unsent" }
   | { command: "measure"; count: number; measured: Command }
   | { command: "export" | "import"; session: string; content?: string }
   | { command: "set-token"; token: string }
@@ -166,6 +166,15 @@ export class CommandHandler {
         return formatRead(
           await this.#copy.scanRecords({ prefix: command.key, view: command.view }),
         );
+      case "await-key":
+        while (!(await this.#session.hasCertifiedKey())) {
+          await new Promise((resolve) => setTimeout(resolve, 20));
+        }
+        return true;
+      case "sign-out":
+        return this.#session.signOut();
+      case "unsent":
+        return this.#session.listPendingWrites().filter((entry) => !entry.acknowledged).length;
       case "measure": {
         const durationsMillis: number[] = [];
         while (durationsMillis.length < command.count) {

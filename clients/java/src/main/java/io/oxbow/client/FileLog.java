@@ -9,7 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** A log whose records are the JSON lines of an {@link OutboxFile}. Not thread-safe. */
+/**
+ * A log whose records are the JSON lines of an {@link OutboxFile}. Only the file's owner can read
+ * it. Not thread-safe.
+ */
 final class FileLog<T> implements RecordLog<T>, Closeable {
   private final OutboxFile file;
   private final Class<T> type;
@@ -22,6 +25,9 @@ final class FileLog<T> implements RecordLog<T>, Closeable {
   @Override
   public List<T> readRecords() throws IOException {
     List<T> records = new ArrayList<>();
+    if (!file.exists()) {
+      return records;
+    }
     for (byte[] payload : file.readContent().payloads()) {
       records.add(Json.decodeStored(payload, type));
     }
@@ -30,11 +36,16 @@ final class FileLog<T> implements RecordLog<T>, Closeable {
 
   @Override
   public void appendRecord(T record) throws IOException {
-    file.appendPayload(Json.encodeValue(record));
+    if (file.exists()) {
+      file.appendPayload(Json.encodeValue(record));
+    } else {
+      replaceRecords(List.of(record));
+    }
   }
 
   @Override
   public void replaceRecords(List<T> records) throws IOException {
+    file.restrictAccess();
     file.replaceContent(records.stream().map(Json::encodeValue).collect(Collectors.toList()));
   }
 

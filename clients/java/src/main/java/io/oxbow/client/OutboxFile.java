@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -77,10 +78,14 @@ final class OutboxFile implements Closeable {
     throw new IOException("outbox " + path + " is in use by another session");
   }
 
+  boolean exists() {
+    return Files.exists(path);
+  }
+
   /** Returns the payloads, without a torn last line. It creates a missing file. */
   Content readContent() throws IOException {
     List<byte[]> payloads = new ArrayList<>();
-    if (!Files.exists(path)) {
+    if (!exists()) {
       replaceContent(payloads);
     }
     byte[] content = Files.readAllBytes(path);
@@ -149,7 +154,7 @@ final class OutboxFile implements Closeable {
   /** Replaces the content atomically and durably. */
   void replaceContent(List<byte[]> payloads) throws IOException {
     Path temporaryPath = getSparePath();
-    boolean hadSpare = Files.exists(temporaryPath);
+    boolean hadSpare = temporaryPath.toFile().length() > 0;
     spareBytes = 0;
     // Truncating the file first would give its blocks to other programs.
     try (RandomAccessFile file = new RandomAccessFile(temporaryPath.toFile(), "rw")) {
@@ -166,7 +171,7 @@ final class OutboxFile implements Closeable {
     Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
     sizeBytes = newSizeBytes;
     // Windows cannot open a directory, and needs no sync of it.
-    if (path.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+    if (isPosix()) {
       try (FileChannel directory = FileChannel.open(path.getParent())) {
         directory.force(true);
       }
@@ -178,6 +183,20 @@ final class OutboxFile implements Closeable {
     } catch (IOException e) {
       // The content is replaced. The next submission reserves the space, or reports the failure.
     }
+  }
+
+  /** Lets only the owner read what the next {@link #replaceContent} writes. */
+  void restrictAccess() throws IOException {
+    if (isPosix()) {
+      Files.deleteIfExists(getSparePath());
+      Files.createFile(
+          getSparePath(),
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    }
+  }
+
+  private boolean isPosix() {
+    return path.getFileSystem().supportedFileAttributeViews().contains("posix");
   }
 
   /** Makes the spare file large enough for the content and {@code addedBytes} more. */

@@ -11,7 +11,9 @@ import io.oxbow.client.core.Failure;
 import io.oxbow.client.core.NodePool;
 import io.oxbow.client.core.SessionCore;
 import io.oxbow.client.core.SessionObserver;
+import io.oxbow.client.core.SigningRecord;
 import io.oxbow.client.core.StoredWrite;
+import io.oxbow.client.core.Worker;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,6 +43,7 @@ public final class Session implements Closeable {
 
   private final CoreLock lock;
   private final FileOutbox outbox;
+  private final FileLog<SigningRecord> signingLog;
   private final NodePool pool;
   private final BearerTokens tokens;
   private final List<LocalCopy> copies = new ArrayList<>();
@@ -73,6 +76,59 @@ public final class Session implements Closeable {
     this.core = SessionCore.open(name, outbox, pool, RANDOM::nextLong, new Observer());
     this.callbacks =
         new CallbackDispatcher(name, listener, lock, core::isSignedIn, core::confirmDelivery);
+    this.signingLog = startSigning();
+  }
+
+  /** The outbox has the writes too, so an unreadable file is replaced. */
+  private FileLog<SigningRecord> startSigning() throws IOException {
+    Executor thread = CoreLock.createSerialExecutor("oxbow-signing");
+    Worker worker =
+        work ->
+            thread.execute(
+                () -> {
+                  Runnable completion = work.get();
+                  synchronized (lock) {
+                    completion.run();
+                  }
+                });
+    FileLog<SigningRecord> log = null;
+    try {
+      log = new FileLog<>(outbox.getSiblingPath(".signing"), SigningRecord.class);
+      try {
+        core.startSigning(log, worker);
+      } catch (IOException e) {
+        log.replaceRecords(List.of());
+        core.startSigning(log, worker);
+        callbacks.reportError(new UncheckedIOException("the signed writes are unreadable", e));
+      }
+      return log;
+    } catch (IOException | RuntimeException e) {
+      try (FileLog<SigningRecord> opened = log) {
+        core.close();
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * Returns whether a node has certified the current token's signing key. Until then, the writes
+   * that are pending at a sign-out wait for their principal.
+   */
+  public boolean hasCertifiedKey() {
+    synchronized (lock) {
+      return core.hasCertifiedKey();
+    }
+  }
+
+  /**
+   * Signs the current principal's pending writes, so that the next principal's token can deliver
+   * them, and erases the signing key. Call it when a worker leaves. A change of the token has the
+   * same effect within a second.
+   */
+  public void signOut() throws IOException {
+    synchronized (lock) {
+      core.signOut();
+    }
   }
 
   /**
@@ -201,7 +257,8 @@ public final class Session implements Closeable {
         completions.execute(() -> handle.completeWithFailure(new UnavailableException(message)));
       }
       handles.clear();
-      try (outbox) {
+      try (outbox;
+          signingLog) {
         core.close();
       } finally {
         for (LocalCopy copy : List.copyOf(copies)) {

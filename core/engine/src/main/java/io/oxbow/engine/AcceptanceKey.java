@@ -78,6 +78,13 @@ final class AcceptanceKey {
     return copy.withExtension(WriteExtension.FIRST_ACCEPT_TIME, Arrays.copyOf(proof, Long.BYTES));
   }
 
+  /** Returns an independent key for {@code purpose}. No proof's input starts with its marker. */
+  byte[] deriveKey(String purpose) {
+    Mac current = mac.get();
+    current.update(ByteBuffer.allocate(Long.BYTES).putLong(Long.MIN_VALUE).array());
+    return current.doFinal(purpose.getBytes(UTF_8));
+  }
+
   /** It covers the content itself, since a client can find collisions of the content hash. */
   private byte[] createProof(Write write, String firstSite, long timeMillis) {
     ByteWriter header = new ByteWriter(96);

@@ -246,6 +246,14 @@ public final class Catalog {
     return records.featureVersion >= FeatureVersion.CURRENT;
   }
 
+  /**
+   * Returns a secret for {@code purpose} that all nodes share, or null before the upgrade's end.
+   */
+  public byte @Nullable [] deriveSharedKey(String purpose) {
+    AcceptanceKey key = getAcceptanceKey();
+    return key == null ? null : key.deriveKey(purpose);
+  }
+
   /** Returns null until the fleet is finalized. */
   @Nullable AcceptanceKey getAcceptanceKey() {
     return records.acceptanceKey;

@@ -90,7 +90,7 @@ public final class WriteValidator {
           Write write = createWrite(catalog, resolved, caller, site, acceptTimeMillis);
           return firstAcceptance == null ? write : firstAcceptance.applyTo(write, catalog, caller);
         };
-    WriteRequest clamped = checkRequest(catalog, request, caller, site);
+    WriteRequest clamped = checkRequest(catalog, request, caller, site, /* mayBeRevoked= */ false);
     String name = request.procedure();
     if (name == null) {
       checkRole(caller, Role.ADMIN);
@@ -144,6 +144,19 @@ public final class WriteValidator {
       String site,
       long acceptTimeMillis,
       Execution refusal) {
+    return createRefusedCall(
+        catalog, request, caller, site, acceptTimeMillis, refusal, /* mayBeRevoked= */ false);
+  }
+
+  /** The same, where {@code mayBeRevoked} lets a revoked caller's write be listed too. */
+  public static @Nullable Write createRefusedCall(
+      Catalog catalog,
+      WriteRequest request,
+      Caller caller,
+      String site,
+      long acceptTimeMillis,
+      Execution refusal,
+      boolean mayBeRevoked) {
     String name = request.procedure();
     if (!catalog.isUpgradeFinalized()
         || name == null
@@ -154,7 +167,8 @@ public final class WriteValidator {
     ProcedureRecord record = catalog.getProcedure(name, request.version());
     int version = record == null ? Math.max(1, request.version()) : record.version();
     try {
-      WriteRequest resolved = checkRequest(catalog, request, caller, site).withVersion(version);
+      WriteRequest resolved =
+          checkRequest(catalog, request, caller, site, mayBeRevoked).withVersion(version);
       if (name.getBytes(UTF_8).length > SessionKey.MAX_NAME_BYTES) {
         return null;
       }
@@ -260,9 +274,12 @@ public final class WriteValidator {
 
   /** Checks what no procedure decides, and clamps the acknowledged sequence. */
   private static WriteRequest checkRequest(
-      Catalog catalog, WriteRequest request, Caller caller, String site)
+      Catalog catalog, WriteRequest request, Caller caller, String site, boolean mayBeRevoked)
       throws WriteRefusedException {
     checkCaller(catalog, caller, site);
+    if (!mayBeRevoked && catalog.isRevoked(caller)) {
+      throw createForbidden("the credential or its principal is revoked");
+    }
     checkSession(request);
     checkEncoding(request);
     long acknowledged = Math.clamp(request.acknowledgedSequence(), 0, request.sequence() - 1);
@@ -358,9 +375,6 @@ public final class WriteValidator {
               + "', not at '"
               + site
               + "'");
-    }
-    if (catalog.isRevoked(caller)) {
-      throw createForbidden("the credential or its principal is revoked");
     }
     if (catalog.getSite(site) == null && !site.equals(Catalog.HEADQUARTERS)) {
       throw createForbidden("site '" + site + "' is not registered");

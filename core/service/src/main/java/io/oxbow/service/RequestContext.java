@@ -16,15 +16,17 @@ import org.jspecify.annotations.Nullable;
  * @param validationScope the only {@link ValidationScope} in which its writes may be accepted
  * @param isKnownName whether its writes may revoke or block a name without {@code force}
  * @param contentHash in the look-up of one write, the hash of the write that the client means
+ * @param denial why no write of the request may run, although it may be listed as rejected
  */
 public record RequestContext(
     Caller caller,
     SessionToken token,
     @Nullable String validationScope,
     Predicate<CredentialSelector> isKnownName,
-    @Nullable Long contentHash) {
+    @Nullable Long contentHash,
+    @Nullable Refusal denial) {
   public RequestContext(Caller caller, SessionToken token, @Nullable String validationScope) {
-    this(caller, token, validationScope, _ -> true, null);
+    this(caller, token, validationScope, _ -> true, null, null);
   }
 
   public RequestContext(Caller caller, SessionToken token) {
@@ -32,11 +34,15 @@ public record RequestContext(
   }
 
   public RequestContext withKnownNames(Predicate<CredentialSelector> isKnown) {
-    return new RequestContext(caller, token, validationScope, isKnown, contentHash);
+    return new RequestContext(caller, token, validationScope, isKnown, contentHash, denial);
   }
 
   public RequestContext withContentHash(@Nullable Long hash) {
-    return new RequestContext(caller, token, validationScope, isKnownName, hash);
+    return new RequestContext(caller, token, validationScope, isKnownName, hash, denial);
+  }
+
+  public RequestContext withDenial(@Nullable Refusal refusal) {
+    return new RequestContext(caller, token, validationScope, isKnownName, contentHash, refusal);
   }
 
   /** Returns whether the request shows that the client's write with that id has other content. */

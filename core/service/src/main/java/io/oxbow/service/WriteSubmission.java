@@ -155,6 +155,15 @@ public record WriteSubmission(
         resendAgeMillis);
   }
 
+  /** Returns a signed write as it is submitted {@code ageMillis} after its signing. */
+  public WriteSubmission toSignedDelivery(long ageMillis) {
+    long totalMillis = resendAgeMillis + ageMillis;
+    // As the clients do for their own resends.
+    return withSubmissionOnRefusal()
+        .withResendAge(
+            totalMillis < Protocol.MIN_RESEND_AGE_MILLIS ? resendAgeMillis : totalMillis);
+  }
+
   /** Returns the write that replaces {@code refusal}, or null if that stands. */
   public @Nullable Write createRefusedCall(
       Refusal refusal,
@@ -175,7 +184,13 @@ public record WriteSubmission(
             refusal.message(),
             refusal.field() == null ? Map.of() : Map.of("field", refusal.field()));
     return WriteValidator.createRefusedCall(
-        catalog, request, context.caller(), site, acceptTimeMillis, rejection);
+        catalog,
+        request,
+        context.caller(),
+        site,
+        acceptTimeMillis,
+        rejection,
+        context.denial() != null);
   }
 
   /** Returns whether a node has acknowledged a copy. An exception's retry is a new write. */

@@ -18,6 +18,8 @@ public enum Check {
   CHANGE_IS_REPORTED("ChangeIsReported"),
   /** The devices check it themselves. */
   LOCAL_COPY("LocalCopy"),
+  /** Likewise. */
+  SIGNED_DELIVERY("SignedDelivery"),
   CONVERGENCE("Convergence");
 
   private final String displayName;

@@ -8,6 +8,7 @@ import io.oxbow.client.core.CopyState;
 import io.oxbow.client.core.Failure;
 import io.oxbow.client.core.MemoryLog;
 import io.oxbow.client.core.NodePool;
+import io.oxbow.client.core.Worker;
 import io.oxbow.service.CopyPage;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
@@ -124,8 +125,7 @@ final class CopyAudit implements Participant, CopyFollower.Observer {
             () -> credential,
             NodePool.DEFAULT_FAILOVER_TIMEOUT,
             NodePool.DEFAULT_REQUEST_TIMEOUT);
-    CopyFollower follower =
-        new CopyFollower(pool, PARTITION, prefix, state, CopyFollower.Worker.DIRECT, this);
+    CopyFollower follower = new CopyFollower(pool, PARTITION, prefix, state, Worker.DIRECT, this);
     stopProcess =
         () -> {
           follower.stop();

@@ -5,16 +5,20 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReply;
+import io.oxbow.checker.Check;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.Operation;
 import io.oxbow.client.core.BearerCredential;
 import io.oxbow.client.core.BlockedDependencyException;
 import io.oxbow.client.core.Failure;
+import io.oxbow.client.core.MemoryLog;
 import io.oxbow.client.core.MemoryOutbox;
 import io.oxbow.client.core.NodePool;
 import io.oxbow.client.core.SessionCore;
 import io.oxbow.client.core.SessionObserver;
+import io.oxbow.client.core.SigningRecord;
 import io.oxbow.client.core.StoredWrite;
+import io.oxbow.client.core.Worker;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.WriteId;
 import io.oxbow.simulator.OperationAudit.Submission;
@@ -40,14 +44,15 @@ final class SimulatedScanner implements SessionObserver {
   private static final int MAX_PENDING_WRITES = 200;
 
   /** An outbox, and the submission behind each of its writes, by principal and sequence. */
-  record Storage(MemoryOutbox outbox, Map<String, Submission> submissions) {
+  record Storage(
+      MemoryOutbox outbox, MemoryLog<SigningRecord> signing, Map<String, Submission> submissions) {
     Storage() {
-      this(new MemoryOutbox(), new LinkedHashMap<>());
+      this(new MemoryOutbox(), new MemoryLog<>(), new LinkedHashMap<>());
     }
 
     Storage copy() {
       submissions.values().forEach(submission -> submission.isCopied = true);
-      return new Storage(outbox.copy(), new LinkedHashMap<>(submissions));
+      return new Storage(outbox.copy(), signing.copy(), new LinkedHashMap<>(submissions));
     }
 
     void erase() {
@@ -104,6 +109,7 @@ final class SimulatedScanner implements SessionObserver {
     try {
       core =
           SessionCore.open(launch.name(), launch.storage().outbox(), pool, random::nextLong, this);
+      core.startSigning(launch.storage().signing(), Worker.DIRECT);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -116,6 +122,7 @@ final class SimulatedScanner implements SessionObserver {
 
   /** Ends the process, either in an orderly way or by a crash. */
   void close() {
+    checkDeliveries();
     transport.close();
     try {
       if (random.nextBoolean()) {
@@ -194,6 +201,21 @@ final class SimulatedScanner implements SessionObserver {
     Set<String> pendingKeys = new HashSet<>();
     core.listPendingWrites().forEach(entry -> pendingKeys.add(getKey(entry.write())));
     launch.storage().submissions().keySet().retainAll(pendingKeys);
+  }
+
+  /** The ledger checks that each write that some node has accepted gets its verdict. */
+  private void checkDeliveries() {
+    for (SessionCore.Entry entry : core.listPendingWrites()) {
+      WriteId id = new WriteId(entry.write().session(), entry.write().sequence());
+      if (entry.isAcknowledged() && !getSubmission(entry.write()).isAcknowledged) {
+        run.recorder().incrementCount("signed_deliveries");
+        if (!run.api().isHeld(entry.write().principal(), id)) {
+          run.recorder()
+              .addViolation(
+                  Check.SIGNED_DELIVERY, id + " counts as delivered, but no node has accepted it");
+        }
+      }
+    }
   }
 
   private void scheduleNextStep() {

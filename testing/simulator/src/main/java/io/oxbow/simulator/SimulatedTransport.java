@@ -1,5 +1,11 @@
 package io.oxbow.simulator;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.oxbow.api.ApiJson;
+import io.oxbow.api.CertificateReply;
+import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Protocol;
+import io.oxbow.api.SignedWrites;
 import io.oxbow.api.WriteBody;
 import io.oxbow.client.core.BearerCredential;
 import io.oxbow.client.core.BindingConflicts;
@@ -16,20 +22,25 @@ import io.oxbow.service.CopyCursor;
 import io.oxbow.service.CopyPage;
 import io.oxbow.service.CopyRequest;
 import io.oxbow.service.NodeService;
+import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
 import io.oxbow.service.SessionStatus;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.ValidationScope;
+import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.simulator.SimulatedCluster.Answer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * The network and the timers of one client process at one site. It breaks connections before or
@@ -138,9 +149,8 @@ final class SimulatedTransport implements Transport, Scheduler {
     if (service == null || response.kind() != Response.Kind.ANSWERED) {
       return response;
     }
-    String site = run.cluster().getSimulation().getNode(node).getSite();
     return response.withValidationScope(
-        ValidationScope.format(service.getCatalog(), site, context.caller()));
+        ValidationScope.format(service.getCatalog(), getSite(node), context.caller()));
   }
 
   private void sendToNode(
@@ -174,6 +184,13 @@ final class SimulatedTransport implements Transport, Scheduler {
               context,
               (service, _, responder) -> service.getSession(context, session, responder),
               convertAnswer(status -> ApiConversions.toSessionReply(session, status), deliver));
+      case Request.CertifyKey _ ->
+          deliver.accept(
+              Response.ofValue(
+                  new CertificateReply(
+                      context.caller().principal() + " " + getReplicaSet(node), getSite(node)),
+                  null));
+      case Request.DeliverWrites delivery -> deliverWrites(node, delivery.writes(), deliver);
       case Request.GetCopyPage page -> {
         CopyRequest copy =
             new CopyRequest(
@@ -219,23 +236,87 @@ final class SimulatedTransport implements Transport, Scheduler {
         convertAnswer(value -> value, deliver));
   }
 
+  /**
+   * Does what the HTTP server does after it has verified the signature. A certificate is the
+   * principal and the replica set.
+   */
+  private void deliverWrites(String node, SignedWrites signed, Consumer<Response<?>> deliver) {
+    List<String> certificate = List.of(signed.certificate().split(" "));
+    if (!certificate.getLast().equals(getReplicaSet(node))) {
+      Refusal refusal = new Refusal(ErrorCode.FORBIDDEN, "the certificate is of another site");
+      deliver.accept(Response.ofProblem(ApiConversions.toProblem(refusal), null));
+      return;
+    }
+    JsonNode payload = parseJson(signed.payload());
+    RequestContext signer =
+        new RequestContext(
+            RunContext.createCaller(certificate.getFirst()),
+            ApiConversions.mergeTokens(
+                Stream.of(payload.path("session_token").asText().split(","))
+                    .filter(token -> !token.isEmpty())
+                    .toList()));
+    List<WriteSubmission> writes =
+        payload
+            .path("writes")
+            .valueStream()
+            .map(json -> toSubmission(json).toSignedDelivery(signed.ageMs()))
+            .toList();
+    run.api()
+        .sendSubmissions(
+            node,
+            signer,
+            writes,
+            0,
+            answer -> {
+              if (answer.value() != null) {
+                deliver.accept(
+                    Response.ofValue(WriteResult.summarizeDelivery(answer.value()), null));
+              } else if (answer.refusal() != null) {
+                deliver.accept(
+                    Response.ofProblem(ApiConversions.toProblem(answer.refusal()), null));
+              }
+            });
+  }
+
+  private String getSite(String node) {
+    return run.cluster().getSimulation().getNode(node).getSite();
+  }
+
+  private String getReplicaSet(String node) {
+    return run.cluster().getReplicaSet(getSite(node));
+  }
+
   private static WriteSubmission toSubmission(OutgoingWrite write) {
-    String observations = write.write().observations();
-    WriteBody body = write.toBody();
+    StringBuilder json = new StringBuilder();
+    write.appendJson(json);
+    return toSubmission(parseJson(json.toString()));
+  }
+
+  private static WriteSubmission toSubmission(JsonNode json) {
+    String observations = json.path("observations").textValue();
+    WriteBody body = ApiJson.MAPPER.convertValue(json, WriteBody.class);
     boolean followsReads = Boolean.TRUE.equals(body.writesFollowReads());
     return new WriteSubmission(
         ApiConversions.toRequest(body),
         1,
         followsReads,
-        switch (write.attempt()) {
+        switch (json.path(BindingConflicts.ATTEMPT_FIELD).asText()) {
           case BindingConflicts.FIRST_ATTEMPT -> WriteSubmission.Attempt.FIRST;
           case BindingConflicts.AFTER_CONFLICT -> WriteSubmission.Attempt.AFTER_CONFLICT;
-          case null, default -> WriteSubmission.Attempt.UNKNOWN;
+          default -> WriteSubmission.Attempt.UNKNOWN;
         },
-        followsReads ? ApiConversions.parseReadTokens(write.write().body()) : null,
+        followsReads ? ApiConversions.parseReadTokens(json.toString()) : null,
         observations == null ? null : FirstAcceptance.decode(observations),
-        write.submitsOnRefusal(),
-        write.resendAgeMillis());
+        json.has(Protocol.ON_REFUSAL_FIELD),
+        json.path("resend_age_ms").asLong());
+  }
+
+  private static JsonNode parseJson(String text) {
+    try {
+      return ApiJson.MAPPER.readTree(text);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private <T> void sendRead(

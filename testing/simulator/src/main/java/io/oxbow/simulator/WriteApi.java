@@ -15,7 +15,10 @@ import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.simulator.SimulatedCluster.Answer;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -28,6 +31,7 @@ final class WriteApi {
   private final SimulatedCluster cluster;
   private final Recorder recorder;
   private final WriteLedger ledger;
+  private final Set<Map.Entry<String, WriteId>> heldWrites = new HashSet<>();
   private int openSubmissionCount;
 
   WriteApi(SimulatedCluster cluster, Recorder recorder, WriteLedger ledger) {
@@ -39,6 +43,11 @@ final class WriteApi {
   /** Returns whether no submission is in flight. */
   boolean isIdle() {
     return openSubmissionCount == 0;
+  }
+
+  /** Returns whether some node has answered that it holds that write of {@code principal}. */
+  boolean isHeld(String principal, WriteId id) {
+    return heldWrites.contains(Map.entry(principal, id));
   }
 
   void submitWrites(
@@ -83,6 +92,11 @@ final class WriteApi {
           if (results != null) {
             for (int index = 0; index < writes.size(); index++) {
               ledger.recordResult(node, writes.get(index), results.get(index));
+              if (results.get(index).isHeld()) {
+                heldWrites.add(
+                    Map.entry(
+                        context.caller().principal(), submissions.get(index).request().getId()));
+              }
             }
           } else if (answer.refusal() != null) {
             ledger.recordResult(node, writes.getFirst(), answer.refusal());

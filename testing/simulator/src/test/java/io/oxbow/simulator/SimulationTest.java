@@ -124,6 +124,7 @@ class SimulationTest {
             "device_other_principal",
             "device_other_site",
             "blocked_writes",
+            "signed_deliveries",
             "refused_operations",
             "detected_damage",
             "topology_changes",

@@ -116,13 +116,46 @@ final class BatchSender {
     }
   }
 
+  /** Returns all writes that are still to be sent, and takes them to be at any node. */
+  List<OutgoingWrite> releaseWrites() throws IOException {
+    List<ChainedWrite> writes = new ArrayList<>();
+    for (ChainedWrite write = chain.findFirstUnresolved();
+        write != null;
+        write = chain.findWriteAfter(write.sequence)) {
+      if (isSendable(write)) {
+        writes.add(write);
+      }
+    }
+    List<OutgoingWrite> released = new ArrayList<>(writes.size());
+    for (ChainedWrite write : writes) {
+      write.markOutcomeUnknown();
+      queue.markHeld(write.sequence);
+      released.add(toOutgoing(write));
+    }
+    return released;
+  }
+
+  /** Drops {@code write} if no node may ever get it. */
+  private boolean isSendable(ChainedWrite write) throws IOException {
+    return !write.isResolved && !dropIfTooLarge(write) && !dropIfDependencyRefused(write);
+  }
+
+  private OutgoingWrite toOutgoing(ChainedWrite write) {
+    return new OutgoingWrite(
+        write.stored,
+        chain.getOldestSequence() - 1,
+        write.findAttemptKind(),
+        write.submittedRefusal != null,
+        write.findResendAgeMillis(pool.scheduler.getWallClockMillis()));
+  }
+
   private Batch takeBatch() throws IOException {
     List<ChainedWrite> writes = new ArrayList<>(1);
     long bytes = 0;
     for (ChainedWrite write = chain.findWriteAfter(nextSequence - 1);
         write != null && writes.size() < Protocol.MAX_BATCH_WRITES;
         write = chain.findWriteAfter(write.sequence)) {
-      if (write.isResolved || dropIfTooLarge(write) || dropIfDependencyRefused(write)) {
+      if (!isSendable(write)) {
         continue;
       }
       int writeBytes = write.stored.body().length();
@@ -165,16 +198,7 @@ final class BatchSender {
 
   private void sendBatch(Batch batch, BearerCredential credential) {
     List<OutgoingWrite> writes = new ArrayList<>(batch.writes().size());
-    long acknowledgedSequence = chain.getOldestSequence() - 1;
-    for (ChainedWrite write : batch.writes()) {
-      writes.add(
-          new OutgoingWrite(
-              write.stored,
-              acknowledgedSequence,
-              write.findAttemptKind(),
-              write.submittedRefusal != null,
-              write.findResendAgeMillis(pool.scheduler.getWallClockMillis())));
-    }
+    batch.writes().forEach(write -> writes.add(toOutgoing(write)));
     int unansweredNode =
         batch.getFirst().refusalCount == 0 ? -1 : batch.getFirst().findUnansweredNode();
     state = State.SENDING;

@@ -4,7 +4,6 @@ import io.oxbow.api.CopyReply;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches the pages of a {@link CopyState} with the current token, one at a time. */
@@ -28,13 +27,6 @@ public final class CopyFollower {
     void onCurrent(boolean isChanged, long refreshCount);
 
     void onError(Failure failure);
-  }
-
-  /** Runs {@code work} outside the core, and then the task that it returns in the core. */
-  public interface Worker {
-    Worker DIRECT = work -> work.get().run();
-
-    void runWork(Supplier<Runnable> work);
   }
 
   private final NodePool pool;

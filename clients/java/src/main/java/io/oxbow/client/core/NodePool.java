@@ -89,6 +89,11 @@ public final class NodePool {
     return credential;
   }
 
+  /** Returns the current token, without a principal if it is unreadable. */
+  BearerCredential fetchSuppliedCredential() {
+    return credentials.get();
+  }
+
   public int getCurrentIndex() {
     return currentIndex;
   }

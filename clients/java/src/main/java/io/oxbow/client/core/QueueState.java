@@ -95,6 +95,10 @@ final class QueueState {
     return writes.get(sequence);
   }
 
+  boolean hasWriteBetween(long firstSequence, long lastSequence) {
+    return !writes.subMap(firstSequence, true, lastSequence, true).isEmpty();
+  }
+
   @Nullable String findSession(long sequence) {
     Map.Entry<Long, String> entry = sessions.floorEntry(sequence);
     return entry == null ? null : entry.getValue();

@@ -1,8 +1,11 @@
 package io.oxbow.client.core;
 
 import io.oxbow.api.BatchReply;
+import io.oxbow.api.CertificateReply;
 import io.oxbow.api.CopyReply;
+import io.oxbow.api.DeliveryReply;
 import io.oxbow.api.SessionReply;
+import io.oxbow.api.SignedWrites;
 import io.oxbow.api.WriteReply;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -109,6 +112,28 @@ public interface Request<T> {
     @Override
     public long getServiceNanos() {
       return TimeUnit.MILLISECONDS.toNanos(waitMillis + SERVICE_MILLIS);
+    }
+  }
+
+  /** Asks for a certificate of a signing key. */
+  record CertifyKey(String publicKey) implements Request<CertificateReply> {
+    /** A node's first signature loads its cryptography, which must not look like a silent node. */
+    @Override
+    public long getServiceNanos() {
+      return TimeUnit.SECONDS.toNanos(1);
+    }
+  }
+
+  /** Delivers another principal's writes. {@code transferNanos} is the time for their size. */
+  record DeliverWrites(SignedWrites writes, long transferNanos) implements Request<DeliveryReply> {
+    @Override
+    public long getServiceNanos() {
+      return transferNanos + TimeUnit.SECONDS.toNanos(1);
+    }
+
+    @Override
+    public Effect getEffect() {
+      return Effect.IDEMPOTENT;
     }
   }
 

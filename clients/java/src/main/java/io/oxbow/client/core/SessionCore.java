@@ -37,6 +37,7 @@ public final class SessionCore {
   private final OutboxStorage storage;
   private final LongSupplier random;
   private final Map<String, WriteQueue> queues = new LinkedHashMap<>();
+  private @Nullable SignIns signIns;
   private boolean areVerdictsFollowed = true;
   private boolean isClosed;
 
@@ -83,7 +84,27 @@ public final class SessionCore {
    * @throws BlockedDependencyException if a call requires a write that is pending in another chain
    */
   public List<StoredWrite> submitWrites(List<WriteBody> calls) throws IOException {
-    return getCurrentQueue().submitWrites(calls);
+    BearerCredential credential = pool.fetchCredential();
+    WriteQueue queue = getQueue(credential);
+    if (signIns != null) {
+      signIns.prepareSubmission(credential);
+    }
+    return queue.submitWrites(calls);
+  }
+
+  /** From now on signs the pending writes at a sign-out, and delivers those of other principals. */
+  public void startSigning(RecordLog<SigningRecord> log, Worker worker) throws IOException {
+    signIns = new SignIns(this, log, worker);
+  }
+
+  public boolean hasCertifiedKey() {
+    return signIns != null && signIns.hasCertifiedKey();
+  }
+
+  /** Signs the pending writes of the last sign-in, and erases its key. */
+  public void signOut() throws IOException {
+    checkOpen();
+    Objects.requireNonNull(signIns).signOut();
   }
 
   /** Lets a write leave the outbox, because the application has taken its outcome. */
@@ -137,7 +158,10 @@ public final class SessionCore {
     for (WriteQueue queue : queues.values()) {
       for (StoredWrite write : queue.state.getWrites()) {
         entries.add(
-            new Entry(write, queue.findBlockingProblem(write), queue.wasAcknowledged(write)));
+            new Entry(
+                write,
+                queue.findBlockingProblem(write),
+                queue.wasAcknowledged(write) || (signIns != null && signIns.isDelivered(write))));
       }
     }
     return entries;
@@ -156,10 +180,29 @@ public final class SessionCore {
       return;
     }
     isClosed = true;
+    if (signIns != null) {
+      signIns.stop();
+    }
     queues.values().forEach(WriteQueue::stop);
     for (WriteQueue queue : queues.values()) {
       queue.removeConfirmedWrites();
     }
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  @Nullable WriteQueue findQueue(String principal) {
+    return queues.get(principal);
+  }
+
+  /** A restored or reset outbox gives the batch's sequences to other sessions. */
+  boolean hasWriteOf(SignedBatch batch) {
+    WriteQueue queue = queues.get(batch.principal());
+    return queue != null
+        && queue.state.hasWriteBetween(batch.firstSequence(), batch.lastSequence())
+        && batch.session().equals(queue.state.findSession(batch.lastSequence()));
   }
 
   boolean areVerdictsFollowed() {
@@ -230,11 +273,19 @@ public final class SessionCore {
         });
   }
 
-  private WriteQueue getCurrentQueue() {
+  private void checkOpen() {
     if (isClosed) {
       throw new IllegalStateException("session " + name + " is closed");
     }
-    String principal = pool.fetchCredential().principal();
+  }
+
+  private WriteQueue getCurrentQueue() {
+    return getQueue(pool.fetchCredential());
+  }
+
+  private WriteQueue getQueue(BearerCredential credential) {
+    checkOpen();
+    String principal = credential.principal();
     if (principal == null) {
       throw new IllegalStateException("the bearer token is not a JSON Web Token with a sub claim");
     }

@@ -118,6 +118,19 @@ final class WriteQueue {
     }
   }
 
+  /**
+   * Returns each chain's writes without an outcome, for another principal to deliver. From now on
+   * any node may hold them.
+   */
+  List<List<OutgoingWrite>> releaseWrites() throws IOException {
+    List<List<OutgoingWrite>> released = new ArrayList<>();
+    for (WriteChain chain : chains.values()) {
+      released.add(chain.sender.releaseWrites());
+    }
+    storeAttempt(heldSequence);
+    return released;
+  }
+
   /** Makes it durable that every later copy of {@code write} must be rejected. */
   void storeBindingConflict(ChainedWrite write) {
     StoredWrite bound = write.stored.withBindingConflict();

@@ -4,19 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.oxbow.api.ApiJson;
 import io.oxbow.api.BatchReply;
+import io.oxbow.api.CertificateReply;
 import io.oxbow.api.CopyReply;
+import io.oxbow.api.DeliveryReply;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
 import io.oxbow.api.Protocol;
 import io.oxbow.api.SessionReply;
 import io.oxbow.api.VerdictsReply;
 import io.oxbow.api.WriteReply;
+import io.oxbow.client.core.Json;
 import io.oxbow.client.core.OutgoingWrite;
 import io.oxbow.client.core.Request;
 import io.oxbow.client.core.Response;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +48,14 @@ public final class HttpCodec {
               .withParameter("prefix", page.prefix().isEmpty() ? null : page.prefix())
               .withParameter("after", page.cursor())
               .withParameter("wait_ms", page.waitMillis());
+    } else if (request instanceof Request.CertifyKey key) {
+      call =
+          HttpCall.create(CertificateReply.class, "POST", "/v1/signing-keys")
+              .withBody(Json.encodeValue(Map.of("public_key", key.publicKey())));
+    } else if (request instanceof Request.DeliverWrites delivery) {
+      call =
+          HttpCall.create(DeliveryReply.class, "POST", "/v1/writes/signed")
+              .withBody(Json.encodeValue(delivery.writes()));
     } else if (request instanceof Request.CheckReady) {
       call = HttpCall.create(Object.class, "GET", "/health/ready");
     } else if (request instanceof Request.GetStatus status) {

@@ -24,6 +24,7 @@ import io.netty.util.AsciiString;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
 import io.oxbow.engine.Caller;
+import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.Refusal;
@@ -36,7 +37,9 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -321,6 +324,20 @@ final class Exchange {
     } catch (RuntimeException e) {
       sendFailure(e);
     }
+  }
+
+  /** Continues on the main loop with the result of {@code task}, or answers with its exception. */
+  <T> void runOnWorker(Executor worker, Supplier<T> task, Consumer<T> onResult) {
+    EventLoop mainLoop = server.api().threads().getMainLoop();
+    worker.execute(
+        () -> {
+          try {
+            T result = task.get();
+            mainLoop.execute(() -> runStep(() -> onResult.accept(result)));
+          } catch (RuntimeException e) {
+            mainLoop.execute(() -> sendFailure(e));
+          }
+        });
   }
 
   /** Answers with the exception of a step that precedes the service call. */

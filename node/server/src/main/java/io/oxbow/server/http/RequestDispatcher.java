@@ -22,6 +22,7 @@ final class RequestDispatcher {
   private final RequestCounters counters;
   private final PageScheduler pages;
   private final WriteEndpoints writes;
+  private final SignedWriteEndpoints signedWrites;
   private final SessionEndpoints sessions;
   private final RecordEndpoints records;
   private final LogEndpoint writeLog;
@@ -45,6 +46,7 @@ final class RequestDispatcher {
         new PageEncoder(
             api.threads().getMainLoop(), api.threads().createWorkerPool("page-encoder", 1));
     writes = new WriteEndpoints(api, new KnownCredentials(api, authenticator));
+    signedWrites = new SignedWriteEndpoints(api);
     sessions = new SessionEndpoints(api, authenticator);
     records = new RecordEndpoints(context, pages, encoder);
     writeLog = new LogEndpoint(api, authenticator);
@@ -181,6 +183,8 @@ final class RequestDispatcher {
       case SUBMIT_WRITE -> writes.submitWrite(exchange);
       case DRY_RUN_WRITE -> writes.dryRunWrite(exchange);
       case SUBMIT_BATCH -> writes.submitBatch(exchange);
+      case DELIVER_WRITES -> signedWrites.deliverWrites(exchange);
+      case CERTIFY_KEY -> signedWrites.certifyKey(exchange);
       case CLEAR_EXCEPTION -> exceptions.clearException(exchange);
       case GET_WRITE -> sessions.getWrite(exchange);
       case GET_SESSION -> sessions.getSession(exchange);

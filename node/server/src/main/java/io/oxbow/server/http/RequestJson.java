@@ -31,9 +31,13 @@ final class RequestJson {
 
   static <T> T readBody(Exchange exchange, ObjectReader<T> reader) {
     ReceivedRequest request = exchange.getRequest();
-    try (JsonParser parser = FACTORY.createParser(request.body(), 0, request.bodyLength())) {
+    return readObject(request.body(), request.bodyLength(), reader);
+  }
+
+  static <T> T readObject(byte[] json, int length, ObjectReader<T> reader) {
+    try (JsonParser parser = FACTORY.createParser(json, 0, length)) {
       // Jackson decodes overlong UTF-8 sequences without an error.
-      ValueValidator.validateUtf8(request.body(), 0, request.bodyLength());
+      ValueValidator.validateUtf8(json, 0, length);
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw ProblemException.createInvalid(null, "the body must be a JSON object");
       }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 enum Route {
   SUBMIT_WRITE("POST", "/v1/writes", Role.SCANNER, "wait_ms"),
   SUBMIT_BATCH("POST", "/v1/writes/batch", Role.SCANNER, "wait_ms", "validation_scope"),
+  DELIVER_WRITES("POST", "/v1/writes/signed", Role.SCANNER),
+  CERTIFY_KEY("POST", "/v1/signing-keys", Role.SCANNER),
   DRY_RUN_WRITE("POST", "/v1/writes/dry-run", Role.SCANNER),
   GET_RECORD("GET", "/v1/records/{partition}/{key}", Role.READER, "view", "after", "limit"),
   SCAN_RECORDS("GET", "/v1/records/{partition}", Role.READER, "prefix", "after", "limit", "view"),

@@ -6,7 +6,6 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.WriteRefusedException;
 import io.oxbow.engine.WriteValidator;
 import io.oxbow.replication.state.Effect;
-import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Invariants;
 import io.oxbow.server.http.WriteParser.ParsedWrite;
 import io.oxbow.service.DryRun;
@@ -25,7 +24,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** The requests that submit writes. */
 final class WriteEndpoints {
@@ -68,11 +66,8 @@ final class WriteEndpoints {
         RequestJson.readBody(exchange, json -> WriteParser.readWrite(json, exchange));
     if (needsCompilation(write)) {
       boolean isAdmin = exchange.getCaller().isAdmin();
-      runOnWorker(
-          exchange,
-          compiler,
-          () -> compileWrite(write, isAdmin),
-          compiled -> callDryRun(exchange, compiled));
+      exchange.runOnWorker(
+          compiler, () -> compileWrite(write, isAdmin), compiled -> callDryRun(exchange, compiled));
     } else {
       callDryRun(exchange, write);
     }
@@ -88,8 +83,7 @@ final class WriteEndpoints {
       batchGate.addBatch(
           exchange.getCaller().principal(),
           permit ->
-              runOnWorker(
-                  exchange,
+              exchange.runOnWorker(
                   parser,
                   () ->
                       RequestJson.readBody(exchange, json -> WriteParser.readBatch(json, exchange)),
@@ -156,26 +150,10 @@ final class WriteEndpoints {
       return;
     }
     boolean isAdmin = exchange.getCaller().isAdmin();
-    runOnWorker(
-        exchange,
+    exchange.runOnWorker(
         compiler,
         () -> writes.stream().map(write -> compileWrite(write, isAdmin)).toList(),
         compiled -> callService(exchange, compiled, waitMillis, onResults));
-  }
-
-  /** Continues on the main loop with the result of {@code task}, or answers with its exception. */
-  private <T> void runOnWorker(
-      Exchange exchange, Executor worker, Supplier<T> task, Consumer<T> onResult) {
-    EventLoop mainLoop = api.threads().getMainLoop();
-    worker.execute(
-        () -> {
-          try {
-            T result = task.get();
-            mainLoop.execute(() -> exchange.runStep(() -> onResult.accept(result)));
-          } catch (RuntimeException e) {
-            mainLoop.execute(() -> exchange.sendFailure(e));
-          }
-        });
   }
 
   /** Submits the writes that neither were refused nor follow a refused one of their session. */

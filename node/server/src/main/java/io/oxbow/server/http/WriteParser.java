@@ -262,7 +262,7 @@ final class WriteParser {
       case WRITES_FOLLOW_READS -> writesFollowReads = readBoolean(name);
       case RESEND_AGE_MS -> resendAgeMillis = readInteger(name, 0, SessionEndpoints.MAX_SEQUENCE);
       case OBSERVATIONS -> firstAcceptance = FirstAcceptance.decode(readString(name));
-      case READ_TOKEN -> readTokens = readSessionTokens(name);
+      case READ_TOKEN -> readTokens = decodeSessionTokens(readString(name));
     }
   }
 
@@ -392,8 +392,8 @@ final class WriteParser {
     return new WriteReference(namedSession, namedSequence);
   }
 
-  private List<SessionToken> readSessionTokens(String name) throws IOException {
-    return Arrays.stream(readString(name).split(","))
+  static List<SessionToken> decodeSessionTokens(String text) {
+    return Arrays.stream(text.split(","))
         .filter(token -> !token.isBlank())
         .map(token -> SessionToken.decode(token.strip()))
         .toList();

@@ -1,8 +1,10 @@
 package io.oxbow.server.security;
 
+import com.nimbusds.jwt.JWTClaimsSet;
 import io.oxbow.engine.Role;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * The claims of an access token.
@@ -16,4 +18,13 @@ public record Credential(
   public static final List<String> ALL_SITES = List.of("*");
 
   static final String ROLE_CLAIM = "role";
+
+  JWTClaimsSet.Builder toClaims() {
+    return new JWTClaimsSet.Builder()
+        .jwtID(id)
+        .subject(principal)
+        .claim(ROLE_CLAIM, role.name().toLowerCase(Locale.ROOT))
+        .audience(sites)
+        .claim("exp", expiresAt.getEpochSecond());
+  }
 }

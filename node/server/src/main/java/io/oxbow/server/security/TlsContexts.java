@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.List;
 
@@ -28,6 +29,8 @@ import java.util.List;
  */
 public record TlsContexts(
     NodeIdentity identity,
+    PrivateKey key,
+    List<X509Certificate> authorities,
     List<String> authorityNames,
     List<String> issuerNames,
     SslContext httpServer,
@@ -54,6 +57,8 @@ public record TlsContexts(
       }
       return new TlsContexts(
           identity,
+          own.key(),
+          IdentityFile.parseCertificates(authority),
           IdentityFile.parseCertificates(authority).stream()
               .map(ca -> ca.getSubjectX500Principal().getName())
               .toList(),
@@ -86,6 +91,12 @@ public record TlsContexts(
   /** Returns whether the CA of {@code chain}, which a handshake has verified, is still trusted. */
   public boolean trustsIssuerOf(List<X509Certificate> chain) {
     return listIssuerNames(chain).stream().anyMatch(authorityNames::contains);
+  }
+
+  /** Omits the private key. */
+  @Override
+  public String toString() {
+    return "TlsContexts[" + identity.name() + "]";
   }
 
   private static List<String> listIssuerNames(List<X509Certificate> chain) {

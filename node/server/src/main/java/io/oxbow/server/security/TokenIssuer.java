@@ -11,7 +11,6 @@ import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
-import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.SessionKey;
@@ -26,7 +25,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
-import java.util.Locale;
 
 /**
  * Signs access tokens, which are ES256 JSON Web Tokens. Nodes hold only the public key, so a
@@ -138,15 +136,8 @@ public final class TokenIssuer {
             role,
             List.copyOf(sites),
             Instant.now().plus(lifetime).truncatedTo(ChronoUnit.SECONDS));
-    JWTClaimsSet claims =
-        new JWTClaimsSet.Builder()
-            .jwtID(credential.id())
-            .subject(principal)
-            .claim(Credential.ROLE_CLAIM, role.name().toLowerCase(Locale.ROOT))
-            .audience(credential.sites())
-            .claim("exp", credential.expiresAt().getEpochSecond())
-            .build();
-    SignedJWT token = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims);
+    SignedJWT token =
+        new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), credential.toClaims().build());
     try {
       token.sign(new ECDSASigner(signingKey));
     } catch (JOSEException e) {

@@ -76,7 +76,7 @@ public final class TokenVerifier {
     }
   }
 
-  private static @Nullable VerifiedToken readClaims(JWTClaimsSet claims, String keyId)
+  static @Nullable VerifiedToken readClaims(JWTClaimsSet claims, String keyId)
       throws ParseException {
     String role = claims.getStringClaim(Credential.ROLE_CLAIM);
     if (role == null

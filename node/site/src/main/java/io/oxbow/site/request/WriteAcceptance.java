@@ -338,6 +338,11 @@ public final class WriteAcceptance {
       reply.addResult(session.getKey(), submission, refusal);
       return;
     }
+    Refusal denial = context.denial();
+    if (denial != null) {
+      refuseContent(session, submission, denial);
+      return;
+    }
     try {
       executeWrite(session, submission);
     } catch (WriteRefusedException e) {

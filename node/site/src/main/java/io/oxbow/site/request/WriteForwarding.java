@@ -46,7 +46,9 @@ public final class WriteForwarding {
   /** Has a peer or this node accept {@code writes}. */
   public void submitWrites(WriteBatch writes, Responder<List<WriteResult>> responder) {
     Catalog catalog = support.published().getPrefix().getCatalog();
+    // A forwarded batch has no denial.
     if (isMerging.getAsBoolean()
+        && writes.context().denial() == null
         && !support.guarantees().isCovered(writes.context().token(), /* tentative= */ true)
         && writes.submissions().stream()
             .allMatch(submission -> WriteBatch.isSupported(catalog, submission))) {

@@ -12,9 +12,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.systemtests.Timings;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -65,6 +72,75 @@ class ClientBenchmark {
         measureFailover(fixture, round, "pause", fixture.cluster::pause);
         measureFailover(fixture, round, "kill", fixture.cluster::kill);
       }
+    }
+  }
+
+  @Test
+  void measureShiftChange(@TempDir Path directory) throws IOException {
+    try (ClientFixture fixture = new ClientFixture(directory, List.of())) {
+      ShiftChange shiftChange = new ShiftChange(fixture.cluster);
+      for (int round = 1; round <= LAST_ROUND; round++) {
+        for (ClientDriver driver : fixture.drivers) {
+          String name = driver.getRuntime() + "-" + round;
+          ShiftChange.Figures figures = shiftChange.runDay(driver, name);
+          figures
+              .millisByStep()
+              .forEach((step, millis) -> Timings.printDurations(name + " " + step, millis));
+          System.out.printf(
+              "%s downloads | first %d bytes | second %d bytes%n",
+              name, figures.firstBytes(), figures.secondBytes());
+        }
+      }
+      ClientDriver scanner = fixture.drivers.getFirst();
+      openSession(fixture, scanner);
+      for (int round = 0; round <= LAST_ROUND; round++) {
+        measureBesideDownloads(fixture, scanner, round, 0);
+        measureBesideDownloads(fixture, scanner, round, 20);
+      }
+    }
+  }
+
+  /**
+   * Measures a scanner's calls while {@code deviceCount} devices copy all pallets again and again.
+   */
+  private static void measureBesideDownloads(
+      ClientFixture fixture, ClientDriver scanner, int round, int deviceCount) {
+    AtomicBoolean isRunning = new AtomicBoolean(true);
+    AtomicLong byteCount = new AtomicLong();
+    String name = " beside %d downloads, round %d".formatted(deviceCount, round);
+    long startNanos = System.nanoTime();
+    try (ExecutorService devices = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int index = 0; index < deviceCount; index++) {
+        String token = fixture.cluster.issueToken("device-" + index, SITE);
+        devices.execute(() -> downloadCopies(fixture, token, isRunning, byteCount));
+      }
+      try {
+        measureCommand(
+            scanner, "write" + name, 1000, createWriteCommand("write", createReceipts(1)));
+        measureCommand(
+            scanner, "read" + name, 3000, createReadCommand("read", SITE, "stock/0", "tentative"));
+      } finally {
+        isRunning.set(false);
+      }
+    }
+    System.out.printf(
+        "rate%s | %d MB/s%n", name, 1000 * byteCount.get() / (System.nanoTime() - startNanos));
+  }
+
+  private static void downloadCopies(
+      ClientFixture fixture, String token, AtomicBoolean isRunning, AtomicLong byteCount) {
+    URI node = fixture.cluster.getNodes(FIRST_NODE).getFirst().url();
+    for (String after = ""; isRunning.get(); ) {
+      HttpRequest request =
+          HttpRequest.newBuilder(node.resolve("/v1/copy/" + SITE + "?prefix=pallet/" + after))
+              .header("Authorization", "Bearer " + token)
+              .build();
+      String page =
+          fixture.cluster.getHttpClient().sendAsync(request, BodyHandlers.ofString()).join().body();
+      byteCount.addAndGet(page.length());
+      // Parsing the entries would cost the benchmark more than the node.
+      String end = page.substring(page.lastIndexOf("\"current\":"));
+      after = end.contains(":true") ? "" : "&after=" + end.split("\"", -1)[5];
     }
   }
 

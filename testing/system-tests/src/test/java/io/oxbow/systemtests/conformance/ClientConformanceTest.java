@@ -51,6 +51,9 @@ class ClientConformanceTest extends ClientScenarios {
   class Copies extends CopyScenarios {}
 
   @Nested
+  class Shifts extends ShiftScenarios {}
+
+  @Nested
   class Networks extends NetworkScenarios {}
 
   @BeforeAll
@@ -285,6 +288,20 @@ class ClientConformanceTest extends ClientScenarios {
   }
 
   @Test
+  void examplePageWorksOfflineAndThroughAChangeOfShift() throws Exception {
+    ProcedureCall receipt = new Freight("region-01").receiveStock("offline-A100", 8);
+    waitUntilSiteHas(cluster.createAdminClient().sendWrite(receipt, Duration.ofMinutes(1)).csn());
+    runBrowserCheck(
+        "check-offline-example.js",
+        String.join(
+            "\n",
+            cluster.issueToken("ana", SITE),
+            cluster.issueToken("bo", SITE),
+            cluster.getAdminToken(),
+            cluster.getNodes("hq").getFirst().url().toString()));
+  }
+
+  @Test
   void browserSessionsShareConnectionsAndReopenTheirDatabase() throws Exception {
     runBrowserCheck("check-browser.js");
   }
@@ -317,6 +334,10 @@ class ClientConformanceTest extends ClientScenarios {
   }
 
   private static void runBrowserCheck(String script) throws Exception {
+    runBrowserCheck(script, cluster.issueToken("scanner", SITE));
+  }
+
+  private static void runBrowserCheck(String script, String inputText) throws Exception {
     assumeTrue(ClientRuntime.findChromium().isPresent(), "Chromium is not installed");
     cluster.cut(SITE);
     Path checkDirectory = Files.createDirectory(directory.resolve(script));
@@ -331,7 +352,7 @@ class ClientConformanceTest extends ClientScenarios {
             .start();
     try {
       try (Writer input = process.outputWriter()) {
-        input.write(cluster.issueToken("scanner", SITE));
+        input.write(inputText);
       }
       if ("heal".equals(process.inputReader().readLine())) {
         cluster.heal(SITE);

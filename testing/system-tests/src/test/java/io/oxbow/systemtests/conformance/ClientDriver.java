@@ -40,6 +40,9 @@ import java.util.Map;
  *   <li>{@code refresh-copy}: waits until that copy has caught up
  *   <li>{@code read-copy}, {@code scan-copy}: give its {@code records}, {@code age_ms} and {@code
  *       pending_count}
+ *   <li>{@code await-key}: waits until a node has certified the current token's signing key
+ *   <li>{@code sign-out}: signs the pending writes, and erases that key
+ *   <li>{@code unsent}: gives the number of all principals' writes that no site has accepted
  *   <li>{@code close}: closes the session
  * </ul>
  */

@@ -1,12 +1,17 @@
 package io.oxbow.systemtests.conformance;
 
 import static io.oxbow.systemtests.conformance.ClientDriver.DEFAULT_FAILOVER_TIMEOUT;
+import static io.oxbow.systemtests.conformance.ClientDriver.TIMEOUT;
 import static io.oxbow.systemtests.conformance.ClientDriver.createReadCommand;
 import static io.oxbow.systemtests.conformance.ClientDriver.createWriteCommand;
 import static io.oxbow.systemtests.conformance.ClientFixture.SITE;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.oxbow.client.OxbowClient;
+import io.oxbow.cluster.ClusterNode;
 import io.oxbow.cluster.LocalCluster;
+import io.oxbow.fleet.Polling;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +68,15 @@ abstract class ClientScenarios {
 
   static List<String> runListCommand(ClientDriver driver, String command) {
     return driver.runCommand(command).valueStream().map(JsonNode::asText).toList();
+  }
+
+  /** Returns once every node of the first site has {@code csn}. */
+  static void waitUntilSiteHas(long csn) {
+    for (ClusterNode node : cluster.getNodes(SITE)) {
+      OxbowClient client =
+          new OxbowClient(cluster.createClientOptions(node.name(), cluster.getAdminToken()));
+      assertThat(Polling.waitUntil(TIMEOUT, () -> client.getStatus().csn() >= csn)).isTrue();
+    }
   }
 
   static List<String> formatCommitEvents(int count) {

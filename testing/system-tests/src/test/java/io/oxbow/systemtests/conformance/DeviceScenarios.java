@@ -321,11 +321,7 @@ abstract class DeviceScenarios extends ClientScenarios {
             "register_procedure",
             Map.of("definition", definition, "keep_previous_open", keepsPreviousOpen));
     long csn = cluster.createAdminClient().sendWrite(call, Duration.ofMinutes(1)).csn();
-    for (ClusterNode node : cluster.getNodes(SITE)) {
-      OxbowClient client =
-          new OxbowClient(cluster.createClientOptions(node.name(), cluster.getAdminToken()));
-      assertThat(Polling.waitUntil(TIMEOUT, () -> client.getStatus().csn() >= csn)).isTrue();
-    }
+    waitUntilSiteHas(csn);
   }
 
   private static void carryWritesToOtherSite(ClientDriver driver, String name, List<?> calls) {

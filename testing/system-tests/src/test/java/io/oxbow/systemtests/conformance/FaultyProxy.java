@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 
 /** An HTTP proxy on loopback in front of each of a site's nodes. */
@@ -31,6 +32,7 @@ final class FaultyProxy implements AutoCloseable {
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   private final List<HttpServer> servers = new ArrayList<>();
+  private final AtomicLong downloadedBytes = new AtomicLong();
   private final Fault fault;
 
   record Answer(int status, String contentType, String body) {}
@@ -58,6 +60,11 @@ final class FaultyProxy implements AutoCloseable {
     return servers.stream()
         .map(server -> URI.create("http://127.0.0.1:" + server.getAddress().getPort()))
         .toList();
+  }
+
+  /** Returns the size of all response bodies that it has forwarded. */
+  long getDownloadedBytes() {
+    return downloadedBytes.get();
   }
 
   @Override
@@ -99,6 +106,7 @@ final class FaultyProxy implements AutoCloseable {
       exchange.sendResponseHeaders(response.statusCode(), response.statusCode() == 204 ? -1 : 0);
       byte[] buffer = new byte[8192];
       for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+        downloadedBytes.addAndGet(count);
         exchange.getResponseBody().write(buffer, 0, count);
         exchange.getResponseBody().flush();
       }

@@ -18,6 +18,7 @@ import io.oxbow.client.Session;
 import io.oxbow.client.SessionListener;
 import io.oxbow.client.SubmittedWrite;
 import io.oxbow.client.View;
+import io.oxbow.fleet.Polling;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -109,6 +110,13 @@ final class JavaDriver {
       case "refresh-copy" -> copy.awaitRefresh(ClientDriver.TIMEOUT);
       case "read-copy" -> formatRead(copy.getRecord(key, view));
       case "scan-copy" -> formatRead(copy.scanRecords(key, null, Integer.MAX_VALUE, view));
+      case "await-key" -> Polling.waitUntil(ClientDriver.TIMEOUT, session::hasCertifiedKey);
+      case "sign-out" -> {
+        session.signOut();
+        yield null;
+      }
+      case "unsent" ->
+          session.listPendingWrites().stream().filter(entry -> !entry.acknowledged()).count();
       case "measure" -> measureCommand(command.path("measured"), command.path("count").asInt());
       case "close" -> {
         closeSession();

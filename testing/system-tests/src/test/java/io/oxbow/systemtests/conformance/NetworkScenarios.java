@@ -112,6 +112,9 @@ abstract class NetworkScenarios extends ClientScenarios {
               driver,
               name,
               (nodeIndex, target, _) -> {
+                if (target.getPath().equals("/v1/signing-keys")) {
+                  return null;
+                }
                 if (requestCount.incrementAndGet() > 1) {
                   secondRequest.complete(nodeIndex + target.getPath());
                 }

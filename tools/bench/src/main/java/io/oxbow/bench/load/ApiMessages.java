@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.POJONode;
 import io.oxbow.api.ApiJson;
 import io.oxbow.api.BatchReply;
 import io.oxbow.api.Reason;
+import io.oxbow.api.RecordReply;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReply;
 import io.oxbow.bench.http.HttpReply;
@@ -99,6 +100,12 @@ final class ApiMessages {
         PalletDetails.summarizeRecord(record.getText("key"), record.getObject("value").fields()),
         record.getInteger("version"),
         record.isTrue("tentative"));
+  }
+
+  /** For a record without a body. */
+  static ReadRecord toRecord(RecordReply record) {
+    return new ReadRecord(
+        record.key(), toMap(record.value()), record.version(), record.tentative());
   }
 
   private static List<Long> getRequires(WorkloadWrite write) {

@@ -94,6 +94,7 @@ public final class DeviceFaults {
       }
       driver.sleepSeconds(0.2);
     }
+    var _ = worker.callTask(this::stopDevices);
   }
 
   /**
@@ -113,11 +114,10 @@ public final class DeviceFaults {
     try {
       if (devices.size() < DEVICE_COUNT) {
         devices.add(
-            new FaultyDevice(
+            openDevice(
                 "device-" + devices.size(),
                 getContext(chooseSite(), PRINCIPALS.getFirst()),
-                new FaultyDevice.Disk(),
-                openWrites));
+                new FaultyDevice.Disk()));
       } else if (random.nextDouble() < FAULT_RATIO) {
         applyFault(
             Fault.values()[random.nextInt(Fault.values().length)], random.nextInt(DEVICE_COUNT));
@@ -161,7 +161,24 @@ public final class DeviceFaults {
                   sites.get((sites.indexOf(context.name()) + 1) % sites.size()),
                   context.principal());
     }
-    devices.set(index, new FaultyDevice(name, context, disk, openWrites));
+    devices.set(index, openDevice(name, context, disk));
+  }
+
+  private FaultyDevice openDevice(String name, SiteContext context, FaultyDevice.Disk disk)
+      throws IOException {
+    return new FaultyDevice(
+        name, context, disk, openWrites, principal -> getContext(context.name(), principal));
+  }
+
+  private int stopDevices() {
+    try {
+      for (FaultyDevice device : devices) {
+        device.stop();
+      }
+      return devices.size();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns the first write of each outbox that is not empty. */
@@ -182,7 +199,7 @@ public final class DeviceFaults {
       SiteContext context = getContext(site, write.principal());
       try {
         if (!context.equals(device.getSite())) {
-          devices.set(index, new FaultyDevice(device.name, context, device.crash(), openWrites));
+          devices.set(index, openDevice(device.name, context, device.crash()));
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);

@@ -1,7 +1,11 @@
 package io.oxbow.bench.load;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.oxbow.api.ApiJson;
+import io.oxbow.api.DeliveryReply;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
+import io.oxbow.api.SignedWrites;
 import io.oxbow.api.WriteReference;
 import io.oxbow.api.WriteReply;
 import io.oxbow.bench.measure.LoadCounter;
@@ -10,18 +14,28 @@ import io.oxbow.bench.workload.WorkloadWrite;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.Operation;
 import io.oxbow.client.core.BlockedDependencyException;
+import io.oxbow.client.core.CopyRecord;
 import io.oxbow.client.core.Failure;
+import io.oxbow.client.core.MemoryLog;
 import io.oxbow.client.core.MemoryOutbox;
+import io.oxbow.client.core.Request;
 import io.oxbow.client.core.SessionCore;
 import io.oxbow.client.core.SessionObserver;
+import io.oxbow.client.core.SigningRecord;
 import io.oxbow.client.core.StoredWrite;
+import io.oxbow.client.core.Worker;
+import io.oxbow.client.http.HttpCall;
+import io.oxbow.client.http.HttpCodec;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 
 /**
  * A scanner whose device fails. It runs the Java client's core, and receives stock. Owned by one
@@ -33,13 +47,18 @@ final class FaultyDevice implements SessionObserver, ScannerTransport.Recorder {
   /**
    * An outbox, and the writes whose acknowledgement it or the one that it was copied from has seen.
    */
-  record Disk(MemoryOutbox outbox, Set<WriteReference> acknowledgedIds) {
+  record Disk(
+      MemoryOutbox outbox,
+      MemoryLog<SigningRecord> signing,
+      MemoryLog<CopyRecord> copyLog,
+      Set<WriteReference> acknowledgedIds) {
     Disk() {
-      this(new MemoryOutbox(), new HashSet<>());
+      this(new MemoryOutbox(), new MemoryLog<>(), new MemoryLog<>(), new HashSet<>());
     }
 
     Disk copy() {
-      return new Disk(outbox.copy(), new HashSet<>(acknowledgedIds));
+      return new Disk(
+          outbox.copy(), signing.copy(), copyLog.copy(), new HashSet<>(acknowledgedIds));
     }
   }
 
@@ -48,10 +67,19 @@ final class FaultyDevice implements SessionObserver, ScannerTransport.Recorder {
   private final OpenWrites openWrites;
   private final SiteContext site;
   private final Disk disk;
+  private final Function<String, SiteContext> contextsByPrincipal;
   private final SessionCore core;
+  private final DeviceCopy copy;
 
   /** Opens {@code disk} with the principal and at the site of {@code site}. */
-  FaultyDevice(String name, SiteContext site, Disk disk, OpenWrites openWrites) throws IOException {
+  FaultyDevice(
+      String name,
+      SiteContext site,
+      Disk disk,
+      OpenWrites openWrites,
+      Function<String, SiteContext> contextsByPrincipal)
+      throws IOException {
+    this.contextsByPrincipal = contextsByPrincipal;
     this.name = name;
     this.site = site;
     this.disk = disk;
@@ -63,6 +91,8 @@ final class FaultyDevice implements SessionObserver, ScannerTransport.Recorder {
             new ScannerTransport(site, this).createPool(),
             site.worker().random()::nextLong,
             this);
+    core.startSigning(disk.signing(), Worker.DIRECT);
+    copy = new DeviceCopy(name, site, disk.copyLog());
   }
 
   SiteContext getSite() {
@@ -77,7 +107,13 @@ final class FaultyDevice implements SessionObserver, ScannerTransport.Recorder {
   Disk crash() throws IOException {
     Disk remaining = disk.copy();
     core.close();
+    copy.stop();
     return remaining;
+  }
+
+  /** Leaves nothing that sends requests in the background. The outbox must be empty. */
+  void stop() throws IOException {
+    var _ = crash();
   }
 
   List<SessionCore.Entry> listPendingWrites() {
@@ -136,6 +172,58 @@ final class FaultyDevice implements SessionObserver, ScannerTransport.Recorder {
     if (isWritable(write) || !problem.hasCode(ErrorCode.FORBIDDEN)) {
       site.recordRefusal(nodeIndex, write.session(), write.sequence(), problem);
     }
+  }
+
+  /** The final audit looks each accepted write up under its signer's name. */
+  @Override
+  public void recordDelivery(int nodeIndex, SignedWrites signed, DeliveryReply reply) {
+    Map<WriteReference, StoredWrite> pending = new HashMap<>();
+    core.listPendingWrites()
+        .forEach(entry -> pending.put(entry.write().toReference(), entry.write()));
+    JsonNode writes;
+    try {
+      writes = ApiJson.MAPPER.readTree(signed.payload()).path("writes");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    for (int index = 0; index < reply.acceptedCount(); index++) {
+      JsonNode json = writes.path(index);
+      StoredWrite write =
+          pending.get(
+              new WriteReference(json.path("session").asText(), json.path("sequence").asLong()));
+      if (write != null) {
+        recordLink(write);
+        openWrites.recordAcceptance(
+            write.toReference(), contextsByPrincipal.apply(write.principal()), reply.durability());
+        disk.acknowledgedIds().add(write.toReference());
+        site.worker().incrementCount(LoadCounter.SIGNED_WRITES);
+      }
+    }
+    sendForgery(nodeIndex, signed);
+  }
+
+  /** Sends the batch again, with another quantity and in another session. */
+  private void sendForgery(int nodeIndex, SignedWrites signed) {
+    String payload =
+        signed.payload().replace(name + ".", "forged.").replace("\"quantity\":", "\"quantity\":1");
+    SignedWrites forged = new SignedWrites(signed.certificate(), payload, signed.signature(), 0);
+    HttpCall<DeliveryReply> call = HttpCodec.encodeRequest(new Request.DeliverWrites(forged, 0));
+    var _ =
+        site.endpoints()
+            .get(nodeIndex)
+            .startRequest(
+                call.target(),
+                call.body(),
+                List.of(),
+                reply -> {
+                  if (reply.isSuccess()) {
+                    throw new LoadException(
+                        "SignedDelivery: a node accepted the altered " + payload);
+                  }
+                  if (reply.status() == ErrorCode.FORBIDDEN.getHttpStatus()) {
+                    site.worker().incrementCount(LoadCounter.REFUSED_FORGERIES);
+                  }
+                });
   }
 
   @Override

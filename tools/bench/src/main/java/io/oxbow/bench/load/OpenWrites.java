@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The issued writes without a known verdict, whose clients may never fetch one. Thread-safe. */
 final class OpenWrites {
@@ -28,8 +29,13 @@ final class OpenWrites {
   }
 
   void recordAcceptance(WriteReference id, SiteContext site, WriteReply reply) {
+    recordAcceptance(id, site, reply.durability());
+  }
+
+  void recordAcceptance(
+      WriteReference id, SiteContext site, WriteReply.@Nullable Durability durability) {
     // The only other copy of a single_disk write is at a client that may be lost.
-    if (reply.durability() != WriteReply.Durability.SINGLE_DISK) {
+    if (durability != WriteReply.Durability.SINGLE_DISK) {
       writesById.replace(id, new OpenWrite(site, true));
     }
   }

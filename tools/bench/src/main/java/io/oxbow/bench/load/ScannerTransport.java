@@ -1,8 +1,10 @@
 package io.oxbow.bench.load;
 
 import io.oxbow.api.BatchReply;
+import io.oxbow.api.DeliveryReply;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
+import io.oxbow.api.SignedWrites;
 import io.oxbow.api.WriteReply;
 import io.oxbow.bench.http.HttpEndpoint;
 import io.oxbow.bench.http.HttpReply;
@@ -17,6 +19,7 @@ import io.oxbow.client.core.Transport;
 import io.oxbow.client.http.EventStreamParser;
 import io.oxbow.client.http.HttpCall;
 import io.oxbow.client.http.HttpCodec;
+import io.oxbow.replication.state.Effect;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -57,6 +60,8 @@ final class ScannerTransport implements Transport {
 
     default void recordRefusal(int nodeIndex, StoredWrite write, Problem problem) {}
 
+    default void recordDelivery(int nodeIndex, SignedWrites writes, DeliveryReply reply) {}
+
     /**
      * Runs {@code deliver} once it has examined a node's claim to lack the write {@code sequence}.
      */
@@ -83,8 +88,8 @@ final class ScannerTransport implements Transport {
   }
 
   NodePool createPool() {
-    // The endpoints hold the tokens.
-    BearerCredential credential = new BearerCredential(site.principal(), "");
+    // The endpoints hold the tokens. The core only notices whether this text changes.
+    BearerCredential credential = new BearerCredential(site.principal(), site.principal());
     return new NodePool(
         site.nodes().stream().map(Fleet.Node::name).toList(),
         this,
@@ -219,6 +224,9 @@ final class ScannerTransport implements Transport {
       if (request instanceof Request.SubmitWrites submit) {
         missingSequence =
             recordResults(submit.writes(), (BatchReply) response.value(), response.problem());
+      } else if (request instanceof Request.DeliverWrites delivery
+          && response.value() instanceof DeliveryReply reply) {
+        recorder.recordDelivery(nodeIndex, delivery.writes(), reply);
       } else if (request instanceof Request.GetWrite lookup) {
         if (response.value() instanceof WriteReply reply) {
           site.recordIfVerdict(reply, /* isRetryResponse= */ false);

@@ -14,6 +14,12 @@ public enum LoadCounter {
   SITE_CHANGES,
   /** Writes of the devices that torture fails. */
   DEVICE_WRITES,
+  /** Device writes that another principal delivered by their signature. */
+  SIGNED_WRITES,
+  /** Altered signed batches, each of which a node refused. */
+  REFUSED_FORGERIES,
+  /** States of the devices' local copies that went to the checker. */
+  COPY_READS,
   /** Device writes that were refused for good. */
   SKIPPED_WRITES,
   /** Verdicts whose result or details a carried device did not get. */

@@ -118,6 +118,9 @@ public record TortureScript(LoadPlan load, Duration duration, int restoreCount)
     BenchmarkReport report = run.getReport();
     report.putField("faults", faultCounts);
     report.putField("device_faults", deviceFaultCounts);
+    report.putField("signed_writes", measurements.getCount(LoadCounter.SIGNED_WRITES));
+    report.putField("refused_forgeries", measurements.getCount(LoadCounter.REFUSED_FORGERIES));
+    report.putField("copy_reads", measurements.getCount(LoadCounter.COPY_READS));
     report.putField("snapshots", coverage.getSnapshotCount());
     report.putField("catch_up", coverage.getCatchUpCounts());
     report.putField("checkpoints", coverage.getCheckpointCounts());

@@ -1,0 +1,288 @@
+import { sleep } from "./concurrency.js";
+import { findSubject } from "./credential.js";
+import { RefusedError } from "./errors.js";
+import { Exchange } from "./exchange.js";
+import type { NodePool } from "./node-pool.js";
+import type { ChainState } from "./outbox-state.js";
+import type { Outbox } from "./outbox.js";
+import type { PendingWrite } from "./pending-write.js";
+import { computeTokenHash, generateKey, signPayload, type SigningKey } from "./signing-key.js";
+import type { SignedBatch, SigningState } from "./signing-state.js";
+import { formatWrite } from "./write-format.js";
+import type { WriteQueue } from "./write-queue.js";
+
+const POLL_INTERVAL_MILLIS = 1000;
+const REFUSED_RETRY_MILLIS = 30_000;
+const ROUND_INTERVAL_MILLIS = 5000;
+
+/** A certificate is valid only as long as that of its node. */
+const RENEWAL_MILLIS = 3_600_000;
+
+/** Small enough for a slow link and for any proxy. */
+const MAX_BATCH_LENGTH = 16 << 10;
+
+/** A node's first signature loads its cryptography, which must not look like a silent node. */
+const SERVICE_TIME_MILLIS = 1000;
+
+/** The rate for which a payload gets time, which is 128 kbit/s. */
+const CHARACTERS_PER_MILLI = 16;
+
+interface DeliveryReply {
+  durability: "replicated" | "single_disk";
+  /** Why the site did not accept every write. */
+  code?: string;
+}
+
+/**
+ * Keeps a certified signing key for the current bearer token. When the token changes, it signs the
+ * writes that are still pending, and erases the key. So a submission costs no signature, and the
+ * signatures cover the ordering fields too. It delivers the signed writes of other principals.
+ *
+ * Its state changes only inside `Outbox.runExclusively`.
+ */
+export class SignIns {
+  /** The token that the key, if there is one, is known to belong to. */
+  #keyToken: string | undefined;
+  /** It gets no new key until its principal submits again. */
+  #signedOutToken: string | undefined;
+  #nextCertificationMillis = 0;
+  #lastSite: string | undefined;
+
+  constructor(
+    private readonly outbox: Outbox,
+    private readonly pool: NodePool,
+    private readonly state: SigningState,
+    private readonly onError: (error: unknown) => void,
+    private readonly signal: AbortSignal,
+  ) {
+    outbox.prepareSubmission = (bearerToken) => {
+      this.#signedOutToken = undefined;
+      return this.#checkToken(bearerToken);
+    };
+    void this.#repeatStep(() => this.#pollToken());
+    void this.#repeatStep(() => this.#certifyKey());
+    void this.#repeatStep(() => this.#deliverBatches());
+  }
+
+  signOut(): Promise<void> {
+    return this.outbox.runExclusively(() => {
+      this.#signedOutToken = this.pool.credentials.suppliedToken;
+      return this.#retireKey();
+    });
+  }
+
+  async hasCertifiedKey(): Promise<boolean> {
+    await this.pool.credentials.refreshPrincipal();
+    const { key } = this.state;
+    const bearerToken = this.pool.credentials.suppliedToken ?? "";
+    return (
+      key?.certificate !== undefined && key.tokenHash === (await computeTokenHash(bearerToken))
+    );
+  }
+
+  /** Returns the test of whether a write of `principal` has been delivered. */
+  createDeliveryTest(principal: string): (write: PendingWrite) => boolean {
+    const delivered = this.#listPendingBatches().filter(
+      (batch) => batch.principal === principal && !batch.content,
+    );
+    return ({ sequence, outcome }) =>
+      !outcome &&
+      delivered.some((batch) => batch.firstSequence <= sequence && sequence <= batch.lastSequence);
+  }
+
+  /** The caller has closed the outbox, so no change is running. */
+  close(): Promise<void> {
+    return this.state.close();
+  }
+
+  /** `step` may return a longer delay than the usual one. */
+  async #repeatStep(step: () => Promise<number | void>): Promise<void> {
+    while (!this.signal.aborted) {
+      const delayMillis = await step().catch((error) => this.signal.aborted || this.onError(error));
+      await sleep(
+        this.signal,
+        typeof delayMillis === "number" ? delayMillis : POLL_INTERVAL_MILLIS,
+      );
+    }
+  }
+
+  /** A source that fails, as a renewal does during an outage, is no sign-out. */
+  async #pollToken(): Promise<void> {
+    await this.pool.credentials.refreshPrincipal();
+    const isNew = await this.outbox.runExclusively(async () => {
+      const bearerToken = this.pool.credentials.suppliedToken;
+      await this.#checkToken(bearerToken);
+      const principal = this.#findPrincipal();
+      if (principal === undefined || this.state.key) {
+        return false;
+      }
+      const key = await generateKey(principal, bearerToken!);
+      await this.state.replaceState(key, this.#listPendingBatches());
+      return true;
+    });
+    if (isNew) {
+      void this.#certifyKey().catch((error) => this.signal.aborted || this.onError(error));
+    }
+  }
+
+  /** Returns who is signed in. */
+  #findPrincipal(): string | undefined {
+    return this.#keyToken === this.#signedOutToken ? undefined : findSubject(this.#keyToken ?? "");
+  }
+
+  async #checkToken(bearerToken: string | undefined): Promise<void> {
+    if (bearerToken !== undefined && bearerToken !== this.#keyToken) {
+      const { key } = this.state;
+      if (key && key.tokenHash !== (await computeTokenHash(bearerToken))) {
+        await this.#retireKey();
+      }
+      this.#keyToken = bearerToken;
+    }
+  }
+
+  async #certifyKey(): Promise<void> {
+    const { key } = this.state;
+    const site = this.pool.validationScopes.get(this.pool.currentIndex)?.split(":")[0];
+    if (site && this.#lastSite && site !== this.#lastSite) {
+      this.#nextCertificationMillis = 0;
+    }
+    this.#lastSite = site ?? this.#lastSite;
+    if (!key || !this.#keyToken || performance.now() < this.#nextCertificationMillis) {
+      return;
+    }
+    this.#nextCertificationMillis = Infinity;
+    let delayMillis = 0;
+    try {
+      const reply = await new Exchange(this.pool, {
+        target: "/v1/signing-keys",
+        body: JSON.stringify({ public_key: key.publicKey }),
+        hasNoEffect: true,
+        bearerToken: this.#keyToken,
+        serviceTimeMillis: SERVICE_TIME_MILLIS,
+        signal: this.signal,
+      })
+        .fetchReply<{ certificate: string }>()
+        .catch((error: unknown) => {
+          const isLasting = error instanceof RefusedError && !error.problem.retry_safe;
+          delayMillis = isLasting ? REFUSED_RETRY_MILLIS : 0;
+        });
+      await this.outbox.runExclusively(async () => {
+        if (reply && this.state.key === key) {
+          const certified = { ...key, certificate: reply.certificate };
+          await this.state.replaceState(certified, this.#listPendingBatches());
+          delayMillis = RENEWAL_MILLIS;
+        }
+      });
+    } finally {
+      if (this.state.key?.publicKey === key.publicKey) {
+        this.#nextCertificationMillis = performance.now() + delayMillis;
+      }
+    }
+  }
+
+  async #retireKey(): Promise<void> {
+    const { key } = this.state;
+    if (!key) {
+      return;
+    }
+    const queue = this.outbox.queues.get(key.principal);
+    let batches = this.#listPendingBatches();
+    try {
+      if (queue?.writes.size && key.certificate) {
+        await queue.releaseWrites();
+        batches = batches.filter((batch) => batch.principal !== key.principal);
+        for (const chain of queue.state.chains) {
+          batches = batches.concat(await this.#signChain(key, queue, chain));
+        }
+      }
+      await this.state.replaceState(undefined, batches);
+    } catch (error) {
+      // The writes can wait for their principal, but the key must go.
+      this.onError(error);
+      await this.state.replaceState(undefined, []);
+    }
+    this.#nextCertificationMillis = 0;
+  }
+
+  async #signChain(key: SigningKey, queue: WriteQueue, chain: ChainState): Promise<SignedBatch[]> {
+    const groups: { writes: PendingWrite[]; texts: string[]; length: number }[] = [];
+    for (let sequence = chain.finishedSequence + 1; sequence <= chain.lastSequence; sequence++) {
+      const write = queue.writes.get(sequence);
+      if (write && !write.outcome) {
+        const text = formatWrite(queue, chain, write);
+        if ((groups.at(-1)?.length ?? Infinity) + text.length > MAX_BATCH_LENGTH) {
+          groups.push({ writes: [], texts: [], length: 0 });
+        }
+        const group = groups.at(-1)!;
+        group.writes.push(write);
+        group.texts.push(text);
+        group.length += text.length;
+      }
+    }
+    const { tokens } = this.pool.getSessionTokens(key.principal).takeSnapshot();
+    return Promise.all(
+      groups.map(async ({ writes, texts }) => {
+        const payload = `{"session_token":${JSON.stringify(tokens.join(","))},"writes":[${texts.join(",")}]}`;
+        const signature = await signPayload(key, payload);
+        return {
+          principal: key.principal,
+          chain: chain.firstSequence,
+          firstSequence: writes[0]!.sequence,
+          lastSequence: writes.at(-1)!.sequence,
+          session: writes.at(-1)!.session,
+          signedAtMillis: Date.now(),
+          content: { certificate: key.certificate!, payload, signature },
+        };
+      }),
+    );
+  }
+
+  /** Tries each batch once, and leaves a chain at its first batch that is not accepted. */
+  async #deliverBatches(): Promise<number | void> {
+    const principal = this.#findPrincipal();
+    const stoppedChains = new Set<string>();
+    let wasAnswered = false;
+    for (const batch of principal === undefined ? [] : this.#listPendingBatches()) {
+      const { content } = batch;
+      const chain = `${batch.chain} ${batch.principal}`;
+      if (!content || batch.principal === principal || stoppedChains.has(chain)) {
+        continue;
+      }
+      const ageMillis = Math.max(0, Date.now() - batch.signedAtMillis);
+      const reply = await new Exchange(this.pool, {
+        target: "/v1/writes/signed",
+        body: JSON.stringify({ ...content, age_ms: ageMillis }),
+        principal,
+        serviceTimeMillis: SERVICE_TIME_MILLIS + content.payload.length / CHARACTERS_PER_MILLI,
+        signal: this.signal,
+      })
+        .fetchReply<DeliveryReply>()
+        .catch((error: unknown) => (error instanceof RefusedError ? error : undefined));
+      if (!reply) {
+        return;
+      }
+      wasAnswered = true;
+      if (reply instanceof RefusedError || reply.code) {
+        stoppedChains.add(chain);
+      } else if (reply.durability === "replicated") {
+        await this.outbox.runExclusively(() => this.state.storeDelivery(batch));
+      }
+    }
+    return wasAnswered ? ROUND_INTERVAL_MILLIS : undefined;
+  }
+
+  /** A restored or reset outbox gives a batch's sequences to other sessions. */
+  #listPendingBatches(): SignedBatch[] {
+    return this.state
+      .listBatches()
+      .filter(({ principal, firstSequence, lastSequence, session }) => {
+        const queue = this.outbox.queues.get(principal);
+        for (let sequence = lastSequence; sequence >= firstSequence; sequence--) {
+          if (queue?.writes.has(sequence)) {
+            return queue.findSession(lastSequence) === session;
+          }
+        }
+        return false;
+      });
+  }
+}

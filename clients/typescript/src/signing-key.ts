@@ -1,0 +1,41 @@
+import { decodeBase64Url, encodeBase64Url } from "./credential.js";
+
+const ALGORITHM = { name: "ECDSA", namedCurve: "P-256", hash: "SHA-256" };
+
+/**
+ * The key of one sign-in, which lasts as long as its bearer token is the current one. Binary values
+ * are in base64url.
+ */
+export interface SigningKey {
+  principal: string;
+  /** A client cannot verify a token, so any other may be forged, whichever principal it names. */
+  tokenHash: string;
+  privateKey: string;
+  publicKey: string;
+  /** Absent until a node has certified the key. */
+  certificate?: string;
+}
+
+export async function generateKey(principal: string, bearerToken: string): Promise<SigningKey> {
+  const pair = await crypto.subtle.generateKey(ALGORITHM, true, ["sign"]);
+  return {
+    principal,
+    tokenHash: await computeTokenHash(bearerToken),
+    privateKey: await encodeResult(crypto.subtle.exportKey("pkcs8", pair.privateKey)),
+    publicKey: await encodeResult(crypto.subtle.exportKey("spki", pair.publicKey)),
+  };
+}
+
+export function computeTokenHash(bearerToken: string): Promise<string> {
+  return encodeResult(crypto.subtle.digest("SHA-256", new TextEncoder().encode(bearerToken)));
+}
+
+export async function signPayload({ privateKey }: SigningKey, payload: string): Promise<string> {
+  const bytes = decodeBase64Url(privateKey);
+  const key = await crypto.subtle.importKey("pkcs8", bytes, ALGORITHM, false, ["sign"]);
+  return encodeResult(crypto.subtle.sign(ALGORITHM, key, new TextEncoder().encode(payload)));
+}
+
+async function encodeResult(result: Promise<ArrayBuffer>): Promise<string> {
+  return encodeBase64Url(new Uint8Array(await result));
+}

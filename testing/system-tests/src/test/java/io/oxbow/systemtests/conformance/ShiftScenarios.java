@@ -1,0 +1,115 @@
+package io.oxbow.systemtests.conformance;
+
+import static io.oxbow.systemtests.conformance.ClientDriver.TIMEOUT;
+import static io.oxbow.systemtests.conformance.ClientDriver.createWriteCommand;
+import static io.oxbow.systemtests.conformance.ClientFixture.SITE;
+import static io.oxbow.systemtests.conformance.ClientFixture.createReceipt;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.client.ExceptionFilter;
+import io.oxbow.client.OxbowClient;
+import io.oxbow.client.ProcedureCall;
+import io.oxbow.fleet.Polling;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Writes that a device delivers after their worker has left. */
+abstract class ShiftScenarios extends ClientScenarios {
+  @Test
+  void deviceWorksThroughAGapAndAChangeOfShift() {
+    ShiftChange shiftChange = new ShiftChange(cluster);
+    runForEachClient(
+        (driver, name) -> {
+          ShiftChange.Figures figures = shiftChange.runDay(driver, name);
+          assertThat(figures.secondBytes()).isLessThan(figures.firstBytes() / 20);
+        });
+  }
+
+  @Test
+  void writesOfAWorkerWhoNeverSignedOutAreDeliveredAndReportedOnlyToThatWorker() {
+    runForEachClient(
+        (driver, name) -> {
+          String token = cluster.issueToken("ana", SITE);
+          queueOffline(
+              driver, name, token, List.of(createReceipt(name, 5), createReceipt(name, 0)));
+          driver.restartProcess();
+          deliverAsNextWorker(driver, name);
+          assertThat(drainEvents(driver)).containsExactly("1 committed");
+          assertThat(readAvailable(driver, name, "latest")).isEqualTo(6);
+          driver.runCommand(createOpenCommand(token, name));
+          assertThat(drainEvents(driver)).containsExactly("1 committed", "2 rejected");
+          assertThat(readAvailable(driver, name, "latest")).isEqualTo(6);
+        });
+  }
+
+  @Test
+  void writesOfARevokedWorkerAreListed() {
+    runForEachClient(
+        (driver, name) -> {
+          String worker = "revoked-" + name;
+          queueOffline(
+              driver, name, cluster.issueToken(worker, SITE), List.of(createReceipt(name, 5)));
+          driver.runCommand("sign-out");
+          OxbowClient admin = cluster.createAdminClient();
+          Map<String, ?> arguments =
+              Map.of("principal", worker, "all_pending_writes", false, "force", true);
+          waitUntilSiteHas(
+              admin.sendWrite(ProcedureCall.of("revoke", arguments), Duration.ofMinutes(1)).csn());
+          deliverAsNextWorker(driver, name);
+          assertThat(readAvailable(driver, name, "latest")).isEqualTo(1);
+          assertThat(
+                  admin
+                      .getExceptions(
+                          ExceptionFilter.NONE.withSite(SITE), ExceptionFilter.State.OPEN, 0, 1000)
+                      .exceptions())
+              .filteredOn(entry -> worker.equals(entry.principal()))
+              .extracting(entry -> entry.procedure() + " " + entry.code())
+              .containsExactly("receive_stock unauthorized");
+        });
+  }
+
+  /** The client cannot verify a token, so the next user may give it one with the earlier name. */
+  @Test
+  void keySignsNothingThatAnotherTokenSubmitted() {
+    runForEachClient(
+        (driver, name) -> {
+          String token = cluster.issueToken("ana", SITE);
+          queueOffline(driver, name, token, List.of(createReceipt(name, 5)));
+          driver.runCommand(Map.of("command", "set-token", "token", token + "x"));
+          driver.runCommand(createWriteCommand("submit", List.of(createReceipt(name, 100))));
+          driver.runCommand(createOpenCommand(cluster.issueToken("bo", SITE), name));
+          assertThat(Polling.waitUntil(TIMEOUT, () -> driver.runCommand("unsent").asInt() < 2))
+              .isTrue();
+          driver.runCommand(createWriteCommand("commit", List.of(createReceipt(name, 1))));
+          assertThat(driver.runCommand("unsent").asInt()).isEqualTo(1);
+          assertThat(readAvailable(driver, name, "latest")).isEqualTo(6);
+        });
+  }
+
+  private static void queueOffline(ClientDriver driver, String name, String token, List<?> calls)
+      throws IOException {
+    Map<String, Object> open = new HashMap<>(createOpenCommand(token, name));
+    try (FaultyProxy network = new FaultyProxy(cluster.getNodes(SITE), (_, _, _) -> null)) {
+      open.put("node_urls", network.getUrls());
+      driver.runCommand(open);
+      driver.runCommand("await-key");
+    }
+    driver.runCommand(createWriteCommand("submit", calls));
+  }
+
+  /** The next worker then commits a receipt of one unit, which follows the delivered writes. */
+  private static void deliverAsNextWorker(ClientDriver driver, String name) {
+    driver.runCommand(createOpenCommand(cluster.issueToken("bo", SITE), name));
+    assertThat(Polling.waitUntil(TIMEOUT, () -> driver.runCommand("unsent").asInt() == 0)).isTrue();
+    driver.runCommand(createWriteCommand("commit", List.of(createReceipt(name, 1))));
+  }
+
+  /** Without hedging, both workers' writes go to the first node. */
+  private static Map<String, ?> createOpenCommand(String token, String name) {
+    return ClientDriver.createOpenCommand(cluster.getNodes(SITE), token, name, TIMEOUT);
+  }
+}

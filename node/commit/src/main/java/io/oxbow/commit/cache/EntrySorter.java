@@ -17,6 +17,7 @@ public final class EntrySorter {
   private static final int MAX_DIGIT_BYTES = 7;
 
   private static final int MAX_INSERTION_SORT_COUNT = 6;
+  private static final int MIN_RADIX_SORT_COUNT = 192;
 
   /** For sizing only. */
   private static final int BYTES_PER_KEY = 48;
@@ -33,6 +34,11 @@ public final class EntrySorter {
   private final int[] order;
 
   private final long[] packed;
+
+  /** The other array of a radix sort, and its counts. Allocated at the first use. */
+  private long[] scratch = {};
+
+  private int[] offsetsByByte = {};
   private int outputCount;
 
   private EntrySorter(CacheWindow window, long[] addresses) {
@@ -80,7 +86,7 @@ public final class EntrySorter {
     for (int index = from; index < to; index++) {
       packed[index] = readDigit(order[index], digitDepth, digitBytes) << indexBits | order[index];
     }
-    Arrays.sort(packed, from, to);
+    sortDigits(from, to, indexBits);
     long indexMask = (1L << indexBits) - 1;
     for (int index = from; index < to; index++) {
       order[index] = (int) (packed[index] & indexMask);
@@ -122,6 +128,54 @@ public final class EntrySorter {
         }
         order[position] = entryIndex;
       }
+    }
+  }
+
+  /** Sorts a range of {@link #packed}, whose lowest {@code indexBits} already ascend. */
+  private void sortDigits(int from, int to, int indexBits) {
+    if (to - from < MIN_RADIX_SORT_COUNT) {
+      Arrays.sort(packed, from, to);
+      return;
+    }
+    if (scratch.length == 0) {
+      scratch = new long[packed.length];
+      offsetsByByte = new int[1 << Byte.SIZE];
+    }
+    long varyingBits = 0;
+    for (int index = from; index < to; index++) {
+      varyingBits |= packed[index] ^ packed[from];
+    }
+    varyingBits &= -1L << indexBits;
+    long[] source = packed;
+    long[] target = scratch;
+    int passCount = 0;
+    for (; varyingBits != 0; passCount++) {
+      int shift = Long.numberOfTrailingZeros(varyingBits);
+      varyingBits &= ~(0xffL << shift);
+      distributeByByte(source, target, from, to, shift);
+      long[] sorted = target;
+      target = source;
+      source = sorted;
+    }
+    if (passCount % 2 == 1) {
+      System.arraycopy(scratch, from, packed, from, to - from);
+    }
+  }
+
+  /** One stable pass of a counting sort, by the 8 bits from {@code shift}. */
+  private void distributeByByte(long[] source, long[] target, int from, int to, int shift) {
+    int[] offsets = offsetsByByte;
+    Arrays.fill(offsets, 0);
+    for (int index = from; index < to; index++) {
+      offsets[(int) (source[index] >>> shift) & 0xff]++;
+    }
+    for (int value = 0, offset = from; value < offsets.length; value++) {
+      int count = offsets[value];
+      offsets[value] = offset;
+      offset += count;
+    }
+    for (int index = from; index < to; index++) {
+      target[offsets[(int) (source[index] >>> shift) & 0xff]++] = source[index];
     }
   }
 

@@ -144,7 +144,7 @@ final class CommandJob {
     Consumer<RecordKey> addSlot = key -> slots.add(records.getSlot(key));
     for (DecodedSection section : decodedSections) {
       if (section != null) {
-        for (List<PendingWrite> writes : CommandLogger.listWriteGroups(section)) {
+        for (List<PendingWrite> writes : section.listWriteGroups()) {
           for (PendingWrite pending : writes) {
             int startCount = slots.size();
             ArgumentKeys.predictReads(catalog, pending.write, addSlot);
@@ -226,6 +226,10 @@ final class CommandJob {
 
   WorkingSet getRecords() {
     return records;
+  }
+
+  int getExecutionCount() {
+    return runner.getExecutionCount();
   }
 
   CommandWriteRunner getRunner() {

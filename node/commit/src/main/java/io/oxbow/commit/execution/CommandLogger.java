@@ -2,20 +2,10 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.commit.log.BatchWriter;
 import io.oxbow.commit.log.Command;
-import io.oxbow.commit.log.LoggedSection;
-import io.oxbow.commit.log.RunReference;
 import io.oxbow.commit.log.VerdictDigest;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.replication.Verdict;
-import io.oxbow.replication.VerdictDeltas;
-import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -91,121 +81,19 @@ final class CommandLogger {
 
   private void encodeCommand(long index, long fromCsn, Command command, CommandOutcome outcome) {
     BatchWriter writer = openBatch(fromCsn);
-    checksums.addCommand(index, appendCommand(writer, fromCsn, command, outcome));
-    for (VerdictWriter.DerivableRun run : outcome.derivableRuns()) {
-      Effect record = run.record();
-      if (record.getLiveValue().length >= state.getWriteLogSettings().minRunBytes()) {
-        RunReference reference =
-            RunReference.create(
-                run.firstSequence(), command.timeMillis(), run.firstCsn(), record.getLiveValue());
-        writer.addReference(new Effect(record.key(), record.version(), reference.encode()));
-      }
-    }
+    checksums.addCommand(index, OutcomeEncoder.appendCommand(writer, fromCsn, command, outcome));
+    OutcomeEncoder.appendReferences(
+        writer, command, outcome, state.getWriteLogSettings().minRunBytes());
     if (!isTimerSet) {
       isTimerSet = true;
       loop.schedule(MAX_RECORD_DELAY_MILLIS, this::finishRecord);
     }
   }
 
-  /** Adds a command's sections and changed keys to {@code writer}, and returns the sections. */
-  static List<LoggedSection> appendCommand(
-      BatchWriter writer, long fromCsn, Command command, CommandOutcome outcome) {
-    int sectionCount = command.sections().size();
-    List<LoggedSection> sections = new ArrayList<>(sectionCount);
-    long csn = fromCsn;
-    for (int index = 0; index < sectionCount; index++) {
-      VerdictDeltas verdicts = encodeVerdicts(writer, csn, outcome.decodedSections().get(index));
-      long toCsn = index == sectionCount - 1 ? outcome.csn() : verdicts.getLastCsn();
-      sections.add(
-          new LoggedSection(csn, toCsn, index, command.selectSection(index), verdicts.encode()));
-      writer.addSection(sections.getLast());
-      csn = toCsn;
-    }
-    writer.finishCommand();
-    return sections;
-  }
-
   private void finishRecord() {
     isTimerSet = false;
     if (batch != null) {
       batch.finishRecord();
-    }
-  }
-
-  /** Returns the writes of {@code section} in order, without copying those of an entry. */
-  static List<List<PendingWrite>> listWriteGroups(DecodedSection section) {
-    return switch (section) {
-      case DecodedSection.Upload upload -> {
-        List<List<PendingWrite>> groups = new ArrayList<>(upload.entries().size());
-        for (DecodedSection.StampedWrites entry : upload.entries()) {
-          groups.add(entry.writes());
-        }
-        yield groups;
-      }
-      case DecodedSection.Direct direct -> List.of(direct.writes());
-      case SequentialSection sequential -> List.of(sequential.listWrites());
-      case HintedUpload _ ->
-          throw new IllegalArgumentException("section is hinted, and has not parsed its writes");
-      case DecodedSection.Expiry _,
-          DecodedSection.Indexing _,
-          DecodedSection.Start _,
-          DecodedSection.Inert _,
-          DecodedSection.Malformed _ ->
-          List.of();
-    };
-  }
-
-  private static VerdictDeltas encodeVerdicts(
-      BatchWriter writer, long fromCsn, DecodedSection section) {
-    VerdictDeltas verdicts = new VerdictDeltas(fromCsn);
-    if (section instanceof HintedUpload hinted) {
-      encodeHintedVerdicts(writer, verdicts, hinted);
-      return verdicts;
-    }
-    int writeIndex = 0;
-    for (List<PendingWrite> writes : listWriteGroups(section)) {
-      for (PendingWrite pending : writes) {
-        encodeVerdict(writer, verdicts, writeIndex++, pending);
-      }
-    }
-    return verdicts;
-  }
-
-  private static void encodeHintedVerdicts(
-      BatchWriter writer, VerdictDeltas verdicts, HintedUpload upload) {
-    for (int index = 0; upload.isComplete() && index < upload.writes.getCount(); index++) {
-      if (upload.isInstalled(index)) {
-        upload.writes.logVerdict(index, upload.getCsn(index), verdicts, writer);
-      } else {
-        encodeVerdict(writer, verdicts, index, upload.writes.getPending(index));
-      }
-    }
-  }
-
-  private static void encodeVerdict(
-      BatchWriter writer, VerdictDeltas verdicts, int writeIndex, PendingWrite pending) {
-    Verdict verdict = pending.verdict;
-    if (verdict == null) {
-      return;
-    }
-    if (pending.repeatsPrediction(verdict.outcome(), verdict.detail())) {
-      verdicts.addPredictedVerdict(writeIndex, verdict.csn(), verdict.partitions());
-    } else {
-      verdicts.addExplicitVerdict(
-          writeIndex, verdict.csn(), verdict.partitions(), verdict.outcome(), verdict.detail());
-    }
-    // A write that a dependency rejected may still hold the execution of a speculative pass.
-    if (verdict.outcome() != Outcome.CONFLICT && pending.execution != null) {
-      indexChanges(writer, pending.execution, verdict.csn());
-    }
-  }
-
-  private static void indexChanges(BatchWriter writer, Execution execution, long csn) {
-    for (int index = 0; index < execution.getEffectCount(); index++) {
-      RecordKey key = execution.getEffectKey(index);
-      if (!key.isInternal()) {
-        writer.addChange(key.computeStableHash(), csn);
-      }
     }
   }
 }

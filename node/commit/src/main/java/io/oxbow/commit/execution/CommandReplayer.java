@@ -181,7 +181,7 @@ public final class CommandReplayer implements AutoCloseable {
     }
     batch = batch == null ? new BatchWriter(state.getWriteLog(), before.csn()) : batch;
     publishState(outcome.csn(), outcome.catalog(), before.unflushedAddress());
-    return CommandLogger.appendCommand(batch, before.csn(), command, outcome);
+    return OutcomeEncoder.appendCommand(batch, before.csn(), command, outcome);
   }
 
   /** The store's clock resumes at its last sample. */

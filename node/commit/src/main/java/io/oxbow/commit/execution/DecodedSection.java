@@ -81,6 +81,24 @@ sealed interface DecodedSection
     }
   }
 
+  /** Returns the writes in order, without copying those of an entry. */
+  default List<List<PendingWrite>> listWriteGroups() {
+    return switch (this) {
+      case Upload upload -> {
+        List<List<PendingWrite>> groups = new ArrayList<>(upload.entries().size());
+        for (StampedWrites entry : upload.entries()) {
+          groups.add(entry.writes());
+        }
+        yield groups;
+      }
+      case Direct direct -> List.of(direct.writes());
+      case SequentialSection sequential -> List.of(sequential.listWrites());
+      case HintedUpload _ ->
+          throw new IllegalArgumentException("section is hinted, and has not parsed its writes");
+      case Expiry _, Indexing _, Start _, Inert _, Malformed _ -> List.of();
+    };
+  }
+
   static DecodedSection decode(Command.Section section, Function<Write, PendingWrite> prepare) {
     Source source = Source.fromSection(section);
     try {

@@ -6,9 +6,12 @@ import io.oxbow.commit.execution.HintFormat.RunningMaximum;
 import io.oxbow.commit.execution.HintedUpload.OriginRange;
 import io.oxbow.commit.execution.HintedWrites.Shape;
 import io.oxbow.commit.log.Command;
+import io.oxbow.commit.state.AppliedState;
+import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionMarks;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteFeature;
 import io.oxbow.replication.Blocks;
@@ -71,10 +74,12 @@ final class HintEncoder {
   private int keyCount;
   private int effectCount;
   private long maxChargeBytes;
+
+  /** The highest version of a value that the hint calls committed. */
   private long maxCommittedVersion;
 
   /** Encodes those executions of {@code upload} that ran with {@code catalog}. */
-  HintEncoder(
+  private HintEncoder(
       CommandWriteRunner runner,
       DecodedSection.Upload upload,
       Catalog catalog,
@@ -116,10 +121,40 @@ final class HintEncoder {
   }
 
   /**
+   * Returns the hint of a {@code job} that has speculated {@code block} from {@code base}, or null
+   * if only the ordinary path can run the block.
+   */
+  static @Nullable ByteWriter encodeHint(
+      CommandJob job, CommitState state, AppliedState base, Command.Section block) {
+    AppliedState applied = state.getApplied();
+    if (!(job.getDecodedSection(0) instanceof DecodedSection.Upload upload
+        && canEncode(block, upload, applied.catalog()))) {
+      return null;
+    }
+    SessionMarks marks = state.getSessionMarks(applied.catalog());
+    HintEncoder encoder =
+        new HintEncoder(
+            job.getRunner(),
+            upload,
+            applied.catalog(),
+            key -> marks.needsMark(key, block.replicaSet()));
+    // The cache shows a command's changes before its state is published.
+    long lastReadIndex = applied.index() + (encoder.maxCommittedVersion > applied.csn() ? 1 : 0);
+    return encoder.buildBody(
+        new HintAssumptions(
+            base.getBranchId(),
+            base.csn(),
+            lastReadIndex,
+            state.getFirstCatalogIndex(applied),
+            applied.index()));
+  }
+
+  /**
    * Returns whether each write that {@code section} declares takes one CSN under {@code catalog},
    * unless its entry has run before.
    */
-  static boolean canEncode(Command.Section section, DecodedSection.Upload upload, Catalog catalog) {
+  private static boolean canEncode(
+      Command.Section section, DecodedSection.Upload upload, Catalog catalog) {
     long writeCount = 0;
     for (StampedWrites entry : upload.entries()) {
       if (entry.findForeignSite(upload.source(), catalog) != null) {
@@ -130,12 +165,7 @@ final class HintEncoder {
     return writeCount > 0 && writeCount == Blocks.peekWriteCount(section.payload());
   }
 
-  /** Returns the highest version of a value that the hint calls committed. */
-  long getMaxCommittedVersion() {
-    return maxCommittedVersion;
-  }
-
-  ByteWriter buildBody(HintAssumptions assumptions) {
+  private ByteWriter buildBody(HintAssumptions assumptions) {
     ByteWriter body =
         new ByteWriter(
             4096

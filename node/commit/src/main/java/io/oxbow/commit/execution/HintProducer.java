@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.engine.SessionMarks;
 import io.oxbow.engine.WriteExecutor;
 import io.oxbow.replication.wire.Hint;
 import io.oxbow.runtime.ByteWriter;
@@ -68,43 +67,16 @@ final class HintProducer {
         () -> {
           idleExecutors.push(executor);
           ByteString digest = HintFormat.computeDigest(block);
-          ByteWriter body = encodeHint(job, base, block);
+          ByteWriter body = HintEncoder.encodeHint(job, state, base, block);
           if (body != null && body.getLength() <= HintFormat.MAX_BODY_BYTES) {
             publishHint.accept(HintFormat.compressBody(digest, body));
           }
-          metrics.executions().add(job.getRunner().getExecutionCount());
+          metrics.executions().add(job.getExecutionCount());
           metrics.storeReads().add(job.getRecords().getStoreReadCount());
           onPublished.accept(
               new Preparation(
                   digest,
                   keepsChanges ? new PreparedChanges(job.getRecords(), block.replicaSet()) : null));
         });
-  }
-
-  /** Returns null for a block that only the ordinary path can run. */
-  private @Nullable ByteWriter encodeHint(
-      CommandJob job, AppliedState base, Command.Section block) {
-    AppliedState applied = state.getApplied();
-    if (!(job.getDecodedSection(0) instanceof DecodedSection.Upload upload
-        && HintEncoder.canEncode(block, upload, applied.catalog()))) {
-      return null;
-    }
-    SessionMarks marks = state.getSessionMarks(applied.catalog());
-    HintEncoder encoder =
-        new HintEncoder(
-            job.getRunner(),
-            upload,
-            applied.catalog(),
-            key -> marks.needsMark(key, block.replicaSet()));
-    // The cache shows a command's changes before its state is published.
-    long lastReadIndex =
-        applied.index() + (encoder.getMaxCommittedVersion() > applied.csn() ? 1 : 0);
-    return encoder.buildBody(
-        new HintAssumptions(
-            base.getBranchId(),
-            base.csn(),
-            lastReadIndex,
-            state.getFirstCatalogIndex(applied),
-            applied.index()));
   }
 }

@@ -29,7 +29,7 @@ public record WriteImages(Write write, Verdict verdict, List<RecordChange> chang
     RecordReader rows =
         key -> changedRows.containsKey(key) ? changedRows.get(key) : beforeCommand.readValue(key);
     for (DecodedSection section : outcome.decodedSections()) {
-      for (List<PendingWrite> writes : CommandLogger.listWriteGroups(section)) {
+      for (List<PendingWrite> writes : section.listWriteGroups()) {
         for (PendingWrite write : writes) {
           Verdict verdict = write.verdict;
           if (verdict == null) {

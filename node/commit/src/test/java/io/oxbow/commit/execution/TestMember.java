@@ -168,7 +168,7 @@ final class TestMember implements Metrics, AutoCloseable {
     metrics.storeReads().add(outcome.storeReadCount());
     long fromCsn = state.getApplied().csn();
     loggedSections.addAll(
-        CommandLogger.appendCommand(
+        OutcomeEncoder.appendCommand(
             new BatchWriter(state.getWriteLog(), fromCsn), fromCsn, command, outcome));
     publishState(index, outcome.csn(), outcome.catalog());
     AppliedState applied = state.getApplied();

@@ -1,7 +1,7 @@
 package io.oxbow.commit;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.commit.execution.ExecutionPipeline;
+import io.oxbow.commit.execution.pipeline.ExecutionPipeline;
 import io.oxbow.commit.requests.CommitReads;
 import io.oxbow.commit.revert.RevertCommands;
 import io.oxbow.consensus.ReplicatedLog;

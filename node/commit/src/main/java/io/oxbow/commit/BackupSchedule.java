@@ -1,7 +1,7 @@
 package io.oxbow.commit;
 
 import io.oxbow.commit.BackupDirectory.StoredBackup;
-import io.oxbow.commit.execution.ExecutionPipeline;
+import io.oxbow.commit.execution.pipeline.ExecutionPipeline;
 import io.oxbow.commit.settings.BackupSettings;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.consensus.ReplicatedLog;

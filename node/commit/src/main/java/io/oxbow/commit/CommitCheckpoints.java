@@ -1,7 +1,7 @@
 package io.oxbow.commit;
 
-import io.oxbow.commit.execution.ExecutionPipeline;
-import io.oxbow.commit.execution.IncrementalCheckpoint;
+import io.oxbow.commit.execution.flush.IncrementalCheckpoint;
+import io.oxbow.commit.execution.pipeline.ExecutionPipeline;
 import io.oxbow.commit.feed.FeedLog;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.StoreMetadata;

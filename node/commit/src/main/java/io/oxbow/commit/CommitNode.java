@@ -6,7 +6,7 @@ import io.oxbow.commit.admission.VerdictDigestWriter;
 import io.oxbow.commit.admission.VerdictExpiry;
 import io.oxbow.commit.archive.Archiver;
 import io.oxbow.commit.execution.CommandResult;
-import io.oxbow.commit.execution.ExecutionPipeline;
+import io.oxbow.commit.execution.pipeline.ExecutionPipeline;
 import io.oxbow.commit.feed.FeedLog;
 import io.oxbow.commit.feed.FeedServer;
 import io.oxbow.commit.hints.HintExchange;

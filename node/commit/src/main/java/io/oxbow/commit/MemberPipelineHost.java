@@ -1,7 +1,7 @@
 package io.oxbow.commit;
 
 import io.oxbow.commit.cache.ValueBatch;
-import io.oxbow.commit.execution.PipelineHost;
+import io.oxbow.commit.execution.flush.PipelineHost;
 import io.oxbow.commit.feed.Epoch;
 import io.oxbow.commit.feed.FeedServer;
 import io.oxbow.commit.hints.HintExchange;

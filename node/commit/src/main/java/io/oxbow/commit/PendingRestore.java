@@ -1,6 +1,6 @@
 package io.oxbow.commit;
 
-import io.oxbow.commit.execution.CommandReplayer;
+import io.oxbow.commit.execution.replay.CommandReplayer;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.StoredPosition;
 import io.oxbow.consensus.RaftGroup;

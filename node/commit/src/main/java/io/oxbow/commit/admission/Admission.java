@@ -1,7 +1,7 @@
 package io.oxbow.commit.admission;
 
-import io.oxbow.commit.execution.BlockPreparer;
 import io.oxbow.commit.execution.CommandResult;
+import io.oxbow.commit.execution.prepare.BlockPreparer;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.commit.state.CommitState;

@@ -1,7 +1,7 @@
 package io.oxbow.commit.admission;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.oxbow.commit.execution.BlockPreparer;
+import io.oxbow.commit.execution.prepare.BlockPreparer;
 import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.engine.VersionVector;
 import io.oxbow.replication.Blocks;

@@ -1,7 +1,7 @@
 package io.oxbow.commit.archive;
 
 import io.oxbow.commit.archive.ArchivedHistory.End;
-import io.oxbow.commit.execution.CommandReplayer;
+import io.oxbow.commit.execution.replay.CommandReplayer;
 import io.oxbow.commit.log.WriteLog;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.state.CommitState;

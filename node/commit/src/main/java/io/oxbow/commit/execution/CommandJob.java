@@ -1,6 +1,11 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.execution.records.MemoryBudget;
+import io.oxbow.commit.execution.records.Predecessor;
+import io.oxbow.commit.execution.records.Slot;
+import io.oxbow.commit.execution.records.StoreFetcher;
+import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.log.CommandFeature;
 import io.oxbow.commit.state.AppliedState;
@@ -25,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * The execution of one command. A worker constructs it, which decodes the command and its hints,
  * and calls {@link #speculate}; the executor loop then calls {@link #commit} in log order.
  */
-final class CommandJob {
+public final class CommandJob {
   /** A key may depend on an earlier read, so each batch of reads can uncover another. */
   private static final int MAX_SPECULATIVE_PASSES = 4;
 
@@ -60,7 +65,7 @@ final class CommandJob {
   private int speculativeExecutionCount;
   private int restartCount;
 
-  CommandJob(
+  public CommandJob(
       CommitState state,
       Command command,
       List<Predecessor> predecessors,
@@ -70,7 +75,7 @@ final class CommandJob {
   }
 
   /** {@code hints} are by the index of their section. */
-  CommandJob(
+  public CommandJob(
       CommitState state,
       Command command,
       List<Predecessor> predecessors,
@@ -125,14 +130,14 @@ final class CommandJob {
   }
 
   /** Makes the speculation a {@link ProvisionalPass} that follows {@code csn}. */
-  void expectStartCsn(long csn) {
+  public void expectStartCsn(long csn) {
     if (ProvisionalPass.supportsCommand(command) && findAudit().isEmpty()) {
       expectedStartCsn = OptionalLong.of(csn);
     }
   }
 
   /** Runs the command against a recent state. {@code onSpeculated} may run on another thread. */
-  void speculate(StoreFetcher fetcher, Runnable onSpeculated) {
+  public void speculate(StoreFetcher fetcher, Runnable onSpeculated) {
     records.requestBases(predictReadSlots());
     records.loadAssumedSlots(fetcher, _ -> runSpeculativePasses(fetcher, onSpeculated));
   }
@@ -224,11 +229,11 @@ final class CommandJob {
         startCsn);
   }
 
-  WorkingSet getRecords() {
+  public WorkingSet getRecords() {
     return records;
   }
 
-  int getExecutionCount() {
+  public int getExecutionCount() {
     return runner.getExecutionCount();
   }
 
@@ -246,14 +251,15 @@ final class CommandJob {
   }
 
   /** Runs the final pass after the applied state, and adds its changes to {@code generation}. */
-  CommandOutcome commit(Generation generation, ExecutionMetrics metrics) {
+  public CommandOutcome commit(Generation generation, ExecutionMetrics metrics) {
     return commitThrough(Long.MAX_VALUE, generation, metrics);
   }
 
   /**
    * Like {@link #commit}, but a final pass leaves out what would get a CSN above {@code maxCsn}.
    */
-  CommandOutcome commitThrough(long maxCsn, Generation generation, ExecutionMetrics metrics) {
+  public CommandOutcome commitThrough(
+      long maxCsn, Generation generation, ExecutionMetrics metrics) {
     records.endSpeculation();
     if (provisional == null || records.hasChangedBase()) {
       runner.prefetchExecutions(allWrites);

@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * The state after a command's final pass, and what happened in it. Its effects are in the cache.
  */
-record CommandOutcome(
+public record CommandOutcome(
     long csn,
     Catalog catalog,
     int verdictCount,

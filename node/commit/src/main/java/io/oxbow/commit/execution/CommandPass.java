@@ -6,6 +6,7 @@ import io.oxbow.commit.execution.CommandResult.SectionResult;
 import io.oxbow.commit.execution.CommandResult.Status;
 import io.oxbow.commit.execution.DecodedSection.Source;
 import io.oxbow.commit.execution.DecodedSection.StampedWrites;
+import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.RestoreRecord;

@@ -1,5 +1,7 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.commit.execution.records.Slot;
+import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.commit.log.CommandFeature;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.SessionRecord;

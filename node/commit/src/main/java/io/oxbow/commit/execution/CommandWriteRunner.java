@@ -1,6 +1,9 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.cache.Prefetching;
+import io.oxbow.commit.execution.records.MemoryBudget;
+import io.oxbow.commit.execution.records.Slot;
+import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.commit.log.CommandFeature;
 import io.oxbow.engine.ArgumentPartitions;
 import io.oxbow.engine.Catalog;

@@ -1,6 +1,7 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.DecodedSection.Source;
+import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionCause;

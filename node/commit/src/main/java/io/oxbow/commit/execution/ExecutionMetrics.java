@@ -4,7 +4,7 @@ import io.oxbow.runtime.Metrics;
 import io.oxbow.runtime.Metrics.Counter;
 
 /** The counters of the execution pipeline. */
-record ExecutionMetrics(
+public record ExecutionMetrics(
     Counter verdicts,
     Counter duplicates,
     Counter executions,
@@ -22,7 +22,7 @@ record ExecutionMetrics(
     Counter interruptedSections,
     Counter stalls) {
 
-  ExecutionMetrics(Metrics metrics) {
+  public ExecutionMetrics(Metrics metrics) {
     this(
         metrics.getCounter("commit_verdicts", "Writes that got their verdict"),
         metrics.getCounter("commit_duplicates", "Writes whose sequence already had a verdict"),
@@ -44,7 +44,7 @@ record ExecutionMetrics(
         metrics.getCounter("commit_flush_stalls", "Times that execution waited for a flush"));
   }
 
-  void recordSection(CommandResult.SectionResult result) {
+  public void recordSection(CommandResult.SectionResult result) {
     switch (result.status()) {
       case COMPLETED -> {}
       case INTERRUPTED -> interruptedSections.increment();

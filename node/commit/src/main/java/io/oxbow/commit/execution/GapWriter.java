@@ -2,6 +2,7 @@ package io.oxbow.commit.execution;
 
 import com.google.protobuf.ByteString;
 import io.oxbow.commit.execution.Resubmission.Item;
+import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionCause;

@@ -1,5 +1,7 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.commit.execution.records.Slot;
+import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.Invariants;
@@ -11,7 +13,7 @@ import java.util.TreeSet;
  * Verifies what members otherwise trust in a hint. A difference means that the memory, disk or
  * build of one of the two members is faulty, and stops this one.
  */
-record HintAudit(String preparerName) {
+public record HintAudit(String preparerName) {
   /** Checks that a key which lacks the hint's version has changed since {@code baseCsn}. */
   void checkChangedKey(WorkingSet records, Slot slot, long baseCsn) {
     Invariants.check(

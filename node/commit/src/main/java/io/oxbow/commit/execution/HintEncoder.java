@@ -2,9 +2,12 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.ConflictComponents.KeyHistory;
 import io.oxbow.commit.execution.DecodedSection.StampedWrites;
-import io.oxbow.commit.execution.HintFormat.RunningMaximum;
 import io.oxbow.commit.execution.HintedUpload.OriginRange;
 import io.oxbow.commit.execution.HintedWrites.Shape;
+import io.oxbow.commit.execution.records.Slot;
+import io.oxbow.commit.hints.HintAssumptions;
+import io.oxbow.commit.hints.HintFormat;
+import io.oxbow.commit.hints.HintFormat.RunningMaximum;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
@@ -27,7 +30,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Serializes one block's speculation in the {@link HintFormat}, on the thread that owns it. */
-final class HintEncoder {
+public final class HintEncoder {
   /** For sizing only. */
   private static final int KEY_BYTES_PER_WRITE = 128;
 
@@ -124,7 +127,7 @@ final class HintEncoder {
    * Returns the hint of a {@code job} that has speculated {@code block} from {@code base}, or null
    * if only the ordinary path can run the block.
    */
-  static @Nullable ByteWriter encodeHint(
+  public static @Nullable ByteWriter encodeHint(
       CommandJob job, CommitState state, AppliedState base, Command.Section block) {
     AppliedState applied = state.getApplied();
     if (!(job.getDecodedSection(0) instanceof DecodedSection.Upload upload

@@ -2,6 +2,10 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.RecordCache;
+import io.oxbow.commit.execution.records.HintedKeys;
+import io.oxbow.commit.execution.records.Slot;
+import io.oxbow.commit.execution.records.WorkingSet;
+import io.oxbow.commit.hints.HintFormat;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -2,6 +2,8 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.CommandResult.Status;
 import io.oxbow.commit.execution.DecodedSection.Source;
+import io.oxbow.commit.execution.records.HintedKeys;
+import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Catalog;

@@ -1,7 +1,9 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.DecodedSection.Source;
-import io.oxbow.commit.execution.HintFormat.RunningMaximum;
+import io.oxbow.commit.execution.records.HintedKeys;
+import io.oxbow.commit.hints.HintFormat;
+import io.oxbow.commit.hints.HintFormat.RunningMaximum;
 import io.oxbow.commit.log.BatchWriter;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.SessionRecord;

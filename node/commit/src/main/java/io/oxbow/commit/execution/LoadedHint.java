@@ -5,9 +5,10 @@ import io.oxbow.runtime.ByteReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A hint whose {@link HintAssumptions} hold.
+ * A hint whose {@code HintAssumptions} hold.
  *
  * @param input its body, after the assumptions
  * @param catalog the one that its writes were executed with
  */
-record LoadedHint(ByteReader input, long baseCsn, Catalog catalog, @Nullable HintAudit audit) {}
+public record LoadedHint(
+    ByteReader input, long baseCsn, Catalog catalog, @Nullable HintAudit audit) {}

@@ -14,11 +14,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Encodes an executed command for the write log. Its writes must no longer change. */
-final class OutcomeEncoder {
+public final class OutcomeEncoder {
   private OutcomeEncoder() {}
 
   /** Adds a command's sections and changed keys to {@code writer}, and returns the sections. */
-  static List<LoggedSection> appendCommand(
+  public static List<LoggedSection> appendCommand(
       BatchWriter writer, long fromCsn, Command command, CommandOutcome outcome) {
     int sectionCount = command.sections().size();
     List<LoggedSection> sections = new ArrayList<>(sectionCount);
@@ -38,7 +38,7 @@ final class OutcomeEncoder {
   /**
    * Adds a reference for each verdict run of at least {@code minRunBytes} that the log reproduces.
    */
-  static void appendReferences(
+  public static void appendReferences(
       BatchWriter writer, Command command, CommandOutcome outcome, int minRunBytes) {
     for (VerdictWriter.DerivableRun run : outcome.derivableRuns()) {
       Effect record = run.record();

@@ -1,5 +1,8 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.commit.execution.records.Slot;
+import io.oxbow.commit.execution.records.WorkingSet;
+import io.oxbow.commit.hints.HintFormat;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;

@@ -1,6 +1,7 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.DecisionRecorder.DecidedWrite;
+import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.engine.Catalog;
@@ -20,7 +21,7 @@ import java.util.Set;
  * and each write's verdict and effect keys. If only the last two differ, the verdicts of that
  * write's session are recorded again. Any other difference needs a final pass.
  *
- * @param chargedBytes what the pass took from its {@link MemoryBudget}
+ * @param chargedBytes what the pass took from its {@code MemoryBudget}
  */
 record ProvisionalPass(CommandPass pass, Catalog catalog, long startCsn, long chargedBytes) {
   /** Returns whether a speculative pass over {@code command} should write verdicts. */

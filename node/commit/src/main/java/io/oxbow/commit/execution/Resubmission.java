@@ -1,6 +1,8 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.CommandResult.Status;
+import io.oxbow.commit.execution.records.Slot;
+import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.commit.state.GapRecords;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.Catalog;

@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.commit.execution.records.Slot;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.replication.VerdictRun;

@@ -1,6 +1,7 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.LegacyRecovery.RecoveredWrite;
+import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.commit.state.RecoveryRecords;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.RecordKey;

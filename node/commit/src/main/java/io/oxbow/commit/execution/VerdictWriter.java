@@ -1,6 +1,8 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.DecodedSection.Source;
+import io.oxbow.commit.execution.records.Slot;
+import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.commit.log.CommandFeature;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.SessionRecord;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A replayed write, and each whole record that its execution changed, internal ones included. */
 public record WriteImages(Write write, Verdict verdict, List<RecordChange> changes) {
   /** Passes on the images of a command's writes whose CSN is {@code selected}, in CSN order. */
-  static void collectImages(
+  public static void collectImages(
       StateView beforeCommand,
       CommandOutcome outcome,
       LongPredicate selected,

@@ -1,2 +1,2 @@
-/** Deterministic execution of the replicated log: speculation on workers, validation in order. */
+/** The rules of the commit order: one command's passes, hints, verdicts and sessions. */
 package io.oxbow.commit.execution;

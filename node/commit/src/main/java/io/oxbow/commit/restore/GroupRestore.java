@@ -7,7 +7,7 @@ import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.GenerationClaimant;
 import io.oxbow.commit.PendingRestore;
 import io.oxbow.commit.archive.ArchiveReplay;
-import io.oxbow.commit.execution.CommandReplayer;
+import io.oxbow.commit.execution.replay.CommandReplayer;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.StoredPosition;
 import io.oxbow.consensus.RaftGroup;

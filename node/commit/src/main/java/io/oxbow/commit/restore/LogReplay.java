@@ -2,8 +2,8 @@ package io.oxbow.commit.restore;
 
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.archive.ArchiveReplay;
-import io.oxbow.commit.execution.CommandReplayer;
-import io.oxbow.commit.execution.PipelineReplay;
+import io.oxbow.commit.execution.replay.CommandReplayer;
+import io.oxbow.commit.execution.replay.PipelineReplay;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.log.VerdictDigest;
 import io.oxbow.commit.state.StoredPosition;

@@ -1,7 +1,7 @@
 package io.oxbow.commit.revert;
 
-import io.oxbow.commit.execution.CommandReplayer;
 import io.oxbow.commit.execution.WriteImages;
+import io.oxbow.commit.execution.replay.CommandReplayer;
 import io.oxbow.commit.log.WriteLog;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.Caller;

@@ -1,6 +1,6 @@
 package io.oxbow.commit.revert;
 
-import io.oxbow.commit.execution.CommandReplayer;
+import io.oxbow.commit.execution.replay.CommandReplayer;
 import io.oxbow.commit.requests.CommitReads;
 import io.oxbow.commit.requests.WriteForwarder;
 import io.oxbow.commit.settings.PipelineSettings;

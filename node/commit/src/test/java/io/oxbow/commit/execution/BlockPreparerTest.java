@@ -4,7 +4,10 @@ import static java.util.stream.IntStream.range;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.oxbow.commit.execution.BlockPreparer.UploadStream;
+import io.oxbow.commit.execution.prepare.BlockPreparer;
+import io.oxbow.commit.execution.prepare.BlockPreparer.UploadStream;
+import io.oxbow.commit.execution.records.WorkingSet;
+import io.oxbow.commit.hints.HintFormat;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.replication.wire.Hint;

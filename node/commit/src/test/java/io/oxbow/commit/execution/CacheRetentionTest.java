@@ -4,6 +4,9 @@ import static java.util.stream.IntStream.range;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.cache.CacheWindow;
+import io.oxbow.commit.execution.records.StoreFetcher;
+import io.oxbow.commit.execution.supply.ColdKeySearch;
+import io.oxbow.commit.execution.supply.UnpredictedReads;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.engine.WriteExecutor;

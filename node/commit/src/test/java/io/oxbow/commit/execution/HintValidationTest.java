@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.commit.execution.TestBlocks.Call;
+import io.oxbow.commit.execution.records.Predecessor;
 import io.oxbow.commit.hints.HintStore.HeldHint;
 import io.oxbow.commit.log.Command;
 import io.oxbow.engine.Catalog;

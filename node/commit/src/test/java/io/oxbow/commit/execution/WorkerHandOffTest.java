@@ -2,6 +2,8 @@ package io.oxbow.commit.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.commit.execution.prepare.HintProducer;
+import io.oxbow.commit.execution.records.Predecessor;
 import io.oxbow.commit.hints.HintStore.HeldHint;
 import io.oxbow.commit.log.Command;
 import io.oxbow.storage.LocalDisk;

@@ -1,0 +1,97 @@
+package io.oxbow.commit.execution.pipeline;
+
+import com.google.protobuf.ByteString;
+import io.oxbow.commit.execution.HintAudit;
+import io.oxbow.commit.execution.LoadedHint;
+import io.oxbow.commit.execution.records.MemoryBudget;
+import io.oxbow.commit.hints.HintAssumptions;
+import io.oxbow.commit.hints.HintFormat;
+import io.oxbow.commit.hints.HintStore;
+import io.oxbow.commit.hints.HintStore.HeldHint;
+import io.oxbow.commit.log.Command;
+import io.oxbow.commit.log.CommandFeature;
+import io.oxbow.commit.state.AppliedState;
+import io.oxbow.commit.state.CommitState;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.Metrics;
+import io.oxbow.runtime.Metrics.Counter;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives an ordered command the hints of its blocks that have arrived and whose assumptions hold. It
+ * never waits: a hint is sent before its block is proposed. Any worker may use it.
+ */
+public final class HintLoader {
+  /** {@code blockDigests} are those of all large blocks, with a hint or without. */
+  record CommandHints(List<ByteString> blockDigests, Map<Integer, LoadedHint> hintsBySection) {}
+
+  private final CommitState state;
+  private final HintStore store;
+  private final int minBlockBytes;
+  private final Counter usedHints;
+  private final Counter missingHints;
+  private final Counter invalidHints;
+  private final Counter auditedHints;
+
+  public HintLoader(CommitState state, HintStore store, int minBlockBytes, Metrics metrics) {
+    this.state = state;
+    this.store = store;
+    this.minBlockBytes = minBlockBytes;
+    usedHints = metrics.getCounter("commit_used_hints", "Blocks whose executions came from a hint");
+    missingHints =
+        metrics.getCounter("commit_missing_hints", "Large blocks whose hint had not arrived");
+    invalidHints =
+        metrics.getCounter(
+            "commit_invalid_hints", "Hints that were outdated, damaged or too large");
+    auditedHints =
+        metrics.getCounter("commit_audited_hints", "Hints that this member executed again");
+  }
+
+  /** Returns the hints of the log's entry {@code index}, and charges {@code budget} for them. */
+  CommandHints loadHints(Command command, long index, MemoryBudget budget) {
+    CommandHints hints = new CommandHints(new ArrayList<>(0), new HashMap<>());
+    for (int sectionIndex = 0; sectionIndex < command.sections().size(); sectionIndex++) {
+      Command.Section section = command.sections().get(sectionIndex);
+      if (!section.isLargeBlock(minBlockBytes)
+          || !CommandFeature.USED_PARTITION_MARKS.isEnabledIn(command.formatVersion())) {
+        continue;
+      }
+      hints.blockDigests().add(HintFormat.computeDigest(section));
+      HeldHint held = store.takeHint(hints.blockDigests().getLast(), index);
+      LoadedHint hint = held == null ? null : loadHint(held, index, budget);
+      if (hint == null) {
+        (held == null ? missingHints : invalidHints).increment();
+      } else {
+        usedHints.increment();
+        hints.hintsBySection().put(sectionIndex, hint);
+      }
+    }
+    return hints;
+  }
+
+  private @Nullable LoadedHint loadHint(HeldHint held, long index, MemoryBudget budget) {
+    byte[] body = HintFormat.decompressBody(held.hint(), budget.getRemainingBytes());
+    if (body == null) {
+      return null;
+    }
+    ByteReader input = new ByteReader(body);
+    input.expectVersion(HintFormat.VERSION, "hint");
+    HintAssumptions assumptions = HintAssumptions.readFrom(input);
+    AppliedState applied = state.getApplied();
+    if (assumptions.branchId() != applied.getBranchId()
+        || !assumptions.precedesEntry(index)
+        || !assumptions.hasCatalogOf(state.getFirstCatalogIndex(applied), applied.index())) {
+      return null;
+    }
+    budget.chargeAccess(body);
+    if (held.isAudited()) {
+      auditedHints.increment();
+    }
+    HintAudit audit = held.isAudited() ? new HintAudit(held.preparerName()) : null;
+    return new LoadedHint(input, assumptions.baseCsn(), applied.catalog(), audit);
+  }
+}

@@ -1,0 +1,53 @@
+# The cost of a backlog write at a member
+
+## Problem
+
+A heal of 60 s allows each member 5 µs of CPU time for a backlog write, and it took 8.5. [flat-hints.md](flat-hints.md) had left two larger designs unbuilt: opaque effects, and shipping one member's table files.
+
+## Method
+
+```
+oxbow bench commit --workload warehouse --direct-reads --live-rate 0 --sites 39 --live-sites 1 --storms 2 --writes 7800000 \
+  --outage 1s --round-trip 0s --uplink-mbit 0 --set pipeline.cache_bytes=536870912
+```
+
+The figures are µs a write at each of five local members, in the second storm, with a profiler on three of them. The machine had a load of 50 to 130, and one build cost 7.05 µs in one run and 8.34 in another.
+So a change's own gain is taken from its frames in the profile, next to frames that it did not touch.
+
+A block had 758 writes of 30 sessions. Its hint had 174 bytes a write, or 60 compressed. A flush stored 0.87 records and 100 bytes a write, of which the retained log made 33. Members executed 2.3% of the writes again.
+
+## The two larger designs
+
+Neither was built. Both estimates follow from the profile above, and from the machines' measured cost of about 4 ns for a byte that is sent and received.
+
+| Design | Would save | Would add |
+| --- | --- | --- |
+| One member flushes a partition, and ships its table files and chunks | Four fifths of the sort threads' time: 0.85 before the changes below, and 0.5 after them | 70 bytes a write to each of four members: about 0.25 on the links, and as much again in a software tunnel |
+| Other members keep a block's own-partition effects opaque, and merge them later | Four fifths of the flush and of the puts: 1.1 before, and 0.7 after. It only defers them | An index of every unmerged key, which costs as much as a put. A fifth to a third of the blocks have a stale component, whose keys would need a read and a decompression of earlier hints, at about 150 µs each |
+
+Making the flush itself cheaper gained most of that, without a second read path or deferred work.
+
+## Each change
+
+| Change | Stage | Before | After |
+| --- | --- | --- | --- |
+| `TableWriter` in place of RocksDB's builder | Table files, with LZ4 | 0.39 | 0.33 |
+| Direct I/O for them, and LZ4's ordinary entry point | The same | 0.33 | 0.19 |
+| zstd's level -4 for a drain's retained log, which takes 11 more bytes a write | Compressing chunks | 0.31 | 0.17 |
+| A hint's counters as distances, and its content hashes apart | Compressing and decompressing hints | 0.31 | 0.21, with the larger blocks |
+| Prefetching the slots of the next 16 writes | The home's first pass | 0.79 | 0.67 |
+| A put walks only the recent part of a chain, whose keys are prefetched | Installing | 0.29 | 0.22, with the larger blocks |
+| Insertion sort for up to 6 keys | Sorting | 0.17 | 0.12 |
+| Radix sort from 192 keys | Sorting without AVX-512, as on the five machines; ns a key in a loop | 150-192 | 105-133 |
+| Members seldom compare digests in a drain | Readers on five machines, for each verdict | 0.42 | 0.10 |
+
+A digest of verdicts resolves each run from the write log, and so decodes a whole block for about 25 verdicts. It still does outside a drain.
+
+## Without a gain
+
+| Idea | Result |
+| --- | --- |
+| Uncompressed heads in level 0 | Saved 0.16 in the flush. But their blocks filled the block cache, so disk reads rose by 35% and their CPU time by 0.1, with 40 more bytes written. Removed |
+| LZ4's entry point that does not clear its state | 0.16 in place of 0.11 |
+| A faster zstd level for hints | Level -4 takes a third less time for a third more bytes, which cost as much on the links |
+| Comparing lists of partitions by identity first | Recording an installed write's verdict stayed at 0.20 |

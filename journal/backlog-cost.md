@@ -47,7 +47,7 @@ A digest of verdicts resolves each run from the write log, and so decodes a whol
 
 | Idea | Result |
 | --- | --- |
-| Uncompressed heads in level 0 | Saved 0.16 in the flush. But their blocks filled the block cache, so disk reads rose by 35% and their CPU time by 0.1, with 40 more bytes written. Removed |
+| Uncompressed heads in level 0 | Saved 0.16 in the flush. But their blocks filled the block cache, so disk reads rose by 35% and their CPU time by 0.1, with about 30 more bytes written. Removed |
 | LZ4's entry point that does not clear its state | 0.16 in place of 0.11 |
 | A faster zstd level for hints | Level -4 takes a third less time for a third more bytes, which cost as much on the links |
 | Comparing lists of partitions by identity first | Recording an installed write's verdict stayed at 0.20 |

@@ -5,6 +5,7 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.StoredPosition;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.Histories;
+import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
@@ -166,6 +167,12 @@ public final class Backups {
     return StoredPosition.read(disk).toPosition();
   }
 
+  /** Opens the state of {@code backup} for reading, in place. */
+  public static CommittedStore openStore(Disk backup) {
+    var _ = readManifest(backup);
+    return new CommittedStore(backup.openCheckpoint(FILES_DIRECTORY));
+  }
+
   /** Leaves the choice of the generation, and the start record, to the member's first start. */
   public static PendingRestore finishOffline(
       Disk disk, List<String> members, long randomBits, int generation) {
@@ -250,10 +257,7 @@ public final class Backups {
       Disk target,
       TransferControl control,
       ToLongBiFunction<BulkCopy, String> reader) {
-    byte[] manifest = backup.readSmallFile(MANIFEST_FILE, FORMAT_VERSION);
-    if (manifest == null) {
-      throw new UnusableDirectoryException("the backup has no manifest, so it is incomplete");
-    }
+    byte[] manifest = readManifest(backup);
     Map<String, Long> checksumsByPath = new LinkedHashMap<>();
     for (ByteReader input = new ByteReader(manifest); input.hasRemaining(); ) {
       String path = FILES_DIRECTORY + "/" + input.readString();
@@ -269,6 +273,14 @@ public final class Backups {
               checkFile(path, Objects.equals(checksumsByPath.get(path), checksum));
               return checksum;
             });
+  }
+
+  private static byte[] readManifest(Disk backup) {
+    byte[] manifest = backup.readSmallFile(MANIFEST_FILE, FORMAT_VERSION);
+    if (manifest == null) {
+      throw new UnusableDirectoryException("the backup has no manifest, so it is incomplete");
+    }
+    return manifest;
   }
 
   private static void checkFile(String path, boolean matchesManifest) {

@@ -1,5 +1,8 @@
 package io.oxbow.simulator;
 
+import io.oxbow.commit.CommitNode;
+import io.oxbow.engine.SiteRecord;
+import io.oxbow.replication.snapshot.SiteCopy;
 import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.testkit.SimulatedCrash;
@@ -34,6 +37,8 @@ final class DiskFaults {
 
   /** For each site that has lost a disk, whether it may lose another. */
   private final Map<String, BooleanSupplier> recoveryConditions = new HashMap<>();
+
+  private int emptySiteDiskCount;
 
   DiskFaults(RunContext run, FaultActions actions) {
     this.run = run;
@@ -115,9 +120,37 @@ final class DiskFaults {
       actions.cutPower(node);
       if (backup == null) {
         node.getDisk().wipe();
+        stageSiteCopy(node);
       } else {
         node.getDisk().restoreFrom(backup);
       }
+    }
+  }
+
+  /** Every second empty disk of a site node gets a carried copy, from a member that may lag. */
+  private void stageSiteCopy(SimulatedNode node) {
+    if (FaultActions.isMember(node) || emptySiteDiskCount++ % 2 != 0) {
+      return;
+    }
+    String memberName = run.cluster().getMemberNames().getFirst();
+    if (run.cluster().findService(memberName) instanceof CommitNode member
+        && run.cluster().isReady(memberName)) {
+      SiteRecord site = member.getCatalog().getSite(node.getSite());
+      if (site == null) {
+        return;
+      }
+      SimulatedDisk carried = new SimulatedDisk(emptySiteDiskCount);
+      try {
+        var _ = member.readState(view -> SiteCopy.writeCopy(view, site, carried, _ -> {}));
+      } catch (DamagedDataException e) {
+        run.trace().accept("no site copy from " + memberName + ": " + e.getMessage());
+        return;
+      }
+      // A fault that is armed on the node's own disk must meet the node, and not the admin.
+      SimulatedDisk staged = new SimulatedDisk(emptySiteDiskCount);
+      var _ = SiteCopy.stageCopy(carried, site.replicaSet(), staged);
+      node.getDisk().restoreFrom(staged);
+      run.recorder().incrementCount("carried_site_copies");
     }
   }
 

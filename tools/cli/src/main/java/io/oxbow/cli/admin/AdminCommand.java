@@ -16,6 +16,8 @@ import picocli.CommandLine.Command;
       RevocationCommands.Revoke.class,
       RevocationCommands.Reinstate.class,
       ApplyTopologyCommand.class,
+      SiteCopyCommands.Export.class,
+      SiteCopyCommands.Install.class,
       RetireSiteCommand.class,
       GroupCommands.CreateGroup.class,
       RevertCommand.class,

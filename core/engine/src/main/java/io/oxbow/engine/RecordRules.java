@@ -36,13 +36,16 @@ final class RecordRules implements RecordReader {
   private final Catalog catalog;
   private final Write write;
   private final RecordReader reader;
-  private final SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
-  private final Map<RecordKey, byte @Nullable []> previousValues = new HashMap<>();
+  private final SequencedMap<RecordKey, byte @Nullable []> effects;
+  private final Map<RecordKey, byte @Nullable []> previousValues;
   private final ByteWriter argumentFields = new ByteWriter(256);
   private final byte[] header = new byte[Encoding.MAX_HEADER_BYTES];
   private long byteCount;
 
-  private RecordRules(Catalog catalog, Write write, RecordReader reader) {
+  private RecordRules(Catalog catalog, Write write, RecordReader reader, int effectCount) {
+    effects = LinkedHashMap.newLinkedHashMap(effectCount);
+    // A rule usually reads its record and one other.
+    previousValues = HashMap.newHashMap(2 * effectCount);
     this.catalog = catalog;
     this.write = write;
     this.reader = reader;
@@ -74,7 +77,8 @@ final class RecordRules implements RecordReader {
     }
     return rules.isEmpty()
         ? execution
-        : new RecordRules(catalog, write, reader).runRules(rules, execution, transaction);
+        : new RecordRules(catalog, write, reader, execution.getEffectCount())
+            .runRules(rules, execution, transaction);
   }
 
   private Execution runRules(

@@ -1,6 +1,5 @@
 package io.oxbow.cli.bulk;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
@@ -33,7 +32,12 @@ record CsvHeader(char delimiter, long lineNumber, List<String> cells, List<Strin
   }
 
   static boolean hasName(CsvRows.Row row, String name) {
-    return Arrays.stream(row.cells()).anyMatch(cell -> isName(cell, name));
+    for (String cell : row.cells()) {
+      if (isName(cell, name)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isName(String cell, String name) {

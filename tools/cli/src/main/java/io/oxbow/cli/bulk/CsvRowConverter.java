@@ -240,13 +240,18 @@ final class CsvRowConverter {
           lineNumber,
           name + " is " + cell + ": the spreadsheet has rounded it; format the column as text");
     }
-    if (layout.key() != null && mayBeTotal && totalLabel.reset(cell).matches()) {
+    // The first character spares most cells both patterns.
+    char first = cell.charAt(0);
+    if (layout.key() != null
+        && mayBeTotal
+        && !Character.isDigit(first)
+        && totalLabel.reset(cell).matches()) {
       throw new InputException(
           lineNumber,
           name + " is " + cell + ": delete the row of totals, or use JSON Lines for such a value");
     }
     // Stored as text, a quantity would fail in every procedure.
-    if (isUndeclared[index] && NUMBER.matcher(cell).matches()) {
+    if (isUndeclared[index] && !Character.isLetter(first) && NUMBER.matcher(cell).matches()) {
       throw new InputException(
           lineNumber,
           "column %1$s holds numbers; pass --type %1$s=integer, or =decimal, =text or =skip"

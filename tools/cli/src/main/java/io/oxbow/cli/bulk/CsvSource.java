@@ -73,9 +73,12 @@ final class CsvSource implements RecordSource {
 
   /** A title such as "Sorted by,SKU" passes for the header, and the header then for a row. */
   private void checkIsNoHeader(CsvHeader header, CsvRows.Row row) {
-    if (!header.isExported()
-        && !expectedNames.isEmpty()
-        && expectedNames.stream().allMatch(name -> CsvHeader.hasName(row, name))) {
+    for (String name : expectedNames) {
+      if (!CsvHeader.hasName(row, name)) {
+        return;
+      }
+    }
+    if (!header.isExported() && !expectedNames.isEmpty()) {
       throw new InputException(
           row.lineNumber(),
           "this row and line %d both have the column names %s; delete the one that is not the header"

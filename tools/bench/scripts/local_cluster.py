@@ -1,10 +1,10 @@
-"""A temporary cluster of two sites, driven only through the CLI and HTTP, so that any release works."""
+"""A temporary cluster, by default of two sites, driven only through the CLI and HTTP, so that any release works."""
 
 import json
 import subprocess
 import tempfile
 import urllib.request
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -44,12 +44,12 @@ class Cluster:
 
 
 @contextmanager
-def start_cluster(command: str, settings: dict[str, int] | None = None) -> Iterator[Cluster]:
+def start_cluster(command: str, settings: dict[str, int] | None = None, start_options: Sequence[str] = ("--sites", "2")) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory(prefix="oxbow-script-") as directory:
         cluster = Cluster(command, directory)
         try:
             options = [f"--set={key}={value}" for key, value in (settings or {}).items()]
-            cluster.run_command("cluster", "start", "--sites", "2", "--base-port", "0", *options)
+            cluster.run_command("cluster", "start", *start_options, "--base-port", "0", *options)
             status = cluster.fetch_status()
             cluster.nodes = {node["name"]: Node(node["url"], status["admin_token"]) for node in status["nodes"]}
             yield cluster

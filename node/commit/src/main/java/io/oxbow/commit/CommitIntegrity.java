@@ -1,5 +1,7 @@
 package io.oxbow.commit;
 
+import io.oxbow.commit.feed.FeedLog;
+import io.oxbow.commit.requests.PartitionDirectory;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.MemberReadiness;
 import io.oxbow.commit.state.SessionRecord;
@@ -24,8 +26,10 @@ final class CommitIntegrity implements DigestSource {
   private final CommitState state;
   private final MemberReadiness readiness;
   private final Executor readers;
+  private final PartitionDirectory directory;
 
-  CommitIntegrity(CommitState state, MemberReadiness readiness, Executor readers) {
+  CommitIntegrity(CommitState state, FeedLog feedLog, MemberReadiness readiness, Executor readers) {
+    directory = new PartitionDirectory(state, feedLog);
     this.state = state;
     this.readiness = readiness;
     this.readers = readers;
@@ -70,8 +74,9 @@ final class CommitIntegrity implements DigestSource {
             || state.getApplied().catalog().getHeldPartitions(site).contains(partition));
   }
 
+  /** Those that must exist are compared even if this member has lost all their records. */
   private List<String> listPartitions() {
-    Set<String> partitions = new TreeSet<>();
+    Set<String> partitions = new TreeSet<>(directory.listAllPartitions());
     partitions.add(Catalog.SYSTEM_PARTITION);
     partitions.add(SessionRecord.PARTITION);
     partitions.add(Catalog.getSetPartition(Catalog.HEADQUARTERS));

@@ -264,7 +264,7 @@ public final class CommitNode implements NodeService {
                 log::getQuorumWallClockMillis,
                 seals::getEndedRoundCount))
         .start();
-    new CommitIntegrity(state, readiness, readers)
+    new CommitIntegrity(state, feedLog, readiness, readers)
         .startDigests(
             environment, settings.digest(), nodeName, commitNodeNames, pipeline::isDraining);
     CommitRepair.deleteDamagedFilesWhenReady(environment, disk, readiness, readers);

@@ -162,6 +162,27 @@ class RepairTest {
     assertThat(member.getDisk().listFiles("")).noneMatch(name -> name.contains("damaged"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"of-no-site", "_reverts"})
+  void findsADivergedRecordInAPartitionThatNoSiteHolds(String partition) {
+    SimulatedNode member = simulation.getNode("hq-2");
+    recordFailures(member);
+    simulation.runFor(2L * CommitSettings.DEFAULTS.pipeline().durableMillis());
+    member.kill();
+    try (CommittedStore store =
+        new CommittedStore(member.getDisk().openStore("state", StoreOptions.forSiteNode()))) {
+      store.apply(
+          List.of(new Effect(RecordKey.of(partition, "stray"), 1, Values.fromJava(Map.of()))),
+          store.getPosition());
+      store.flush();
+    }
+    cluster.startNode("hq-2");
+
+    simulation.runUntil(() -> !failures.isEmpty(), ROTATION_MILLIS);
+
+    assertThat(failures).singleElement().asString().contains("partition " + partition);
+  }
+
   /** Does what the server does when its node stops. A failure of any other node fails the test. */
   private void recordFailures(SimulatedNode target) {
     target.setFailureHandler(

@@ -25,14 +25,14 @@ import org.jspecify.annotations.Nullable;
  * Lists the partitions that can have records. Those include partitions that no site has any more,
  * so the store is searched once, and later ones are taken from the generations. Thread-safe.
  */
-final class PartitionDirectory {
+public final class PartitionDirectory {
   private record StoredPartitions(CommittedStore store, List<String> names) {}
 
   private final CommitState state;
   private final FeedLog feedLog;
   private volatile @Nullable StoredPartitions stored;
 
-  PartitionDirectory(CommitState state, FeedLog feedLog) {
+  public PartitionDirectory(CommitState state, FeedLog feedLog) {
     this.state = state;
     this.feedLog = feedLog;
   }
@@ -43,11 +43,18 @@ final class PartitionDirectory {
     return partition -> !partition.startsWith("_") && caller.canReadPartition(catalog, partition);
   }
 
-  /**
-   * Returns the partitions that {@code caller} may read, of the catalog and of every view that is
-   * already open. Call it within {@link CommitState#useStore}.
-   */
+  /** Returns those of {@link #listAllPartitions} that {@code caller} may read. */
   NavigableSet<String> listPartitions(Caller caller) {
+    return listAllPartitions().stream()
+        .filter(createReadFilter(caller))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /**
+   * Returns the partitions of the catalog and of every view that is already open, internal ones
+   * included. Call it within {@link CommitState#useStore}.
+   */
+  public Set<String> listAllPartitions() {
     AppliedState applied = state.getApplied();
     Set<String> names = new HashSet<>(applied.catalog().getPartitions());
     // A generation reaches the feed log before it leaves the applied state, so this order misses
@@ -57,9 +64,7 @@ final class PartitionDirectory {
     }
     names.addAll(feedLog.getAppendedPartitions());
     names.addAll(getStoredNames());
-    return names.stream()
-        .filter(createReadFilter(caller))
-        .collect(Collectors.toCollection(TreeSet::new));
+    return names;
   }
 
   private List<String> getStoredNames() {

@@ -42,6 +42,17 @@ On a quiet machine, three runs then gave 710,000, 805,000 and 833,000 records/s,
 The remaining profile is flat. The record rule has a third, of which the interpreter has half ([execution-cost.md](execution-cost.md)). Reading CSV, writing it as JSON and parsing that again have a sixth, and are the next step.
 The benchmark's store skips both, and loads 2,400,000 records/s.
 
+A second round started from that profile. The runs alternated on 8 cores of an otherwise idle machine, with 24,000,000 pallets:
+
+| Build | Seconds, with the start | CPU seconds |
+| --- | --- | --- |
+| Before | 36.7, 31.0, 32.0 | 237, 220, 227 |
+| Huge pages, no streams or patterns for most cells, and sized maps in `RecordRules` | 27.2, 26.5, 27.0 | 198, 195, 196 |
+
+Huge pages alone took 8% off the user time, in single runs on a busy machine, each with one more option. Neither of those, compact headers or less inlining, differed from the other.
+The two other changes had 5% and 1% of the samples, and were not timed apart. 200,000,000 records took 214 s, at 8.2 µs each, so the target is missed by 7%.
+Before this round the record rule had 40% of the samples, the CSV and JSON steps 21%, and the table files 9%. Reaching the target takes values that skip JSON, or a cheaper rule.
+
 With a heap of 700 MB, partitions of 470 MB were stored in many overlapping runs. Reading earlier runs then had 10% of the samples and compaction 17%. No partition of real size, 7 GB, has been loaded.
 
 ## Progress

@@ -46,8 +46,18 @@ A rebuild reached 91%, 71% and 55% of its run's plain copy, and a backup 78%, 93
 The backup shows no gain here. The limit of 150 ms was missed in every transfer, and once without any. The cause of the 2,200 ms was not found; the wiped member's deletion and its syncs use the same disk.
 A restore is not paced, since its machine serves nothing.
 
+## On five machines
+
+[performance.md](../docs/reference/performance.md#a-large-store) has one run with a disk for each member. There the live p99 stayed near its idle value during a backup and a rebuild, so the 155 to 257 ms above were probably the shared disk's.
+From 32 s to 83 s of that run the p99 was about 170 ms, which began before the first kill and ended 5 s into the backup. Its cause was not found. Nor was that of the 1,842 ms at the first kill; the second kill of the same member cost nothing.
+
+The rebuild's download took 44 s, and executing the 44 s of commands that had arrived meanwhile, and the next ones, took 23 s more.
+
+A restart of an idle member took 12 to 20 s on a machine with a load of 75, and 3.3 s on an idle one, with 501,600,000 records in both. The restarted JVM had used 7 s of CPU time by the time it served.
+
 ## Limits
 
 - The installation of a day's changes is slower than a full copy. At the measured 325,000 CSNs a second, a day at peak takes three hours.
 - A scheduled backup copies everything. Hard links to the previous one would make one damaged file spoil all retained backups.
-- A weekly digest pass was not run. Its pace counts each packed run, and needs about 12 comparisons a second at 2 TB.
+- A weekly digest pass was not run. Its pace counts each packed run, and needs about 12 comparisons a second at 2 TB. Without any pause a member made 24 to 28, of small records.
+  Measuring that showed that [some partitions were never compared](bug-digests-omit-partitions.md). A restart still resumes at a random partition.

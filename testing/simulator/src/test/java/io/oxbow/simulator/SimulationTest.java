@@ -55,6 +55,7 @@ class SimulationTest {
         List.of(
             "verdicts",
             "commit_installed_writes",
+            "carried_site_copies",
             "commit_hinted_executions",
             "commit_spilled_hints",
             "commit_decoded_blocks",

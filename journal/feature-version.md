@@ -31,3 +31,16 @@ So the leader of a group at CSN 0 submits `finalize_upgrade` as its first write,
 
 Nodes report the feature version that they support, not only their release's name, which does not change between builds. An old node that carries the uplink drops that field of its peers, but blocks `finalize` anyway.
 The command checks the reports, and the procedure does not: reports are not replicated state, so members could not agree on them. Finalizing too early stops an old site's verdicts, and loses nothing.
+
+## Compatible procedure versions
+
+An independent tester (a model) upgraded a fleet with one site cut. The upgrade's own `procedure register --freight` then listed 2,043 correct moves as `version_closed`.
+
+| Option | Result |
+| --- | --- |
+| Keep the old versions open | A client could pin one for good, and bypass the new checks |
+| Run each late write with both versions, and list a difference | The versions observe different variables, so the new one cannot run the old one's write. Not built |
+| Call a version compatible if it accepts the same arguments | A version that adds a check has the same arguments, and its late writes are just those that an admin wants to see |
+| The admin says so, with `compatible` (chosen) | The old version closes, and the seal ends it as before. Only the listing is dropped |
+
+The freight package always passes it, since the record rules check the calls of superseded versions and list what they find.

@@ -33,6 +33,7 @@ const sitePages = [
 ];
 
 await checkHealthyFleet();
+await checkUpgradeProgress();
 await checkWitnessFaults();
 await checkSmallBacklog();
 await checkSiteFaults();
@@ -42,6 +43,26 @@ await waitForText(pages, "#problems", HEALTHY);
 await checkLossOfAllMembers();
 await browser.close();
 process.exit();
+
+/** The members' real replies are changed to those of a fleet that is not finalized. */
+async function checkUpgradeProgress(): Promise<void> {
+  let oldSiteName: string | undefined = "site-001";
+  await browser.route(/\/v1\/status$/, async (route) => {
+    if (route.request().method() !== "GET") return route.continue();
+    const response = await route.fetch();
+    const json = await response.json();
+    if (json.details.upgrade !== undefined) json.details.upgrade.feature_version -= 1;
+    for (const site of json.details.sites ?? []) {
+      if (site.name === oldSiteName) site.nodes[0].feature_version -= 1;
+    }
+    await route.fulfill({ response, json });
+  });
+  await waitForText(pages, "#problems", /Upgrade: 1 of \d+ sites have yet .*: site-001\./);
+  oldSiteName = undefined;
+  await waitForText(pages, "#problems", "Run oxbow admin upgrade finalize.");
+  await browser.unrouteAll({ behavior: "wait" });
+  await waitForText(pages, "#problems", HEALTHY);
+}
 
 async function checkHealthyFleet(): Promise<void> {
   await waitForText(pages, "#problems", HEALTHY);

@@ -41,7 +41,8 @@ final class CatalogProcedures {
 
   /**
    * Stores the next version of a procedure, unless the latest one has the same definition. The
-   * version that it supersedes is closed, unless {@code keep_previous_open} is true.
+   * version that it supersedes is closed, unless {@code keep_previous_open} is true. With {@code
+   * compatible}, its pending writes are not listed.
    */
   static final class RegisterProcedure extends CatalogProcedure {
     private static final int MAX_DEFINITION_BYTES = 128 << 10;
@@ -50,7 +51,8 @@ final class CatalogProcedures {
       super(
           REGISTER_PROCEDURE,
           """
-          {"definition": "object", "keep_previous_open": {"type": "bool", "optional": true}}
+          {"definition": "object", "keep_previous_open": {"type": "bool", "optional": true},
+           "compatible": {"type": "bool", "optional": true}}
           """);
     }
 
@@ -111,7 +113,14 @@ final class CatalogProcedures {
       effects.put(ProcedureRecord.createKey(name, version), record);
       if (latest != null && !isVersion1(write) && catalog.isVersionOpen(name, latest.version())) {
         boolean isOpen = arguments.getField("keep_previous_open").withDefault(false).getBoolean();
-        effects.put(VersionState.createKey(name, latest.version()), VersionState.encode(isOpen));
+        boolean isCompatible =
+            !isOpen && arguments.getField("compatible").withDefault(false).getBoolean();
+        if (isCompatible && !catalog.isUpgradeFinalized()) {
+          return FeatureVersion.createConflict("a compatible version of procedure '" + name + "'");
+        }
+        effects.put(
+            VersionState.createKey(name, latest.version()),
+            isCompatible ? VersionState.encodeClosedCompatible() : VersionState.encode(isOpen));
       }
       return Execution.createSuccess(Outcome.APPLIED, createResult(name, version), effects);
     }

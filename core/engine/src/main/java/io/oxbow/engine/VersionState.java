@@ -9,7 +9,7 @@ import java.util.Map;
  *
  * @param cutoffCsn the CSN that closed the version, or {@link Long#MAX_VALUE} while it is open
  * @param listsLateWrites whether a write that runs after the closing is listed. False for a version
- *     that release 0.1.0 superseded, whose logged commands must replay with the same effects
+ *     with a compatible successor, and for one that release 0.1.0 superseded
  * @param wasLatest whether it was closed as the latest version. Any other state needs a successor
  */
 record VersionState(long cutoffCsn, boolean listsLateWrites, boolean wasLatest) {
@@ -27,6 +27,10 @@ record VersionState(long cutoffCsn, boolean listsLateWrites, boolean wasLatest) 
     return Values.fromJava(Map.of("open", isOpen));
   }
 
+  static byte[] encodeClosedCompatible() {
+    return Values.fromJava(Map.of("open", false, "compatible", true));
+  }
+
   static byte[] encodeClosedLatest() {
     return Values.fromJava(Map.of("open", false, "latest", true));
   }
@@ -35,6 +39,6 @@ record VersionState(long cutoffCsn, boolean listsLateWrites, boolean wasLatest) 
     ValueNode state = ValueNode.decode("state", value);
     return state.getField("open").getBoolean()
         ? OPEN
-        : new VersionState(version, true, state.hasField("latest"));
+        : new VersionState(version, !state.hasField("compatible"), state.hasField("latest"));
   }
 }

@@ -175,6 +175,18 @@ class CutoffRuleTest {
   }
 
   @Test
+  void compatibleVersionClosesItsPredecessorWithoutListingPendingWrites() throws Exception {
+    store.commitCall(
+        "register_procedure", "{`compatible`:true,`definition`:" + DEFINITION.formatted(2) + "}");
+    assertVersionRefused(1);
+    assertApplied(store.commit(pending));
+
+    store.commitCall("open_procedure_version", "{`name`:`copy`,`version`:1}");
+    store.commitCall("close_procedure_version", "{`name`:`copy`,`version`:1}");
+    assertApplied(store.commit(pending), "version_closed");
+  }
+
+  @Test
   void latestVersionCanBeClosedAndStaysClosedUnderItsSuccessor() throws Exception {
     store.commitCall("close_procedure_version", "{`name`:`copy`,`version`:1}");
     assertVersionRefused(1);

@@ -447,6 +447,7 @@ public final class CommitNode implements NodeService {
         FleetStatus.describeGroup(
             log.getStatus(), log.getHealth(), readiness.getHistoryId(applied), applied.index()));
     details.put("protection", MemberProtection.describeProtection(log.getProtection(), state));
+    details.put("upgrade", FleetStatus.describeUpgrade(applied.catalog()));
     details.put("log_start_csn", feedLog.getStartCsn());
     details.put("log_bytes", feedLog.getSizeBytes());
     details.put("log_retention_bytes", feedLog.getRetentionBytes());

@@ -48,6 +48,14 @@ final class FleetStatus {
     return group;
   }
 
+  static Map<String, Object> describeUpgrade(Catalog catalog) {
+    return Map.of(
+        "feature_version",
+        catalog.getFeatureVersion(),
+        "supported_feature_version",
+        FeatureVersion.CURRENT);
+  }
+
   static List<Map<String, Object>> describeSites(
       Clock clock,
       Catalog catalog,

@@ -38,13 +38,18 @@ public final class CatalogAdmin {
     this.client = client;
   }
 
-  /** Returns the calls that register the freight procedures. */
+  /**
+   * Returns the calls that register the freight procedures. They are compatible, since the record
+   * rules check the calls of earlier versions.
+   */
   public static List<ProcedureCall> createFreightCalls(boolean keepPreviousOpen) {
     List<ProcedureCall> calls = new ArrayList<>();
     for (byte[] arguments : FreightPack.getRegistrationArgs()) {
       try {
         JsonNode json = ApiJson.MAPPER.readTree(Values.toJson(arguments));
-        calls.add(createRegistrationCall(json.path("definition"), keepPreviousOpen));
+        calls.add(
+            createRegistrationCall(
+                json.path("definition"), keepPreviousOpen, /* isCompatible= */ true));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -53,10 +58,12 @@ public final class CatalogAdmin {
   }
 
   public static ProcedureCall createRegistrationCall(
-      JsonNode definition, boolean keepPreviousOpen) {
+      JsonNode definition, boolean keepPreviousOpen, boolean isCompatible) {
+    // A site node of release 0.6.0 refuses the argument "compatible", even if it is false.
+    String option = isCompatible && !keepPreviousOpen ? "compatible" : "keep_previous_open";
     return ProcedureCall.of(
         "register_procedure",
-        Map.of("definition", definition, "keep_previous_open", keepPreviousOpen));
+        Map.of("definition", definition, option, isCompatible || keepPreviousOpen));
   }
 
   /** Returns the arguments of {@code apply_topology}. */

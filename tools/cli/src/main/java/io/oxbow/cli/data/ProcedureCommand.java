@@ -59,6 +59,11 @@ public final class ProcedureCommand {
         description = "Lets clients go on pinning each version that this one supersedes.")
     private boolean keepPreviousOpen;
 
+    @Option(
+        names = "--compatible",
+        description = "Does not list the superseded versions' pending writes as exceptions.")
+    private boolean isCompatible;
+
     @Mixin private Connection connection;
     @Mixin private Output output;
 
@@ -70,7 +75,8 @@ public final class ProcedureCommand {
       }
       for (Path file : files) {
         calls.add(
-            CatalogAdmin.createRegistrationCall(JsonInput.readObject(file), keepPreviousOpen));
+            CatalogAdmin.createRegistrationCall(
+                JsonInput.readObject(file), keepPreviousOpen, isCompatible));
       }
       if (calls.isEmpty()) {
         throw new CommandException("name a FILE or --freight");

@@ -4,6 +4,7 @@ import { createElement, createNotice, createTiles, formatCount, formatDuration, 
 import { ExceptionList } from "./exceptions.js";
 import { assessGroup, createGroupPanel, listGroupProblems, MemberPoller } from "./group.js";
 import { assessSites, listSiteProblems, SiteList } from "./site-list.js";
+import { listUpgradeProblems } from "./upgrade.js";
 import { createProtectionTile, createWitnessPanels, listProtectionProblems } from "./witnesses.js";
 
 function findMaximum(sites, field) {
@@ -29,12 +30,6 @@ function createBacklogTile(sites, connectedSites) {
   const unknownCount = sites.length - connectedSites.length;
   if (unknownCount === 0) return ["Backlog", formatCount(count), "writes"];
   return ["Backlog", count > 0 ? `${formatCount(count)}+` : "Unknown", `unknown at ${unknownCount} of ${sites.length} sites`];
-}
-
-function listVersionProblems({ members }, sites) {
-  const nodes = [...members.map(({ status }) => status?.details ?? {}), ...sites.flatMap((site) => site.nodes)];
-  const versions = new Set(nodes.map((node) => node.software_version).filter(Boolean));
-  return versions.size > 1 ? [{ tone: "busy", text: `The nodes run several versions: ${[...versions].sort().join(", ")}.` }] : [];
 }
 
 export class FleetView {
@@ -92,7 +87,7 @@ export class FleetView {
       ...listGroupProblems(group),
       ...listProtectionProblems(group.source.details),
       ...listSiteProblems(sites),
-      ...listVersionProblems(group, sites),
+      ...listUpgradeProblems(group, sites),
     ];
     if (problems.length === 0) {
       const pendingCount = sumBacklogs(sites);

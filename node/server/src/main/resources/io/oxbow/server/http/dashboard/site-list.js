@@ -53,14 +53,17 @@ export function assessSites({ members, source, hasLeader }) {
     .map((site) => ({ ...site, state: SITE_STATES.find((state) => state.matches(site)) }));
 }
 
+export function formatSiteNames(sites) {
+  const maxNameCount = 5;
+  const names = sites.slice(0, maxNameCount).map((site) => site.name);
+  return names.join(", ") + (sites.length > maxNameCount ? ` and ${sites.length - maxNameCount} more` : "");
+}
+
 /** Returns a {tone, text} for each state that some site is in, apart from the healthy one. */
 export function listSiteProblems(sites) {
-  const maxNameCount = 5;
   return SITE_STATES.filter(({ tone }) => tone !== "good").flatMap((state) => {
-    const names = sites.filter((site) => site.state === state).map((site) => site.name);
-    const remainder = names.length > maxNameCount ? ` and ${names.length - maxNameCount} more` : "";
-    const text = `${state.label}: ${names.slice(0, maxNameCount).join(", ")}${remainder}.`;
-    return names.length === 0 ? [] : [{ tone: state.tone, text }];
+    const matchingSites = sites.filter((site) => site.state === state);
+    return matchingSites.length === 0 ? [] : [{ tone: state.tone, text: `${state.label}: ${formatSiteNames(matchingSites)}.` }];
   });
 }
 

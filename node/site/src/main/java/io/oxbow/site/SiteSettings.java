@@ -89,7 +89,7 @@ public record SiteSettings(
           /* siteAcknowledgeTimeoutMillis= */ 10_000,
           /* siteHedgeDelayMillis= */ 3,
           /* siteMaxPendingReplies= */ 16_384,
-          /* siteBlockBytes= */ 128 << 10,
+          /* siteBlockBytes= */ 384 << 10,
           /* sitePeerWindowBytes= */ 1 << 20,
           /* siteRebaseBytes= */ 16 << 20,
           /* siteRebaseWrites= */ 8192,

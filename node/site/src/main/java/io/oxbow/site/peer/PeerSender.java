@@ -23,6 +23,9 @@ import io.oxbow.site.replica.Replica;
  * overdue. A peer of another site has no other source ({@link SiteRouting}), so it does not wait.
  */
 final class PeerSender {
+  /** A peer decodes a block on its main loop. Only uploads gain from larger ones. */
+  private static final int MAX_BLOCK_BYTES = 128 << 10;
+
   /** Bounds the frames that wait in a peer's memory for its disk, during a long catch-up. */
   private static final long MAX_UNSYNCED_FRAME_BYTES = 32 << 20;
 
@@ -168,7 +171,7 @@ final class PeerSender {
       BlockBuilder builder =
           new BlockBuilder(sentVector.merge(committed.subtract(announcedCommitted)));
       announcedCommitted = committed;
-      tail.fillBlock(builder, sentVector, settings.siteBlockBytes());
+      tail.fillBlock(builder, sentVector, Math.min(MAX_BLOCK_BYTES, settings.siteBlockBytes()));
       if (builder.getWriteCount() == 0) {
         return;
       }

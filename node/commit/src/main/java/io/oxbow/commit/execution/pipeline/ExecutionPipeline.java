@@ -62,7 +62,7 @@ public final class ExecutionPipeline {
   public record CheckpointPosition(long index, long csn) {}
 
   /** A generation with this many large blocks belongs to a drain, even if it did not fill up. */
-  private static final int MIN_BACKLOG_BLOCK_COUNT = 256;
+  private static final int MIN_BACKLOG_BLOCK_COUNT = 96;
 
   private final Clock clock;
   private final PipelineSettings settings;

@@ -39,7 +39,10 @@ Making the flush itself cheaper gained most of that, without a second read path 
 | A put walks only the recent part of a chain, whose keys are prefetched | Installing | 0.29 | 0.22, with the larger blocks |
 | Insertion sort for up to 6 keys | Sorting | 0.17 | 0.12 |
 | Radix sort from 192 keys | Sorting without AVX-512, as on the five machines; ns a key in a loop | 150-192 | 105-133 |
+| Blocks of 384 KiB in place of 128. Uploads fall from 24 to 20 bytes a write, and frames from 86 to 70 | All, in consecutive runs; about a third of the gain may be noise | 7.58 | 6.55 |
 | Members seldom compare digests in a drain | Readers on five machines, for each verdict | 0.42 | 0.10 |
+
+An earlier run had found no gain from larger blocks, when admission's least budget held only two of them. They also needed the site to compress off its main loop.
 
 A digest of verdicts resolves each run from the write log, and so decodes a whole block for about 25 verdicts. It still does outside a drain.
 
@@ -51,3 +54,24 @@ A digest of verdicts resolves each run from the write log, and so decodes a whol
 | LZ4's entry point that does not clear its state | 0.16 in place of 0.11 |
 | A faster zstd level for hints | Level -4 takes a third less time for a third more bytes, which cost as much on the links |
 | Comparing lists of partitions by identity first | Recording an installed write's verdict stayed at 0.20 |
+| Copying short ranges with a fixed length of 32 bytes, in `ByteWriter`, the cache and the interpreter | 3 ns in place of 16 in a loop over warm data. No frame of a member's profile changed, so those copies wait for memory. Removed |
+
+## What stands in the way
+
+The profile with the larger blocks, on the loaded machine. No single item exceeds a tenth.
+
+| Stage | µs | Largest parts |
+| --- | --- | --- |
+| The home | 2.15 | Executing 0.65, cold reads 0.35, encoding the hint 0.3, finding its keys 0.15, decoding the block 0.1 |
+| Workers | 1.45 | The 6% of writes outside components and the stale ones 0.65, decoding the hint 0.35, verdicts 0.25 |
+| Flush | 0.8 | Three encodings of each record: order, chunk and table block |
+| Executor loop | 0.55 | Puts 0.3, repeated writes 0.15 |
+| Feed; write log | 0.3; 0.25 | zstd; first touches of other threads' objects |
+| Raft, links and the main loop | 0.6 | System calls |
+| Compilation, collection and the rest | 0.6 | Compilation, 0.3, ends in a longer run |
+| All | 6.7 | |
+
+**Execution** takes 0.8 in all, and about as much again for each verdict of a storm's live writes. Compiling procedures to bytecode is the largest step that is left; see [execution-cost.md](execution-cost.md).
+
+**The disk** is the next limit. In the full storm a member found 7,900,000 keys with 5,300,000 reads, and its disk does 68,000 to 98,000 a second. A site's heads take 32 MB there, a home has 24 sites, and the block cache holds 360 MB.
+A home that prepared only ten links at a time would need under half of those reads. That is an estimate, and a real site's 255 MB would gain only from a cache that holds several of them.

@@ -66,7 +66,7 @@ The p99 comes from one stall of about 10 s, in which the driver itself paused fo
 
 A second warehouse run, at 0268d1e4 on the same machines, healed in 166 s with a live p99 of 708 ms and no violation. A follower stopped with `OutOfMemoryError` in mid-storm, restarted, and was healthy again after 106 s.
 The heap is 5 GiB for a cache of 2 GiB. After the run, four members held 2.4 to 2.6 GB of live objects. The fifth held 4.3 GB, with no more objects, so the excess is in large byte arrays.
-That points to a leak, and would also explain the busy collector of the first run. The cause is not known. The outage again had one stall, with a p99 of 4,448 ms.
+That points to a leak, and would also explain the busy collector of the first run. [It was one](bug-idle-executor-retains-cache.md). The outage again had one stall, with a p99 of 4,448 ms.
 
 ## A rebuild
 

@@ -211,7 +211,7 @@ public final class CommitNode implements NodeService {
                 () -> pipeline.isStorageLagging() || log.getProtection().isCatchingUp(),
                 pipeline::isFlushLagging,
                 pipeline::getExecutionDelayMicros,
-                feed::redirectSites));
+                feed));
     forwarder = new WriteForwarder(environment, settings.requests(), admission.getLeaderLink());
     viewReads = new ViewReads(environment, readers, settings.requests(), state, log, readiness);
     reads = new CommitReads(viewReads);

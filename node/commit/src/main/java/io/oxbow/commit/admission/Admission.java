@@ -5,6 +5,7 @@ import io.oxbow.commit.execution.prepare.BlockPreparer;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.FeedPlacement;
 import io.oxbow.commit.state.MemberReadiness;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.Catalog;
@@ -14,11 +15,9 @@ import io.oxbow.replication.wire.FeedReport;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +42,7 @@ public final class Admission {
       BooleanSupplier isStorageLagging,
       BooleanSupplier isFlushLagging,
       IntSupplier executionDelayMicros,
-      Consumer<List<String>> redirectFeeds) {}
+      FeedPlacement feeds) {}
 
   private final Environment environment;
   private final AdmissionSettings settings;

@@ -63,6 +63,7 @@ final class AdmissionTerm {
   private final SiteReports reports;
   private final FollowerProgress followers;
   private final UploadBalancer balancer;
+  private final SiteBalancer siteBalancer;
   private final SlowMembers slowMembers;
   private final List<MemberSession> sessions = new ArrayList<>();
   private final SubmissionQueue memberQueue = new SubmissionQueue(_ -> {});
@@ -107,6 +108,7 @@ final class AdmissionTerm {
                 components.isStorageLagging().getAsBoolean()
                     || followers.isAnyFlushLagging(slowMembers.getReleasedNames()),
             commands -> components.log().propose(term, commands));
+    siteBalancer = new SiteBalancer(environment.getMetrics());
     balancer = new UploadBalancer(settings, slowMembers, environment.getMetrics());
     environment.getMainLoop().schedule(TICK_MILLIS, this::runTick);
   }
@@ -266,6 +268,7 @@ final class AdmissionTerm {
       slowMembers.setBusyLeader(isStorm ? nodeName : null);
       slowMembers.handleTick(readySessions, backlogLinkCount > 0);
       balancer.moveUpload(readySessions);
+      siteBalancer.handleTick(readySessions, slowMembers::isStrained);
       proposer
           .getBudget()
           .setExecutionDelayMicros(slowMembers.findPacingDelayMicros(readySessions));

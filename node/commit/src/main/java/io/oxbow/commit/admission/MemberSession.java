@@ -15,6 +15,7 @@ import io.oxbow.replication.wire.UploadEvent;
 import io.oxbow.replication.wire.UploadStart;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.MalformedDataException;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ import java.util.function.Consumer;
  * uploads, and reports their execution. A batch of clients' writes arrives as a {@code Query} whose
  * id is the submitter id, and is answered only if it is not queued. Owned by the main loop.
  */
-final class MemberSession implements SlowMembers.Member {
+final class MemberSession implements SlowMembers.Member, SiteBalancer.Member {
   /** A reply only renews credit, of which a window covers far more than this. */
   private static final long REPLY_DELAY_MILLIS = 10;
 
@@ -46,6 +47,7 @@ final class MemberSession implements SlowMembers.Member {
 
   private long nextSummaryMillis = Long.MIN_VALUE;
   private long memberCsn;
+  private int feedCount;
   private int executionDelayMicros;
   private int preparationMicros;
   private boolean isFlushLagging;
@@ -74,6 +76,8 @@ final class MemberSession implements SlowMembers.Member {
 
     /** The member's CSN when the last of those writes arrived. */
     private long arrivalCsn;
+
+    private long offerMillis = Long.MIN_VALUE;
 
     private Upload(long id, UploadStart start) {
       this.id = id;
@@ -128,6 +132,15 @@ final class MemberSession implements SlowMembers.Member {
     /** Returns whether the link is open, and its site has been heard recently. */
     boolean isResponsive() {
       return isOpen() && !isSilent;
+    }
+
+    /** Lets the site open a link to {@code nextMemberName} while this one still works. */
+    private void offerMove(String nextMemberName) {
+      offerMillis = environment.getClock().getMonotonicMillis();
+      reply.addEnds(
+          UploadEvent.newBuilder()
+              .setUploadId(id)
+              .setEnd(UploadEnd.newBuilder().setNextMemberName(nextMemberName).setIsOffer(true)));
     }
 
     boolean isOpen() {
@@ -216,6 +229,27 @@ final class MemberSession implements SlowMembers.Member {
     return preparationMicros;
   }
 
+  @Override
+  public int countLinks(SiteBalancer.LinkKind kind) {
+    return switch (kind) {
+      case FEED -> feedCount;
+      case LIVE_UPLOAD -> getUploadCount() - (int) countBacklogUploads();
+    };
+  }
+
+  @Override
+  public void offerMove(SiteBalancer.LinkKind kind, String nextMemberName) {
+    switch (kind) {
+      case FEED -> reply.addFeedOffers(nextMemberName);
+      case LIVE_UPLOAD ->
+          uploadsById.values().stream()
+              .filter(upload -> upload.backlogWriteCount == 0)
+              .min(Comparator.comparingLong(upload -> upload.offerMillis))
+              .ifPresent(upload -> upload.offerMove(nextMemberName));
+    }
+    scheduleReply();
+  }
+
   int getUploadCount() {
     return uploadsById.size();
   }
@@ -254,6 +288,7 @@ final class MemberSession implements SlowMembers.Member {
     executionDelayMicros = batch.getExecutionDelayMicros();
     isFlushLagging = batch.getIsFlushLagging();
     preparationMicros = batch.getPreparationMicros();
+    feedCount = batch.getFeedCount();
     if (batch.hasCsn()) {
       memberCsn = batch.getCsn();
       leadership.recordProgress(memberName, memberCsn, batch.getIsFlushLagging());

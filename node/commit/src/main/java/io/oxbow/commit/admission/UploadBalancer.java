@@ -12,8 +12,7 @@ import java.util.Objects;
 /**
  * Spreads backlog uploads over the members, since the member that terminates an upload also
  * prepares its blocks. Each gets a share in proportion to the pace of its preparers, so that all
- * backlogs end together. A live upload is never moved, because reconnecting would delay its
- * verdicts. Owned by the main loop.
+ * backlogs end together. The {@link SiteBalancer} moves the live uploads. Owned by the main loop.
  */
 final class UploadBalancer {
   /** A backlog below this multiple of the live lane's limit ends too soon to repay a move. */

@@ -14,6 +14,7 @@ import io.oxbow.replication.wire.UploadEnd;
 import io.oxbow.replication.wire.UploadEvent;
 import io.oxbow.replication.wire.UploadOpen;
 import io.oxbow.replication.wire.UploadPacing;
+import io.oxbow.replication.wire.UploadRedirect;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
@@ -161,9 +162,10 @@ final class UploadForwarder implements LeaderLink.Listener {
     LeaderReply reply = message.getLeaderReply();
     pacing = reply.getPacing();
     if (reply.getFeedTargetsCount() > 0) {
-      components.redirectFeeds().accept(reply.getFeedTargetsList());
+      components.feeds().redirectSites(reply.getFeedTargetsList());
       redirectLiveUploads(reply.getFeedTargetsList());
     }
+    reply.getFeedOffersList().forEach(components.feeds()::offerMove);
     echoedTick = Math.max(echoedTick, reply.getEchoedTick());
     for (long uploadId : reply.getExecutedUploadIdsList()) {
       UploadLink upload = uploadsById.get(uploadId);
@@ -173,7 +175,9 @@ final class UploadForwarder implements LeaderLink.Listener {
     }
     for (UploadEvent event : reply.getEndsList()) {
       UploadLink upload = uploadsById.get(event.getUploadId());
-      if (upload != null) {
+      if (upload != null && event.getEnd().getIsOffer()) {
+        upload.sendRedirect(event.getEnd().getNextMemberName(), UploadRedirect.Kind.OFFERED);
+      } else if (upload != null) {
         closeUpload(upload, event.getEnd().getNextMemberName());
       }
     }
@@ -184,7 +188,8 @@ final class UploadForwarder implements LeaderLink.Listener {
     int redirectCount = 0;
     for (UploadLink upload : uploadsById.values()) {
       if (!upload.isBacklogged()) {
-        upload.sendRedirect(memberNames.get(redirectCount++ % memberNames.size()));
+        upload.sendRedirect(
+            memberNames.get(redirectCount++ % memberNames.size()), UploadRedirect.Kind.REQUIRED);
       }
     }
   }
@@ -245,6 +250,7 @@ final class UploadForwarder implements LeaderLink.Listener {
     if (components.readiness().isReady()) {
       batch.setCsn(components.state().getApplied().csn());
     }
+    batch.setFeedCount(components.feeds().getFeedCount());
     batch.setIsFlushLagging(components.isFlushLagging().getAsBoolean());
     batch.setExecutionDelayMicros(components.executionDelayMicros().getAsInt());
     batch.setPreparationMicros(components.preparer().getMicrosPerMebibyte());
@@ -300,7 +306,7 @@ final class UploadForwarder implements LeaderLink.Listener {
     if (nextMemberName.isEmpty()) {
       upload.getLink().close();
     } else {
-      upload.sendRedirect(nextMemberName);
+      upload.sendRedirect(nextMemberName, UploadRedirect.Kind.CLOSED);
       // Closing at once could discard the message.
       loop.schedule(REDIRECT_TIMEOUT_MILLIS, upload.getLink()::close);
     }

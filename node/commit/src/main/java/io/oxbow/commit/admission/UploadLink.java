@@ -83,10 +83,14 @@ final class UploadLink {
     return isBacklogged;
   }
 
-  void sendRedirect(String memberName) {
+  void sendRedirect(String memberName, UploadRedirect.Kind kind) {
+    if (kind == UploadRedirect.Kind.OFFERED && !link.hasCurrentProtocol()) {
+      return;
+    }
     link.send(
         Envelope.newBuilder()
-            .setUploadRedirect(UploadRedirect.newBuilder().setMemberName(memberName)));
+            .setUploadRedirect(
+                UploadRedirect.newBuilder().setMemberName(memberName).setKind(kind)));
   }
 
   /** Sends the first credit, with the vector at which the upload resumes. */

@@ -5,6 +5,7 @@ import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.settings.FeedSettings;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.FeedPlacement;
 import io.oxbow.commit.state.MemberLinks;
 import io.oxbow.commit.state.MemberReadiness;
 import io.oxbow.consensus.ReplicatedLog;
@@ -32,6 +33,7 @@ import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.service.QueryServer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  * Serves the FEED links of one member: frames, snapshots, queries and leader announcements. It runs
  * on its own loop, and its public methods may be called from any thread.
  */
-public final class FeedServer {
+public final class FeedServer implements FeedPlacement {
   /** Replies that a site does not read must not accumulate here. */
   private static final long MAX_QUEUED_BYTES = 128 << 20;
 
@@ -180,18 +182,29 @@ public final class FeedServer {
         });
   }
 
-  /** Asks the subscribers, except those that receive a snapshot, to move to {@code memberNames}. */
+  @Override
+  public int getFeedCount() {
+    return siteFeeds.size();
+  }
+
+  @Override
+  public void offerMove(String memberName) {
+    loop.execute(
+        () ->
+            links.stream()
+                .filter(FeedLink::canMove)
+                .min(Comparator.comparingLong(feed -> feed.offerMillis))
+                .ifPresent(feed -> feed.offerMove(memberName)));
+  }
+
+  @Override
   public void redirectSites(List<String> memberNames) {
     loop.execute(
         () -> {
           int redirectCount = 0;
           for (FeedLink feed : links) {
             MessageLink link = feed.link;
-            if (link != null
-                && link.hasCurrentProtocol()
-                && feed.subscription != null
-                && !feed.subscription.isEnded()
-                && feed.snapshotCsn == 0) {
+            if (link != null && feed.canMove()) {
               link.send(
                   Envelope.newBuilder()
                       .setFeedRedirect(memberNames.get(redirectCount++ % memberNames.size())));
@@ -264,6 +277,7 @@ public final class FeedServer {
     /** The CSN of the view of the transfer since the last subscription; 0 without one. */
     private long snapshotCsn;
 
+    private long offerMillis = Long.MIN_VALUE;
     private boolean watchesLeader;
     private @Nullable String announcedLeader;
 
@@ -343,6 +357,21 @@ public final class FeedServer {
 
     private boolean isRetired(MessageLink from) {
       return source.getState().catalog().getRetiredSite(from.getPeerSite()) != null;
+    }
+
+    boolean canMove() {
+      return link != null
+          && link.hasCurrentProtocol()
+          && subscription != null
+          && !subscription.isEnded()
+          && snapshotCsn == 0;
+    }
+
+    void offerMove(String memberName) {
+      offerMillis = environment.getClock().getMonotonicMillis();
+      if (link != null) {
+        link.send(Envelope.newBuilder().setFeedOffer(memberName));
+      }
     }
 
     void announceLeader(@Nullable String leader) {

@@ -66,6 +66,11 @@ public final class ReconnectingLink implements MessageLink.Handler {
   private int candidateIndex;
   private @Nullable String redirectName;
   private @Nullable MessageLink link;
+  private @Nullable Successor successor;
+
+  /** The last link that {@link #prepareSwitch} has put in the place of an open one. */
+  private @Nullable MessageLink replacement;
+
   private EventLoop.@Nullable Timer retryTimer;
   private boolean enabled;
   private boolean isPaused;
@@ -185,6 +190,10 @@ public final class ReconnectingLink implements MessageLink.Handler {
   }
 
   private void closeLinks() {
+    if (successor != null) {
+      successor.attempt.close();
+      successor = null;
+    }
     closeSpares(_ -> true);
     if (link != null) {
       link.close();
@@ -217,6 +226,28 @@ public final class ReconnectingLink implements MessageLink.Handler {
       redirect(nodeName);
       connect();
     }
+  }
+
+  /**
+   * Opens a link to {@code nodeName}, if that is another candidate, and closes the current one only
+   * then. It does nothing during a slow transfer, unless the move {@code isRequired}. If a required
+   * move cannot be prepared, it falls back to {@link #switchTarget}.
+   */
+  public void prepareSwitch(String nodeName, boolean isRequired) {
+    if (successor != null) {
+      successor.isRequired |= isRequired;
+    } else if (getOpenLink() == null || hasSlowTransfer()) {
+      if (isRequired) {
+        switchTarget(nodeName);
+      }
+    } else if (!hasTarget(nodeName) && candidateNames.get().contains(nodeName)) {
+      successor = new Successor(nodeName, isRequired);
+    }
+  }
+
+  /** Returns whether the link has replaced an open one, so that it never was without either. */
+  public boolean hasReplacedLink() {
+    return link != null && link.equals(replacement);
   }
 
   /** Returns whether the link is open, or is the one that {@link #switchTarget} is opening. */
@@ -366,5 +397,60 @@ public final class ReconnectingLink implements MessageLink.Handler {
     boolean shouldReturn = enabled && closed.isLost() && (isSlow(closed) || isUnresolved);
     resumeName = shouldReturn && redirectName == null ? closed.getPeerName() : null;
     resumeAttemptCount = 0;
+  }
+
+  /** The attempt of {@link #prepareSwitch}, and once that is open the handler of the link. */
+  private final class Successor implements MessageLink.Handler {
+    private final MessageLink attempt;
+    private boolean isRequired;
+
+    Successor(String nodeName, boolean isRequired) {
+      this.isRequired = isRequired;
+      attempt =
+          MessageLink.connect(
+              environment,
+              environment.getMainLoop(),
+              MessageLink.Timeouts.DEFAULT,
+              nodeName,
+              channel,
+              this,
+              path,
+              partialMessages);
+    }
+
+    @Override
+    public void onOpen(MessageLink opened) {
+      successor = null;
+      abandonTransfer();
+      MessageLink previous = link;
+      replacement = getOpenLink() == null ? null : opened;
+      link = opened;
+      connectMillis = environment.getClock().getMonotonicMillis();
+      if (previous != null) {
+        previous.close();
+        handler.onClose(previous);
+      }
+      // The handler may have closed this link too.
+      if (opened.isOpen()) {
+        ReconnectingLink.this.onOpen(opened);
+      }
+    }
+
+    @Override
+    public void onMessage(MessageLink source, Envelope message) {
+      handler.onMessage(source, message);
+    }
+
+    @Override
+    public void onClose(MessageLink closed) {
+      if (!equals(successor)) {
+        ReconnectingLink.this.onClose(closed);
+        return;
+      }
+      successor = null;
+      if (isRequired) {
+        switchTarget(closed.getPeerName());
+      }
+    }
   }
 }

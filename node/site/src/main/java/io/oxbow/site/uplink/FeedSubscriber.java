@@ -218,7 +218,11 @@ final class FeedSubscriber implements MessageLink.Handler {
       return;
     }
     if (message.hasFeedRedirect()) {
-      connection.switchTarget(message.getFeedRedirect());
+      connection.prepareSwitch(message.getFeedRedirect(), /* isRequired= */ true);
+      return;
+    }
+    if (message.hasFeedOffer()) {
+      connection.prepareSwitch(message.getFeedOffer(), /* isRequired= */ false);
       return;
     }
     if (message.hasGenerationClaim()) {

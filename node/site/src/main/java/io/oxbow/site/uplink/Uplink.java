@@ -393,7 +393,8 @@ public final class Uplink {
 
   /** Returns whether an earlier peer's claim may have crossed this node's. */
   private boolean isClaimContestable() {
-    boolean isContestOpen = claimedMillis < CONTEST_MILLIS && isClaiming();
+    boolean isContestOpen =
+        claimedMillis < CONTEST_MILLIS && isClaiming() && !feed.getConnection().hasReplacedLink();
     return !feed.isConnected()
         && peers.stream()
             .anyMatch(

@@ -9,6 +9,7 @@ import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.SiteReport;
 import io.oxbow.replication.wire.Upload;
 import io.oxbow.replication.wire.UploadOpen;
+import io.oxbow.replication.wire.UploadRedirect;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.MalformedDataException;
@@ -218,7 +219,7 @@ public final class Uploader implements MessageLink.Handler {
   @Override
   public void onMessage(MessageLink link, Envelope message) {
     switch (message.getBodyCase()) {
-      case UPLOAD_REDIRECT -> connection.redirect(message.getUploadRedirect().getMemberName());
+      case UPLOAD_REDIRECT -> followRedirect(message.getUploadRedirect());
       case REPORT_RECEIPT -> delay.recordReceipt(message.getReportReceipt(), getNowMillis());
       case CREDIT -> handleCredit(message.getCredit());
       default -> throw new MalformedDataException(message.getBodyCase() + " on an upload link");
@@ -232,6 +233,15 @@ public final class Uploader implements MessageLink.Handler {
     limitBytes = 0;
     unsentWriteCount = 0;
     onEvent.run();
+  }
+
+  private void followRedirect(UploadRedirect redirect) {
+    String memberName = redirect.getMemberName();
+    switch (redirect.getKind()) {
+      case OFFERED -> connection.prepareSwitch(memberName, /* isRequired= */ false);
+      case REQUIRED -> connection.prepareSwitch(memberName, /* isRequired= */ true);
+      case CLOSED, UNRECOGNIZED -> connection.redirect(memberName);
+    }
   }
 
   private void handleCredit(Credit credit) {

@@ -181,7 +181,8 @@ final class StandInSite implements MessageLink.Handler, SnapshotReceiver.Listene
       case FRAME -> receiveFrame(message.getFrame());
       case SNAPSHOT_REQUIRED ->
           handleSnapshotRequired(link, message.getSnapshotRequired().getTarget());
-      case FEED_REDIRECT -> feed.switchTarget(message.getFeedRedirect());
+      case FEED_REDIRECT -> feed.prepareSwitch(message.getFeedRedirect(), /* isRequired= */ true);
+      case FEED_OFFER -> feed.prepareSwitch(message.getFeedOffer(), /* isRequired= */ false);
       case SNAPSHOT_CHUNK -> receiveSnapshotChunk(message.getSnapshotChunk());
       default -> throw new LoadException("a stand-in's feed link got " + message.getBodyCase());
     }

@@ -39,3 +39,16 @@ The options of the second row were measured only together. The compiler limits c
 
 The parts, in MiB: the cache 50, native allocations and stacks 40, the heap 27, the JVM's library 17, RocksDB's library 11, compiled code 9. Neither of the last two options comes near the target, and their
 cost under batches was not measured, so they were not kept.
+
+## A member's generations
+
+Storms on five 8-core machines, with a cache of 2 GiB. One run each.
+
+| Heap; young generation | Young pauses | Full collections |
+| --- | --- | --- |
+| 5 GiB; 1.3 to 1.9 GiB, as G1 chose | 13 ms, about each second | One or more at every member, of 90 to 170 ms. The cache's next segment found no free region |
+| 8 GiB; fixed at 3.5 GiB | 30 to 45 ms, every 2 s | One, at one member |
+| 7 GiB; fixed at 1.2 GiB | Chosen | |
+
+I had expected a larger young generation to make pauses rarer and no longer. But most survivors live for seconds, such as the Raft log's cache and the write log's open batch, so a pause grows with the interval.
+The feed's recent chunks and the entries of used supplied values were among them, and are now dropped early.

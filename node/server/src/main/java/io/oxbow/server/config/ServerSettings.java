@@ -72,7 +72,8 @@ public record ServerSettings(
   /**
    * The transport between nodes.
    *
-   * @param commitThreadCount the socket threads of a commit node; a site node uses its main loop
+   * @param commitThreadCount the socket threads of a commit node, for the links whose loops cannot
+   *     poll sockets
    * @param maxUndeliveredBytes how far a link reads ahead of a listener on another thread
    * @param proxiedSite if not empty, only links to this site use the node file's {@code link_proxy}
    */

@@ -29,5 +29,6 @@ The members' 14 days were not taken: procedures scan on the site's main loop, an
 ## Traps
 
 - After any restore the copy starts again, also after an exact one. A snapshot across histories resets the store's tombstone horizon, so the horizon no longer proves that no deletion is missing.
+- Each waiting copy first held one of the Java client's 32 permits, so 32 idle copies delayed every acknowledgement by 3.5 s. A long poll now takes none.
 - An idle copy does not sync at each heartbeat. Its reported CSN therefore advances only with a sync, or a crash would lower it.
 - A record that is created and deleted between two pages changes nothing on the device, but the cursor must be synced: after a crash, a node between the two CSNs would bring the record back.

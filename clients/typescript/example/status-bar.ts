@@ -1,8 +1,8 @@
 // Says whether a node is in reach, and which scans wait for what.
 import type { LocalCopy, OutboxEntry, Session } from "../src/index.js";
 
-/** A connected copy hears from its node every 4 s. */
-const MAX_CONNECTED_AGE_MILLIS = 7000;
+/** The age of a connected copy spans two requests of 4 s. */
+const MAX_CONNECTED_AGE_MILLIS = 10_000;
 
 export class StatusBar {
   /** Whether the copy's last request has failed. */

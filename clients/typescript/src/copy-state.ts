@@ -14,6 +14,9 @@ const FORMAT_VERSION = 1;
 
 /** The copy and its staged edits are in memory. */
 const MAX_BYTES = 256 << 20;
+
+/** The free space that a copy leaves to the outbox, which holds about 1,000 scans. */
+const RESERVED_BYTES = 1 << 20;
 const MIN_COMPACTION_BYTES = 256 << 10;
 const ENTRIES_PER_CHUNK = 1000;
 
@@ -26,7 +29,7 @@ export interface Checkpoint {
   principal: string;
   cursor: string;
   csn: number;
-  /** The device's wall clock. */
+  /** The device's wall clock when it requested that page. */
   timeMillis: number;
 }
 
@@ -81,12 +84,12 @@ export class CopyState {
    * Returns whether the page changed what reads return, apart from the age. If the store fails, the
    * edits stay staged.
    */
-  async applyPage(page: CopyReply, principal: string): Promise<boolean> {
+  async applyPage(page: CopyReply, principal: string, sentMillis: number): Promise<boolean> {
     this.#stageEdits(page);
     if (!page.current) {
       return false;
     }
-    const next = { principal, cursor: page.next, csn: page.csn, timeMillis: Date.now() };
+    const next = { principal, cursor: page.next, csn: page.csn, timeMillis: sentMillis };
     const edits = [...this.#staged.values()].filter((entry) => this.#isChange(entry));
     const isChanged =
       this.#isReplacing || edits.length > 0 || this.checkpoint?.principal !== principal;
@@ -118,7 +121,8 @@ export class CopyState {
       if (erasesRecords) {
         await this.#storeEntries(undefined, [], true);
       } else if (this.checkpoint !== this.#storedState.checkpoint) {
-        await this.#storeEntries(this.checkpoint, [], false);
+        // After a failure the next opening only overstates the age.
+        await this.#storeEntries(this.checkpoint, [], false).catch(() => {});
       }
     } finally {
       await this.stored.close();
@@ -186,6 +190,7 @@ export class CopyState {
       state: JSON.stringify(state),
       addedWrites: chunks,
       finishedSequence: firstChunk - 1,
+      reservedBytes: RESERVED_BYTES,
       erasesHistory: replacesAll || undefined,
     });
     this.#storedState = state;

@@ -20,6 +20,9 @@ import { SESSION_TOKEN_HEADER, selectHeaderTokens } from "./session-tokens.js";
 const LASTING_CODES = ["commit_unreachable", "disk_full", "internal", "unauthorized"];
 /** A readiness probe cannot show whether a node accepts the token again. */
 const UNAUTHORIZED_PROBE_DELAY_MILLIS = 60_000;
+/** The requests that a node refuses if the session token names a lost commit. */
+const VIEW_READ = /^\/v1\/(records|indexes|watch|changes|writes\/dry-run)/;
+
 /** A late attempt with a longer body would compete with the next request for the link. */
 const MAX_LATE_BODY_LENGTH = 4096;
 
@@ -85,7 +88,12 @@ export class Exchange {
   async fetchReply<Reply>(): Promise<Reply> {
     this.pool.probePreferredNodes();
     const authorization = await this.pool.authorizeRequest(this.request);
-    const { bearerToken } = authorization;
+    const { bearerToken, sessionTokens } = authorization;
+    const fork = sessionTokens.unreportedFork;
+    if (fork && VIEW_READ.test(this.request.target)) {
+      sessionTokens.unreportedFork = undefined;
+      throw new RefusedError(fork);
+    }
     const answer = await this.#fetchAnswer(bearerToken, await this.#mergeTokens(authorization));
     return (await this.#acceptAnswer(answer, authorization)) as Reply;
   }
@@ -339,11 +347,11 @@ export class Exchange {
     if (token && (response.ok || response.status === 404)) {
       sessionTokens.replaceTokens(sent, token);
     }
-    if (
-      problem?.code === "history_forked" &&
-      problem.field === SESSION_TOKEN_HEADER &&
-      sessionTokens.isCurrent(sent)
-    ) {
+    const isForked = problem?.code === "history_forked" && problem.field === SESSION_TOKEN_HEADER;
+    if (isForked && (!this.request.isBackground || sessionTokens.isCurrent(sent))) {
+      sessionTokens.unreportedFork = this.request.isBackground ? problem : undefined;
+    }
+    if (isForked && sessionTokens.isCurrent(sent)) {
       // A restore has lost commits that the token names. The caller learns of that once. If the drop
       // fails, the next request gets the same refusal and repeats it.
       await dropReadGuarantees(this.pool, principal).catch(() => {});

@@ -1,6 +1,6 @@
 import { createDeferred } from "./concurrency.js";
 import { OutboxInUseError, OxbowError, PersistenceDeniedError } from "./errors.js";
-import { OutboxContent } from "./outbox-content.js";
+import { OutboxContent, checkFreeSpace } from "./outbox-content.js";
 import type { OutboxChange, OutboxStore, StoredOutbox } from "./outbox-store.js";
 
 const DATABASE_VERSION = 1;
@@ -76,6 +76,11 @@ class OutboxDatabase implements StoredOutbox {
   }
 
   async commitChange(change: OutboxChange): Promise<void> {
+    if (change.reservedBytes !== undefined && change.addedWrites.length > 0) {
+      const { quota = Infinity, usage = 0 } = await navigator.storage.estimate();
+      const addedBytes = change.addedWrites.reduce((sum, [, text]) => sum + text.length, 0);
+      checkFreeSpace(this.name, quota - usage, addedBytes, change.reservedBytes);
+    }
     try {
       await commitChanges(this.#database!, [change]);
     } catch (error) {

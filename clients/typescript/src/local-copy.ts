@@ -23,6 +23,9 @@ const UPDATE_INTERVAL_MILLIS = 100;
 /** The pause after a failed page, and between pages while a browser has no connection to spare. */
 const POLL_INTERVAL_MILLIS = 1000;
 
+/** Each attempt may encode the whole copy. */
+const STORAGE_RETRY_MILLIS = 15_000;
+
 export interface CopyOptions {
   prefix?: string;
   /** Reads now return other records, or a node serves the copy again after `onError`. */
@@ -46,7 +49,7 @@ export interface LocalRead<Value = Json> {
   records: RecordReply<Value>[];
   /** The first of them. */
   record: RecordReply<Value> | undefined;
-  /** The time since this state equalled a node's, by the device's wall clock. */
+  /** At least the time since this state equalled a node's, by the device's wall clock. */
   ageMillis: number;
   /** The CSN of the committed layer. */
   csn: number;
@@ -193,14 +196,19 @@ export class LocalCopy {
     while (!this.#lifetime.signal.aborted) {
       const { signal } = (this.#interruption = new AbortController());
       const waiters = [...this.#refreshWaiters];
+      let retryMillis = POLL_INTERVAL_MILLIS;
       try {
         const principal = requirePrincipal(await this.pool.credentials.refreshPrincipal());
+        // The page may wait in a socket while the device sleeps, so only this time bounds its age.
+        const sentMillis = Date.now();
         const page =
           principal === currentPrincipal && waiters.length === 0
             ? await this.#waitForPage(principal, signal)
             : await this.#fetchPage(principal, 0, this.#lifetime.signal);
         currentPrincipal = undefined;
-        const isChanged = page !== undefined && (await this.state.applyPage(page, principal));
+        retryMillis = STORAGE_RETRY_MILLIS;
+        const isChanged =
+          page !== undefined && (await this.state.applyPage(page, principal, sentMillis));
         if (page?.current) {
           currentPrincipal = principal;
           waiters.forEach((waiter) => this.#refreshWaiters.delete(waiter) && waiter.notify());
@@ -217,7 +225,7 @@ export class LocalCopy {
         if (error instanceof CopyTooLargeError) {
           return;
         }
-        await new Notifier().wait(signal, POLL_INTERVAL_MILLIS);
+        await new Notifier().wait(signal, retryMillis);
       }
     }
   }
@@ -241,6 +249,7 @@ export class LocalCopy {
     return new Exchange(this.pool, {
       target: formatTarget(["copy", this.partition], query),
       principal,
+      isBackground: true,
       serviceTimeMillis: waitMillis + SERVICE_TIME_MILLIS,
       signal,
     }).fetchReply();

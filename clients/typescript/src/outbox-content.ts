@@ -1,3 +1,4 @@
+import { OxbowError } from "./errors.js";
 import type { OutboxChange } from "./outbox-store.js";
 
 /** A copy in memory of what a store holds, from which the store can be written anew. */
@@ -31,5 +32,19 @@ export class OutboxContent {
     return state === undefined
       ? undefined
       : { state, addedWrites: [...this.writes], finishedSequence: 0 };
+  }
+}
+
+/** Throws unless `addedBytes` leave the `reservedBytes` of an `OutboxChange` free. */
+export function checkFreeSpace(
+  name: string,
+  freeBytes: number,
+  addedBytes: number,
+  reservedBytes: number,
+): void {
+  if (freeBytes < addedBytes + reservedBytes) {
+    throw new OxbowError(
+      `${name} needs ${addedBytes} bytes, and must leave ${reservedBytes} for the outbox`,
+    );
   }
 }

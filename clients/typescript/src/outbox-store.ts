@@ -41,4 +41,9 @@ export interface OutboxChange {
   removedSequences?: number[];
   /** Set if what this change replaces is secret or large, so that a log should not keep it. */
   erasesHistory?: true;
+  /**
+   * Set in every change of a local copy. If it adds strings, reject it unless that leaves this much
+   * space for the outboxes. Such a store needs no space reserved for itself.
+   */
+  reservedBytes?: number;
 }

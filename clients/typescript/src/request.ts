@@ -15,6 +15,8 @@ export interface NodeRequest {
   principal?: string;
   /** If set, the request is sent only with this bearer token. */
   bearerToken?: string;
+  /** Whether the application does not see a refusal of this request. */
+  isBackground?: boolean;
   /** The node to ask first. Default: the current one. */
   firstNodeIndex?: number;
   /** Whether this is the request that drops the read guarantees, for which all others wait. */

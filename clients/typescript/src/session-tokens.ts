@@ -1,3 +1,5 @@
+import type { Problem } from "./protocol.js";
+
 export const SESSION_TOKEN_HEADER = "Oxbow-Session-Token";
 
 /** A node takes 64 tokens in a request. */
@@ -23,6 +25,9 @@ export interface TokenSnapshot {
 
 /** The tokens that no later response has merged yet. Each request, stream and outbox can add one. */
 export class SessionTokens {
+  /** The `history_forked` that a local copy has met, and no call of the application has. */
+  unreportedFork: Problem | undefined;
+
   readonly #tokens = new Set<string>();
   #generation = 0;
   /** Set while the read guarantees are being dropped. */

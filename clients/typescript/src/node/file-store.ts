@@ -1,9 +1,18 @@
 import { createHash } from "node:crypto";
 import { constants } from "node:fs";
-import { mkdir, open, readFile, realpath, rename, type FileHandle } from "node:fs/promises";
+import {
+  mkdir,
+  open,
+  readFile,
+  realpath,
+  rename,
+  rm,
+  statfs,
+  type FileHandle,
+} from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { OxbowError } from "../errors.js";
-import { OutboxContent } from "../outbox-content.js";
+import { OutboxContent, checkFreeSpace } from "../outbox-content.js";
 import type { OutboxChange, OutboxStore, StoredOutbox } from "../outbox-store.js";
 import { lockDirectory } from "./directory-lock.js";
 
@@ -50,6 +59,8 @@ class OutboxFile implements StoredOutbox {
   #sizeBytes = 0;
   #compactedBytes = 0;
   #spareBytes = 0;
+  /** Set for a local copy, which has no spare file and yields to the outboxes. */
+  #reservedBytes: number | undefined;
 
   constructor(
     private readonly path: string,
@@ -82,6 +93,7 @@ class OutboxFile implements StoredOutbox {
   }
 
   async commitChange(change: OutboxChange): Promise<void> {
+    this.#reservedBytes = change.reservedBytes;
     if (change.erasesHistory) {
       const content = this.#content.createCopy();
       content.applyChange(change);
@@ -141,12 +153,16 @@ class OutboxFile implements StoredOutbox {
     const snapshot = live.createSnapshot() ?? { addedWrites: [], finishedSequence: 0 };
     const content = Buffer.from(HEADER + formatLine(snapshot) + line);
     this.#spareBytes = 0;
+    await this.#checkFreeSpace(live.writes.size > 0 ? content.length : 0);
     // Truncating the file first would give its blocks to other programs.
     const spare = await open(`${this.path}.new`, constants.O_WRONLY | constants.O_CREAT);
     try {
       await spare.writeFile(content);
       await spare.truncate(content.length);
       await spare.sync();
+    } catch (error) {
+      await (this.#reservedBytes !== undefined && rm(`${this.path}.new`));
+      throw error;
     } finally {
       await spare.close();
     }
@@ -158,8 +174,18 @@ class OutboxFile implements StoredOutbox {
     return (this.#file = await open(this.path, "a"));
   }
 
+  async #checkFreeSpace(addedBytes: number): Promise<void> {
+    if (this.#reservedBytes !== undefined && addedBytes > 0) {
+      const { bavail, bsize } = await statfs(dirname(this.path));
+      checkFreeSpace(this.path, bavail * bsize, addedBytes, this.#reservedBytes);
+    }
+  }
+
   /** Makes the spare file large enough for the content and `addedBytes` more. */
   async #reserveSpace(addedBytes: number): Promise<void> {
+    if (this.#reservedBytes !== undefined) {
+      return this.#checkFreeSpace(addedBytes);
+    }
     const neededBytes = this.#sizeBytes + addedBytes + SPARE_STEP_BYTES;
     if (this.#spareBytes >= neededBytes) {
       return;

@@ -7,7 +7,15 @@ import { setTimeout } from "node:timers/promises";
 import { CopyState } from "../../src/copy-state.js";
 import type { CopyReply } from "../../src/index.js";
 import { FileStore } from "../../src/node/file-store.js";
-import { CALL, MemoryStore, MockSite, createToken, waitUntil } from "./mock-site.js";
+import {
+  CALL,
+  MemoryStore,
+  MockSite,
+  createProblem,
+  createRefusal,
+  createToken,
+  waitUntil,
+} from "./mock-site.js";
 
 type Entry = CopyReply["entries"][number];
 
@@ -37,7 +45,7 @@ test("a copy shows only current states, through resets, full disks and restarts"
     }
     page.entries.forEach((entry) => staged.set(entry.key, entry));
     store.full = draw(20) === 0;
-    const isApplied = await state.applyPage(page, "ana").then(
+    const isApplied = await state.applyPage(page, "ana", 0).then(
       () => true,
       (error: Error) => (assert.match(error.message, /disk is full/), false),
     );
@@ -57,6 +65,53 @@ test("a copy shows only current states, through resets, full disks and restarts"
     ]);
     assert.equal(JSON.stringify(actual), JSON.stringify(expected), `step ${step}`);
   }
+});
+
+test("the age includes the time for which a page was under way", async (context) => {
+  const { directory, site } = await createDevice(context);
+  let nowMillis = 0;
+  context.mock.method(Date, "now", () => nowMillis);
+  site.answerRead = () => {
+    nowMillis += 60_000;
+    return Response.json({ reset: "all", entries: [], current: true, next: "1", csn: 1 });
+  };
+  const { session } = await site.openSession({ store: new FileStore(directory) });
+  const copy = await session.openCopy("p");
+  await copy.waitForRefresh();
+
+  assert.ok((await copy.getRecord("a")).ageMillis >= 60_000);
+  await session.close();
+});
+
+test("a copy leaves the notice of a gap to the application's next read", async (context) => {
+  const { directory, site } = await createDevice(context);
+  let isForked = true;
+  site.answerRead = ({ url }) => {
+    isForked &&= !url.searchParams.has("drop_read_guarantees");
+    return isForked
+      ? createRefusal(createProblem(409, "history_forked", "Oxbow-Session-Token"))
+      : Response.json({ reset: "all", entries: [], current: true, next: "1", csn: 1 });
+  };
+  const { client, session } = await site.openSession({ store: new FileStore(directory) });
+  await (await session.openCopy("p")).waitForRefresh();
+
+  await assert.rejects(client.getRecord("p", "a"), /history_forked/);
+  await client.getRecord("p", "a");
+  await session.close();
+});
+
+test("a file store keeps nothing of a copy that would take the outbox's space", async (context) => {
+  const { directory } = await createDevice(context);
+  const stored = await new FileStore(directory).openOutbox("copy");
+  for (const erasesHistory of [true, undefined] as const) {
+    const change = { state: "", finishedSequence: 0, reservedBytes: 2 ** 52, erasesHistory };
+    await assert.rejects(
+      stored.commitChange({ ...change, addedWrites: [[1, "large"]] }),
+      /must leave/,
+    );
+  }
+  await stored.close();
+  assert.doesNotMatch(await readAllFiles(directory), /large|\0/);
 });
 
 test("signOut leaves no private key in the store, and erase no record", async (context) => {

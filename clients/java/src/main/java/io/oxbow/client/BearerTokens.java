@@ -2,6 +2,7 @@ package io.oxbow.client;
 
 import io.oxbow.api.ApiJson;
 import io.oxbow.client.core.BearerCredential;
+import io.oxbow.client.core.MalformedTokenException;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.function.Supplier;
@@ -22,7 +23,8 @@ final class BearerTokens implements Supplier<BearerCredential> {
     if (!token.equals(latest.bearerToken())) {
       // The HTTP client's own error could print the token.
       if (!token.chars().allMatch(character -> character > ' ' && character < 0x7f)) {
-        throw new IllegalArgumentException("the bearer token must be one line of printable ASCII");
+        latest = new BearerCredential(null, "");
+        throw new MalformedTokenException();
       }
       latest = new BearerCredential(findSubject(token), token);
     }

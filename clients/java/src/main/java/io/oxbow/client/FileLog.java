@@ -4,6 +4,7 @@ import io.oxbow.client.core.Json;
 import io.oxbow.client.core.RecordLog;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,8 +17,13 @@ import java.util.stream.Collectors;
 final class FileLog<T> implements RecordLog<T>, Closeable {
   private final OutboxFile file;
   private final Class<T> type;
+  private final Path path;
+  private final long reservedBytes;
 
-  FileLog(Path path, Class<T> type) throws IOException {
+  /** A change that adds records fails unless it leaves {@code reservedBytes} of the disk free. */
+  FileLog(Path path, Class<T> type, long reservedBytes) throws IOException {
+    this.path = path.toAbsolutePath();
+    this.reservedBytes = reservedBytes;
     this.file = OutboxFile.lockFile(path);
     this.type = type;
   }
@@ -37,7 +43,7 @@ final class FileLog<T> implements RecordLog<T>, Closeable {
   @Override
   public void appendRecord(T record) throws IOException {
     if (file.exists()) {
-      file.appendPayload(Json.encodeValue(record));
+      file.appendPayload(encodeRecords(List.of(record)).get(0));
     } else {
       replaceRecords(List.of(record));
     }
@@ -45,8 +51,37 @@ final class FileLog<T> implements RecordLog<T>, Closeable {
 
   @Override
   public void replaceRecords(List<T> records) throws IOException {
-    file.restrictAccess();
-    file.replaceContent(records.stream().map(Json::encodeValue).collect(Collectors.toList()));
+    List<byte[]> payloads = encodeRecords(records);
+    try {
+      file.restrictAccess();
+      file.replaceContent(payloads);
+    } catch (IOException e) {
+      // Erasing must work on a full disk.
+      if (!records.isEmpty()) {
+        throw e;
+      }
+      Files.deleteIfExists(path);
+    } finally {
+      file.deleteSpare();
+    }
+  }
+
+  /** Throws unless the disk has space for them. */
+  private List<byte[]> encodeRecords(List<T> records) throws IOException {
+    List<byte[]> payloads = records.stream().map(Json::encodeValue).collect(Collectors.toList());
+    long byteCount = payloads.stream().mapToLong(payload -> payload.length).sum();
+    if (reservedBytes > 0
+        && byteCount > 0
+        && path.resolveSibling(".").toFile().getUsableSpace() < byteCount + reservedBytes) {
+      throw new IOException(
+          path
+              + " needs "
+              + byteCount
+              + " bytes, and must leave "
+              + reservedBytes
+              + " for the outbox");
+    }
+    return payloads;
   }
 
   @Override

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * answer from memory, with or without a network. Thread-safe.
  */
 public final class LocalCopy implements Closeable {
+  /** The free space that a copy leaves to the outbox, which holds about 1,000 scans. */
+  private static final long RESERVED_BYTES = 1 << 20;
+
   private final String prefix;
   private final Session session;
   private final CoreLock lock;
@@ -62,7 +65,7 @@ public final class LocalCopy implements Closeable {
     this.principals = principals;
     this.prefix = prefix;
     this.listener = listener;
-    log = new FileLog<>(file, CopyRecord.class);
+    log = new FileLog<>(file, CopyRecord.class, RESERVED_BYTES);
     try {
       state = loadState();
     } catch (IOException | RuntimeException e) {
@@ -137,9 +140,17 @@ public final class LocalCopy implements Closeable {
         if (erasesRecords) {
           log.replaceRecords(List.of());
         } else {
-          state.storeCheckpoint();
+          storeCheckpoint();
         }
       }
+    }
+  }
+
+  private void storeCheckpoint() {
+    try {
+      state.storeCheckpoint();
+    } catch (IOException e) {
+      // The next opening only overstates the age.
     }
   }
 

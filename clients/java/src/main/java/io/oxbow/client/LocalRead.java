@@ -28,7 +28,7 @@ public final class LocalRead {
     return snapshot.records().stream().findFirst();
   }
 
-  /** Returns the time since this state equalled a node's, by the device's wall clock. */
+  /** Returns at least the time since this state equalled a node's, by the device's wall clock. */
   public Duration getAge() {
     return age;
   }

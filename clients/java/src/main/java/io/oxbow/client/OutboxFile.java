@@ -188,11 +188,15 @@ final class OutboxFile implements Closeable {
   /** Lets only the owner read what the next {@link #replaceContent} writes. */
   void restrictAccess() throws IOException {
     if (isPosix()) {
-      Files.deleteIfExists(getSparePath());
+      deleteSpare();
       Files.createFile(
           getSparePath(),
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     }
+  }
+
+  void deleteSpare() throws IOException {
+    Files.deleteIfExists(getSparePath());
   }
 
   private boolean isPosix() {

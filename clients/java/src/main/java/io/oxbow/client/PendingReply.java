@@ -1,15 +1,22 @@
 package io.oxbow.client;
 
+import io.oxbow.api.Problem;
 import io.oxbow.client.core.Cancellable;
 import io.oxbow.client.core.NodePool;
 import io.oxbow.client.core.Request;
 import io.oxbow.client.core.Result;
+import io.oxbow.client.http.HttpCall;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.regex.Pattern;
 
 /** A request that has been sent, and whose reply one thread takes once. */
 final class PendingReply<T> {
+  /** The requests that a node refuses if the session token names a lost commit. */
+  private static final Pattern VIEW_READ =
+      Pattern.compile("/v1/(records|indexes|watch|changes|writes/dry-run)");
+
   private final BlockingQueue<Result<T>> results = new ArrayBlockingQueue<>(1);
   private final CoreLock lock;
   private final Cancellable exchange;
@@ -17,6 +24,12 @@ final class PendingReply<T> {
   PendingReply(NodePool pool, CoreLock lock, Request<T> request) {
     this.lock = lock;
     synchronized (lock) {
+      if (request instanceof HttpCall<?> call && VIEW_READ.matcher(call.target()).lookingAt()) {
+        Problem fork = pool.takeUnreportedFork();
+        if (fork != null) {
+          throw new RefusedException(fork);
+        }
+      }
       exchange = pool.sendRequest(request, results::add);
     }
   }

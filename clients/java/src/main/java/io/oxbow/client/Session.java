@@ -93,7 +93,9 @@ public final class Session implements Closeable {
                 });
     FileLog<SigningRecord> log = null;
     try {
-      log = new FileLog<>(outbox.getSiblingPath(".signing"), SigningRecord.class);
+      log =
+          new FileLog<>(
+              outbox.getSiblingPath(".signing"), SigningRecord.class, /* reservedBytes= */ 0);
       try {
         core.startSigning(log, worker);
       } catch (IOException e) {

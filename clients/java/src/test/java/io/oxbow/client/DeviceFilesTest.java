@@ -13,25 +13,36 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import okhttp3.Interceptor;
 import okhttp3.OkHttpClient;
+import okhttp3.ResponseBody;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The files beside an outbox, on a device that reaches no node. */
+/** The local copies and the signing key beside an outbox, without a real node. */
 class DeviceFilesTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   @TempDir private Path directory;
 
+  private OxbowClient client;
+  private final AtomicInteger longPollCount = new AtomicInteger();
+  private volatile String token =
+      "e30." + Base64.getUrlEncoder().encodeToString("{\"sub\":\"ana\"}".getBytes(UTF_8)) + ".x";
+  private Interceptor network =
+      chain -> {
+        throw new IOException("the device is offline");
+      };
+
   @Test
   void signingKeyIsPrivateAndEndsWithTheSignIn() throws Exception {
     Path file = directory.resolve("outbox.signing");
     try (Session session = openSession()) {
-      long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-      while (!Files.exists(file) && System.nanoTime() - deadlineNanos < 0) {
-        Thread.sleep(5);
-      }
+      waitUntil(() -> Files.exists(file));
       assertThat(file).content().contains("private_key");
       assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
           .isEqualTo("rw-------");
@@ -74,18 +85,132 @@ class DeviceFilesTest {
     }
   }
 
+  @Test
+  void malformedTokenHidesTheCopyAndEndsTheSignIn() throws Exception {
+    answerRequests(Duration.ZERO);
+    try (Session session = openSession()) {
+      LocalCopy copy = session.openCopy("p", "", () -> {});
+      assertThat(copy.awaitRefresh(TIMEOUT)).isTrue();
+      waitUntil(session::hasCertifiedKey);
+
+      token = "signed out";
+
+      assertThatThrownBy(() -> copy.getRecord("a", View.TENTATIVE))
+          .isInstanceOf(UnavailableException.class);
+      waitUntil(
+          () -> !Files.readString(directory.resolve("outbox.signing")).contains("private_key"));
+    }
+  }
+
+  @Test
+  void ageIncludesTheTimeForWhichAPageWasUnderWay() throws Exception {
+    Duration delay = Duration.ofMillis(300);
+    answerRequests(delay);
+    try (Session session = openSession()) {
+      LocalCopy copy = session.openCopy("p", "", () -> {});
+      assertThat(copy.awaitRefresh(TIMEOUT)).isTrue();
+
+      assertThat(copy.getRecord("a", View.TENTATIVE).getAge()).isGreaterThanOrEqualTo(delay);
+    }
+  }
+
+  @Test
+  void waitingCopiesHoldUpNoOtherRequest() throws Exception {
+    answerRequests(Duration.ZERO);
+    try (Session session = openSession()) {
+      for (int index = 0; index < 40; index++) {
+        session.openCopy("p", "prefix-" + index, () -> {});
+      }
+
+      waitUntil(() -> longPollCount.get() == 40);
+    }
+  }
+
+  @Test
+  void logKeepsNothingThatWouldTakeTheReservedSpace() throws Exception {
+    try (FileLog<String> log = new FileLog<>(directory.resolve("log"), String.class, 1L << 60)) {
+      log.replaceRecords(List.of());
+
+      assertThatThrownBy(() -> log.replaceRecords(List.of("a"))).hasMessageContaining("must leave");
+      assertThatThrownBy(() -> log.appendRecord("a")).hasMessageContaining("must leave");
+
+      assertThat(log.readRecords()).isEmpty();
+      assertThat(directory.resolve("log.tmp")).doesNotExist();
+    }
+  }
+
+  @Test
+  void copyLeavesTheNoticeOfAGapToTheNextRead() throws Exception {
+    answerRequests(Duration.ZERO);
+    Interceptor healthy = network;
+    AtomicBoolean isForked = new AtomicBoolean(true);
+    String problem =
+        "{\"status\": 409, \"code\": \"history_forked\", \"field\": \"Oxbow-Session-Token\"}";
+    network =
+        chain -> {
+          okhttp3.Response response = healthy.intercept(chain);
+          return chain.request().url().encodedPath().startsWith("/v1/copy")
+                  && isForked.getAndSet(false)
+              ? response
+                  .newBuilder()
+                  .code(409)
+                  .header("Content-Type", "application/problem+json")
+                  .body(ResponseBody.create(problem, null))
+                  .build()
+              : response;
+        };
+    try (Session session = openSession()) {
+      assertThat(session.openCopy("p", "", () -> {}).awaitRefresh(TIMEOUT)).isTrue();
+
+      assertThatThrownBy(() -> client.getRecord("p", "a", View.TENTATIVE))
+          .hasMessageContaining("history_forked");
+      assertThat(client.getRecord("p", "a", View.TENTATIVE)).isPresent();
+    }
+  }
+
+  /** A long poll gets no answer. */
+  private void answerRequests(Duration delay) {
+    network =
+        chain -> {
+          boolean isLongPoll = "4000".equals(chain.request().url().queryParameter("wait_ms"));
+          longPollCount.addAndGet(isLongPoll ? 1 : 0);
+          try {
+            do {
+              Thread.sleep(isLongPoll ? 10 : delay.toMillis());
+            } while (isLongPoll && !chain.call().isCanceled());
+          } catch (InterruptedException e) {
+            throw new IOException(e);
+          } finally {
+            longPollCount.addAndGet(isLongPoll ? -1 : 0);
+          }
+          String body =
+              """
+              {"reset": "all", "entries": [], "current": true, "next": "1", "csn": 1,
+               "certificate": "certificate", "site": "site-001"}
+              """;
+          return new okhttp3.Response.Builder()
+              .request(chain.request())
+              .protocol(okhttp3.Protocol.HTTP_1_1)
+              .code(200)
+              .message("OK")
+              .body(ResponseBody.create(body, null))
+              .build();
+        };
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.call()) {
+      assertThat(System.nanoTime() - deadlineNanos).isNegative();
+      Thread.sleep(5);
+    }
+  }
+
   private Session openSession() throws IOException {
-    String claims = Base64.getUrlEncoder().encodeToString("{\"sub\":\"ana\"}".getBytes(UTF_8));
-    OkHttpClient offline =
-        new OkHttpClient.Builder()
-            .addInterceptor(
-                chain -> {
-                  throw new IOException("the device is offline");
-                })
-            .build();
-    return new OxbowClient(
-            new ClientOptions(List.of(URI.create("http://localhost")), "e30." + claims + ".x")
-                .setHttpClient(offline))
-        .openSession("scanner", directory.resolve("outbox"), (write, verdict) -> {});
+    ClientOptions options =
+        new ClientOptions(List.of(URI.create("http://localhost")), () -> token)
+            .setHttpClient(new OkHttpClient.Builder().addInterceptor(network).build());
+    client = new OxbowClient(options);
+    return client.openSession("scanner", directory.resolve("outbox"), (write, verdict) -> {});
   }
 }

@@ -16,6 +16,9 @@ public final class CopyFollower {
 
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Each attempt may encode the whole copy. */
+  private static final long STORAGE_RETRY_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
+
   /** Receives a copy's events, in the core. */
   public interface Observer {
     /**
@@ -101,6 +104,8 @@ public final class CopyFollower {
     }
     isIdle = principal.equals(currentPrincipal);
     long sentRefreshCount = refreshCount;
+    // The page may wait in a socket while the device sleeps, so only this time bounds its age.
+    long sentMillis = pool.scheduler.getWallClockMillis();
     nextStep =
         pool.sendRequest(
             new Request.GetCopyPage(
@@ -111,23 +116,22 @@ public final class CopyFollower {
               if (result.value() == null) {
                 retryLater(Objects.requireNonNull(result.failure()));
               } else {
-                applyPage(result.value(), principal, sentRefreshCount);
+                applyPage(result.value(), principal, sentMillis, sentRefreshCount);
               }
             });
   }
 
-  private void applyPage(CopyReply page, String principal, long sentRefreshCount) {
+  private void applyPage(CopyReply page, String principal, long sentMillis, long sentRefreshCount) {
     nextStep = null;
-    long nowMillis = pool.scheduler.getWallClockMillis();
     worker.runWork(
         () -> {
           try {
-            boolean isChanged = state.applyPage(page, principal, nowMillis);
+            boolean isChanged = state.applyPage(page, principal, sentMillis);
             return () -> finishPage(page, principal, sentRefreshCount, isChanged);
           } catch (CopyState.CopyTooLargeException e) {
             return () -> observer.onError(Failure.ofCause(e));
           } catch (IOException | RuntimeException e) {
-            return () -> retryLater(Failure.ofCause(e));
+            return () -> retryLater(Failure.ofCause(e), STORAGE_RETRY_INTERVAL_NANOS);
           }
         });
   }
@@ -146,9 +150,13 @@ public final class CopyFollower {
   }
 
   private void retryLater(Failure failure) {
+    retryLater(failure, RETRY_INTERVAL_NANOS);
+  }
+
+  private void retryLater(Failure failure, long delayNanos) {
     if (!isStopped) {
       currentPrincipal = null;
-      scheduleRequest(RETRY_INTERVAL_NANOS);
+      scheduleRequest(delayNanos);
       observer.onError(failure);
     }
   }

@@ -12,7 +12,7 @@ public record CopyRecord(Checkpoint checkpoint, List<CopyEntry> entries) {
    * The last time that the copy equalled a node's views.
    *
    * @param principal whose token that node accepted. Nobody else may read the copy
-   * @param timeMillis the device's wall clock
+   * @param timeMillis the device's wall clock when it requested that page
    */
   public record Checkpoint(String principal, String cursor, long csn, long timeMillis) {}
 }

@@ -87,13 +87,13 @@ public final class CopyState {
    * Returns whether the page changed what reads return, apart from the age. After an exception its
    * edits stay staged, or all staged edits are dropped.
    */
-  boolean applyPage(CopyReply page, String principal, long nowMillis) throws IOException {
+  boolean applyPage(CopyReply page, String principal, long sentMillis) throws IOException {
     stageEdits(page);
     if (!page.current()) {
       return false;
     }
     CopyRecord.Checkpoint next =
-        new CopyRecord.Checkpoint(principal, page.next(), page.csn(), nowMillis);
+        new CopyRecord.Checkpoint(principal, page.next(), page.csn(), sentMillis);
     // A record that came and went changes nothing, but a node between the two would show it.
     boolean hasEdits = !stagedEntries.isEmpty();
     if (!isReplacing) {
@@ -112,13 +112,13 @@ public final class CopyState {
             || !checkpoint.principal().equals(principal);
     if (isReplacing || loggedBytes + stagedBytes > 2 * liveBytes + MIN_COMPACTION_BYTES) {
       replaceEntries(next);
-    } else if (isChanged || hasEdits || isStoreDue(nowMillis)) {
+    } else if (isChanged || hasEdits || isStoreDue(sentMillis)) {
       appendEntries(next, List.copyOf(stagedEntries.values()));
     } else {
       // The CSN advances only with the storage, so that no restart lowers it.
       long csn = Objects.requireNonNull(checkpoint).csn();
       synchronized (this) {
-        checkpoint = new CopyRecord.Checkpoint(principal, page.next(), csn, nowMillis);
+        checkpoint = new CopyRecord.Checkpoint(principal, page.next(), csn, sentMillis);
       }
     }
     clearStagedEdits();
@@ -132,9 +132,9 @@ public final class CopyState {
     }
   }
 
-  private boolean isStoreDue(long nowMillis) {
+  private boolean isStoreDue(long sentMillis) {
     return storedCheckpoint == null
-        || Math.abs(nowMillis - storedCheckpoint.timeMillis()) >= IDLE_STORE_INTERVAL_MILLIS;
+        || Math.abs(sentMillis - storedCheckpoint.timeMillis()) >= IDLE_STORE_INTERVAL_MILLIS;
   }
 
   private void stageEdits(CopyReply page) throws IOException {

@@ -1,5 +1,6 @@
 package io.oxbow.client.core;
 
+import io.oxbow.api.Problem;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -74,6 +75,14 @@ public final class NodePool {
     return getTokens(fetchCredential().principal()).getSnapshot().tokens();
   }
 
+  /** Returns once the refusal with which a local copy has ended the current read guarantees. */
+  public @Nullable Problem takeUnreportedFork() {
+    SessionTokens tokens = getTokens(fetchCredential().principal());
+    Problem problem = tokens.unreportedFork;
+    tokens.unreportedFork = null;
+    return problem;
+  }
+
   /** Adds the guarantees of a token that another client of the current principal received. */
   public void addSessionToken(String token) {
     getTokens(fetchCredential().principal()).addToken(token);
@@ -106,7 +115,9 @@ public final class NodePool {
     probePreferredNodes(credential);
     RequestAttempts<T> exchange =
         new RequestAttempts<>(this, request, credential, firstIndex, onResult);
-    if (runningCount < MAX_CONCURRENT_REQUESTS) {
+    if (request.isLongPoll()) {
+      exchange.start();
+    } else if (runningCount < MAX_CONCURRENT_REQUESTS) {
       runningCount++;
       exchange.start();
     } else {

@@ -39,6 +39,13 @@ public interface Request<T> {
     return Effect.NONE;
   }
 
+  /**
+   * Returns whether it waits at a node most of the time, and so must not hold up other requests.
+   */
+  default boolean isLongPoll() {
+    return false;
+  }
+
   /** Returns whether each attempt must name the validation scope of its node. */
   default boolean namesValidationScope() {
     return false;
@@ -112,6 +119,11 @@ public interface Request<T> {
     @Override
     public long getServiceNanos() {
       return TimeUnit.MILLISECONDS.toNanos(waitMillis + SERVICE_MILLIS);
+    }
+
+    @Override
+    public boolean isLongPoll() {
+      return waitMillis > 0;
     }
   }
 

@@ -84,7 +84,7 @@ final class RequestAttempts<T> implements Cancellable {
     resetDeadline();
   }
 
-  /** Takes a permit of the pool. */
+  /** Takes a permit of the pool, unless the request is a long poll. */
   void start() {
     if (state == State.ENDED) {
       pool.releasePermit();
@@ -346,7 +346,13 @@ final class RequestAttempts<T> implements Cancellable {
             isInScope ? destination : null,
             attempt.isFirst() && unanswered.isEmpty(),
             backoffNanos > MIN_BACKOFF_NANOS);
-    if (problem != null && Refusals.isTokenForked(problem) && tokens.isCurrent(sentTokens)) {
+    boolean isForked = problem != null && Refusals.isTokenForked(problem);
+    if (isForked && !(request instanceof Request.GetCopyPage)) {
+      tokens.unreportedFork = null;
+    } else if (isForked && tokens.isCurrent(sentTokens)) {
+      tokens.unreportedFork = problem;
+    }
+    if (isForked && tokens.isCurrent(sentTokens)) {
       // The caller learns of the restore from this result, and its next request succeeds.
       nextStep =
           pool.sendRequest(
@@ -391,7 +397,7 @@ final class RequestAttempts<T> implements Cancellable {
       attempt.detach(getRemainingNanos());
     }
     openAttempts.clear();
-    if (state == State.RUNNING) {
+    if (state == State.RUNNING && !request.isLongPoll()) {
       pool.releasePermit();
     }
     state = State.ENDED;

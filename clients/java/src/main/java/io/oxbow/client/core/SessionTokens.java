@@ -1,9 +1,11 @@
 package io.oxbow.client.core;
 
+import io.oxbow.api.Problem;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One principal's session tokens that no later response has merged yet. Each concurrent request,
@@ -18,6 +20,9 @@ final class SessionTokens {
 
   /** The tokens sent with one request. */
   record Snapshot(List<String> tokens, long resetCount) {}
+
+  /** The {@code history_forked} that a local copy has met, and no call of the application has. */
+  @Nullable Problem unreportedFork;
 
   private Snapshot current = new Snapshot(List.of(), 0);
 

@@ -109,6 +109,8 @@ final class SignIns {
   private @Nullable BearerCredential findCredential() {
     try {
       return pool.fetchSuppliedCredential();
+    } catch (MalformedTokenException e) {
+      return new BearerCredential(null, "");
     } catch (RuntimeException e) {
       return null;
     }

@@ -53,7 +53,7 @@ final class SigningState {
   /** Rewrites the log, so that it keeps no earlier key. */
   void replaceState(@Nullable SigningKey newKey, List<SignedBatch> newBatches) throws IOException {
     SigningRecord record = new SigningRecord(newKey, newBatches);
-    log.replaceRecords(List.of(record));
+    log.replaceRecords(newKey == null && newBatches.isEmpty() ? List.of() : List.of(record));
     batches.clear();
     applyRecord(record);
   }

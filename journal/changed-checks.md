@@ -181,15 +181,26 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 
 ## Poor uplinks
 
-`BadUplinkTest` allows three round trips for the handshakes of a period, where it allowed two, since the upload now opens after the feed.
+`BadUplinkTest` allowed three round trips for the handshakes of a period for a while. It allows two again, since the feed and the upload [open together](lossy-uplinks.md).
+
+`TailMergeTest` changed with [the peers' views](bug-tail-merge-refuses-reads.md):
+
+- `nodesThatNeverSplitReadEachOthersWritesDuringTheMerge` required more than five forwarded reads. Its scenario now requires none, and a second one with concurrent writes requires more than five.
+- `scannerWhoseFirstNodeDiesReadsDuringTheMerge` found the merge by a forwarded read, and now finds it by the tail's length. It is no longer expected to fail. The variant with concurrent writes is.
+
+## A deferred fallback
+
+`ViewOracle` remembers for each write its nearest predecessor that the view lacks, and did not update that for a fallback that it found deferred. In one seed, a lagging node's copies of writes 197 to 327 sorted before another node's copies of 192 to 327.
+The later copies ran in order, as fallbacks. Write 320 is deferred until its verdict at every node, so 321 inherited "lacks 196" from the first copies, although 196 had run before it.
+The oracle now also updates a fallback that is promoted in its position. A predecessor that is really absent is still inherited through it. No second model has reviewed this yet.
 
 ## Moves between members
 
 A site now moves a slow link only to a member that has proved faster ([resumable-fragments.md](resumable-fragments.md)).
 
 - `SlowMemberLinkTest.messagesThatOutlastTheTimeoutArriveIfAllMembersAreSlow` allowed four moves, and now allows none.
-- `timeoutOfEarlierMovesDoesNotOutlastAnOutage` counted moves between equally slow members. As `delayOfEarlierTrialsDoesNotOutlastAnOutage`, it counts trials, with the same timing.
-- `ChangeFeedTest.queuedPollsAtACommitNodeAreRefusedWithoutARead` assumed that all 100 polls arrive before the first read ends, which held by chance. It now delays the reads, and asserts the same.
+- `timeoutOfEarlierMovesDoesNotOutlastAnOutage` counted moves between equally slow members. As `delayOfEarlierTrialsDoesNotOutlastAnOutage`, it counts trials. Its first form passed without the reset that it names, since any outage of 400 s outlasts the delay. It now has a longer upload, and requires exactly three trials before the outage and two after it.
+- `ChangeFeedTest.queuedPollsAtACommitNodeAreRefusedWithoutARead` assumed that all 100 polls arrive before the first read ends, which held by chance. It now delays the reads, and asserts the same. A model that did not write it found it as strict.
 
 ## Gaps that remain
 
@@ -235,7 +246,7 @@ A site now moves a slow link only to a member that has proved faster ([resumable
 
 ## Planted bugs, and set-ups
 
-- `omit-writes-in-flight-from-report` is deleted with the file that it altered, and has no replacement. `miss-a-replay` and `no-invalidation-of-contended-keys` were rewritten for the present `FrameApplier`, and have not been shown to be caught again.
+- `omit-writes-in-flight-from-report` is deleted with the file that it altered, and has no replacement. `miss-a-replay` and `no-invalidation-of-contended-keys` were rewritten for the present `FrameApplier`, and seed 1 catches both, as a model that wrote neither has checked.
 - `RetryChangeTest` resets the other site's links, and `RestartRuleOverrideTest` and `VerdictCompactorTest` have other set-ups. Their assertions are as strict.
 - `PartitionModel`, `BulkImportTest`, `RevertTest`, `ScheduledRightRecoveryTest` and `RecoveryEnvironmentTest` were read by a model that wrote none of them, and found as strict or stricter.
 

@@ -27,6 +27,7 @@ import io.oxbow.site.replica.SessionState;
 import io.oxbow.site.replica.WriteAcceptor;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +127,10 @@ public final class WriteAcceptance {
       SessionState session = getSession(submission);
       if (reply.isRefused(session.getKey(), submission.request().link())) {
         reply.addResult(session.getKey(), submission, Refusal.createPredecessorRefused());
+      } else if (!order.holdsPredecessor(session, submission.request())
+          && hasEarlierVerdict(submission)) {
+        // A resent backlog would otherwise get a sequence gap after each of its writes.
+        addEarlierVerdict(session, submission);
       } else {
         nextWait = findWait(session, submission);
         if (nextWait == Wait.NONE) {
@@ -246,14 +251,25 @@ public final class WriteAcceptance {
                 && !context.caller().sites().equals(List.of(support.identity().siteName()))));
   }
 
+  /** Returns whether the look-up has found the verdict of an earlier copy, or its expiry. */
+  private boolean hasEarlierVerdict(WriteSubmission submission) {
+    WriteResult earlier = earlierCopies.findResult(submission.request().getId());
+    return earlier instanceof WriteStatus
+        || (earlier instanceof Refusal absence && absence.code() == ErrorCode.EXPIRED);
+  }
+
+  private void addEarlierVerdict(SessionState session, WriteSubmission submission) {
+    WriteResult earlier = earlierCopies.findResult(submission.request().getId());
+    reply.addRetry(session.getKey(), submission, Objects.requireNonNull(earlier));
+  }
+
   /** Refuses a write for its content, unless a copy of it has a verdict. */
   private void refuseContent(SessionState session, WriteSubmission submission, Refusal refusal) {
     WriteResult earlier = earlierCopies.findResult(submission.request().getId());
     if (earlier == null && mayHaveEarlierCopy(submission) && support.queries().isAvailable()) {
       nextWait = Wait.EARLIER_COPY;
-    } else if (earlier instanceof WriteStatus
-        || (earlier instanceof Refusal absence && absence.code() == ErrorCode.EXPIRED)) {
-      reply.addRetry(session.getKey(), submission, earlier);
+    } else if (hasEarlierVerdict(submission)) {
+      addEarlierVerdict(session, submission);
     } else if (!submitRefusedCall(session, submission, refusal)) {
       reply.addResult(session.getKey(), submission, submission.qualifyRefusal(context, refusal));
     }

@@ -154,7 +154,12 @@ final class ViewOracle {
         if (isSuspended(write, execution)) {
           suspendedIds.add(id);
         }
-        if (!write.isFallback() || execution.getOutcome() != Outcome.DEFERRED) {
+        // A fallback that its accepting node deferred until its verdict holds up no successor.
+        boolean isDeferredInPosition =
+            write.getPromotion() == Promotion.IN_POSITION;
+        if (!write.isFallback()
+            || execution.getOutcome() != Outcome.DEFERRED
+            || isDeferredInPosition) {
           recordPresence(id, write, execution, sighting, absentPredecessors);
         }
       }

@@ -33,6 +33,11 @@ public final class SessionTable {
       @Nullable Map<SessionKey, Long> verdictSequences,
       List<Stamp> supersededStamps) {}
 
+  /**
+   * A session's refresh visits each write that commits, and this many count as one more session.
+   */
+  private static final int WRITES_PER_SESSION = 64;
+
   private final int maxCachedCount;
   private final PendingWrites pending;
   private final OtherCopies otherCopies;
@@ -102,16 +107,24 @@ public final class SessionTable {
     }
   }
 
-  /** Refreshes up to {@code sessionBudget} sessions, and returns whether none is left. */
+  /**
+   * Refreshes up to {@code sessionBudget} sessions, or fewer with many writes, and returns whether
+   * none is left.
+   */
   boolean stepScans(int sessionBudget) {
-    for (int count = 0; count < sessionBudget; count++) {
+    for (long count = 0; count < sessionBudget; count++) {
       SessionKey key = readNextKey();
       if (key == null) {
         return true;
       }
       SessionState session = findSession(key);
       if (session != null) {
+        long verdictSequence = session.getVerdictSequence();
+        int pendingCount = session.getPendingCount();
         refreshSession(session);
+        count +=
+            Math.clamp(session.getNextVerdictSequence() - verdictSequence, 0, pendingCount)
+                / WRITES_PER_SESSION;
       }
     }
     return false;

@@ -294,7 +294,8 @@ final class SimulatedCluster {
 
   boolean isReady(String name) {
     NodeService service = findService(name);
-    return service != null && service.getStatus().ready();
+    return service != null
+        && simulation.getNode(name).getDisk().testWithoutCrash(() -> service.getStatus().ready());
   }
 
   /** Sends a client's request to a node, and calls {@code onAnswer} exactly once. */

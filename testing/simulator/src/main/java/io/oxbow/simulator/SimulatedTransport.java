@@ -381,7 +381,7 @@ final class SimulatedTransport implements Transport, Scheduler {
 
     void watchPredictions(RequestContext context, String session) {
       NodeService service = run.cluster().findService(node);
-      if (service != null && service.getStatus().ready()) {
+      if (service != null && run.cluster().isReady(node)) {
         registration =
             service.watchPredictions(
                 context,

@@ -155,8 +155,7 @@ final class ViewOracle {
           suspendedIds.add(id);
         }
         // A fallback that its accepting node deferred until its verdict holds up no successor.
-        boolean isDeferredInPosition =
-            write.getPromotion() == Promotion.IN_POSITION;
+        boolean isDeferredInPosition = write.getPromotion() == Promotion.IN_POSITION;
         if (!write.isFallback()
             || execution.getOutcome() != Outcome.DEFERRED
             || isDeferredInPosition) {

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +43,7 @@ public final class SimulatedDisk implements Disk {
   private final SplittableRandom random;
   private final List<MemoryStore> stores = new ArrayList<>();
   private DirectoryContent root = new DirectoryContent();
+  private boolean isCrashDeferred;
   private Runnable crashListener = () -> {};
   private Runnable syncListener = () -> {};
 
@@ -340,8 +342,21 @@ public final class SimulatedDisk implements Disk {
     }
   }
 
+  /** Runs {@code query} outside the node's tasks, where nothing would catch a crash. */
+  public boolean testWithoutCrash(BooleanSupplier query) {
+    isCrashDeferred = true;
+    try {
+      return query.getAsBoolean();
+    } finally {
+      isCrashDeferred = false;
+    }
+  }
+
   void countOperation() {
     checkPowered();
+    if (isCrashDeferred && operationsUntilCrash == 1) {
+      return;
+    }
     if (operationsUntilCrash > 0 && --operationsUntilCrash == 0) {
       poweredOff = true;
       crashListener.run();

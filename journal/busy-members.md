@@ -13,3 +13,51 @@ On five 8-core machines the warehouse storm healed in 166 to 202 s while the mem
 - **A member that fell behind did more serial work.** Its live commands were speculated without their sites' previous blocks, so 46% of its commands took a final pass, against 14 to 19% at the three fastest.
 - **The blocks without a hint at any member were not backlog.** In two runs, about 230 came from the creation of the records before the outage, and 0 to 35 from the drain. Large live blocks get none while backlog arrives, and a stall makes live blocks large.
   A pause of 2 s also released all of a member's waiting backlog without hints. Stalls now count in checks, and release one block a link at a time.
+- **The stalls of 4 to 10 s were probably the driver's.** In the one that was sampled, the driver was faulting in new pages of its heap, and the members' blocks grew meanwhile.
+
+## Runs on five machines
+
+Each row is one run of 14,000,000 backlog writes under 40,000 live writes/s, on one set of machines whose hosts took 5 to 40% of their time. That share changed between runs, so only large differences count.
+
+| Variant | Backlog verdicts/s in mid-storm | Live p50, ms | Limit |
+| --- | --- | --- | --- |
+| Short slices, a leader without sites, and uploads by the preparers' pace; target of 20 ms | 215,000 | 115 | The budget, 91% of the time, at 2.4 MB |
+| That, with a budget of at least 6 MB and an eighth of the audits | 480,000 | 160 | The budget, 86% |
+| That, with the preparers in the idle class | 460,000 | 135 | The budget, 59%; prepared blocks, 32% |
+
+**The budget cost half of the rate for 20 ms of latency.** Within the first run, a budget of 1.0 MB gave a round latency of 39 ms, and one of 3.1 MB gave 46. Most of that latency was replication on busy hosts, which no budget removes.
+So the target is now 30 ms, and rises while the members' own queues are short. With those defaults the whole storm healed in 139 s, with a p99 of 588 ms.
+
+## Priorities
+
+`bench commit --workload warehouse` on one machine, with three CPUs for each member, 72 backlogs and 9,600 live writes/s. One run each:
+
+| Variant | Backlog verdicts/s | Commit and witnesses, ms | Round latency, ms | Live p50, p99, ms |
+| --- | --- | --- | --- | --- |
+| Nice 10 for the preparers and the flush, as before | 322,000 | 8.9 | 38 | 96, 156 |
+| Also slices of 0.5 ms for the loops, and 1.5 ms for the workers | 314,000 | 5.0 | 35 | 91, 171 |
+| Also the idle class for the preparers | 292,000 | 4.8 | 20 | 82, 169 |
+
+Only in the last row are the preparers the limit, as intended: they take what the ordered commands leave, and the budget is a safeguard.
+
+| Option | Decision |
+| --- | --- |
+| The idle class always | Not chosen. Under other processes' load such a thread gets a three-hundredth of a CPU, and each safepoint waits for it. An unprivileged thread cannot leave the class, so there are two pools, and the machine's foreign load chooses |
+| The idle class for the flush too | Not built. Two sorting threads among eight preparers would get less than the flush needs |
+| Long slices for the background threads, in place of short ones for the others | Not built. A preempted thread would wait longer, and with it a safepoint |
+| Five members on shared CPUs as the test of priorities | Useless. Each has a session, and Linux shares the CPUs between sessions first |
+
+## Outliers in the ordered commands
+
+A trace of the commands that took over 20 ms at a worker showed the audits: one a second at each member, of 30 ms each, behind which every live write waited. They are now at least 4 s apart.
+An audit after the fact, against a view of the earlier state, would delay nothing. It was not built.
+
+Each demotion made a second's p99 600 to 900 ms, since its sites closed their links before they opened new ones.
+
+## The window of speculation
+
+Live commands now wait for their sites' earlier blocks to be speculated, which took final passes from 30 to 140 a second to 8. **That exposed a priority inversion.** The window counted started commands, so later backlog filled it while a live command waited.
+That command then started only as the head of the queue, and the executor loop waited for live commands for a third of its time, even at a member that was 75 ms behind. The window is now a distance in the log.
+
+Backlog is also speculated from the moment of its append, during the 15 to 20 ms of its replication. A block whose hint has not arrived waits for its commit, since executing it would cost far more than the wait.
+Live commands wait too, or they would race with their supplied values.

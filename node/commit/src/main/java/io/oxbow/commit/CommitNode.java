@@ -563,6 +563,7 @@ public final class CommitNode implements NodeService {
     private final String nodeName;
     private boolean isLeader;
     private long deliveredIndex;
+    private volatile boolean usesPreviews;
 
     StateMachine(String nodeName) {
       this.nodeName = nodeName;
@@ -572,6 +573,17 @@ public final class CommitNode implements NodeService {
     public void onCommitted(List<CommittedEntry> entries) {
       deliveredIndex = entries.getLast().index();
       pipeline.addEntries(entries);
+      usesPreviews = pipeline.usesPreviews();
+    }
+
+    @Override
+    public void onAppended(List<CommittedEntry> entries) {
+      pipeline.previewEntries(entries);
+    }
+
+    @Override
+    public boolean usesPreviews() {
+      return usesPreviews;
     }
 
     @Override

@@ -13,12 +13,19 @@ import java.util.function.Function;
  * the Raft loop.
  */
 final class Delivery {
+  /** Previewed entries take at most this fraction of the window. */
+  private static final int PREVIEWS_PER_WINDOW = 4;
+
   private record DeliveredBatch(long lastIndex, long weightBytes) {}
+
+  private record PreviewedBatch(LogPosition last, long weightBytes) {}
 
   private final MemberContext context;
   private final EntryLog log;
   private final WitnessGate gate;
   private final Deque<DeliveredBatch> window = new ArrayDeque<>();
+  private final Deque<PreviewedBatch> previews = new ArrayDeque<>();
+  private long previewBytes;
   private long windowBytes;
   private long deliveredIndex;
   private boolean installing;
@@ -52,8 +59,42 @@ final class Delivery {
       deliveredIndex = batch.getLast().index();
       window.addLast(new DeliveredBatch(deliveredIndex, weightBytes));
       windowBytes += weightBytes;
-      context.listenerLoop().execute(() -> passToListener(batch));
+      context.listenerLoop().execute(() -> context.listener().onCommitted(toEntries(batch)));
     }
+    if (deliveredIndex >= commitIndex) {
+      previewEntries();
+    }
+  }
+
+  private void previewEntries() {
+    while (!previews.isEmpty() && previews.getFirst().last().index() <= deliveredIndex) {
+      previewBytes -= previews.removeFirst().weightBytes();
+    }
+    if (!previews.isEmpty() && !holdsEntry(previews.getLast().last())) {
+      clearPreviews();
+    }
+    long previewedIndex = previews.isEmpty() ? deliveredIndex : previews.getLast().last().index();
+    if (previewedIndex < log.getLastIndex()
+        && context.listener().usesPreviews()
+        && previewBytes < context.settings().maxUnacknowledgedBytes() / PREVIEWS_PER_WINDOW) {
+      List<LogRecord> batch = log.readBatch(previewedIndex + 1, log.getLastIndex());
+      long weightBytes = batch.stream().mapToLong(LogRecord::getWeightBytes).sum();
+      previews.addLast(
+          new PreviewedBatch(
+              new LogPosition(batch.getLast().term(), batch.getLast().index()), weightBytes));
+      previewBytes += weightBytes;
+      context.listenerLoop().execute(() -> context.listener().onAppended(toEntries(batch)));
+    }
+  }
+
+  private boolean holdsEntry(LogPosition position) {
+    return position.index() <= log.getLastIndex()
+        && log.getTerm(position.index()) == position.term();
+  }
+
+  private void clearPreviews() {
+    previews.clear();
+    previewBytes = 0;
   }
 
   /**
@@ -97,6 +138,7 @@ final class Delivery {
   private void replaceState(
       Function<CheckpointStore, CompletableFuture<Long>> call, Runnable onReplaced) {
     installing = true;
+    clearPreviews();
     context.awaitStateMachine(
         call,
         context.raftLoop(),
@@ -108,7 +150,7 @@ final class Delivery {
         });
   }
 
-  private void passToListener(List<LogRecord> batch) {
-    context.listener().onCommitted(batch.stream().map(LogRecord::toCommittedEntry).toList());
+  private static List<CommittedEntry> toEntries(List<LogRecord> batch) {
+    return batch.stream().map(LogRecord::toCommittedEntry).toList();
   }
 }

@@ -12,6 +12,20 @@ public interface LogListener {
   void onCommitted(List<CommittedEntry> entries);
 
   /**
+   * Previews entries that follow the delivered ones in this member's log, and that may never be
+   * committed. An entry with the index of an earlier preview replaces it and all later ones. Any
+   * entry may be delivered without a preview.
+   */
+  default void onAppended(List<CommittedEntry> entries) {}
+
+  /**
+   * Returns whether {@link #onAppended} is worth a call. Any thread calls it; it must not block.
+   */
+  default boolean usesPreviews() {
+    return false;
+  }
+
+  /**
    * The term or its leader changed. This ends the period that {@link #onLeaderReady} began: each of
    * its undelivered proposals may or may not be delivered later.
    *

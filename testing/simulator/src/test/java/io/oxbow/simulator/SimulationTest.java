@@ -59,6 +59,7 @@ class SimulationTest {
             "commit_hinted_executions",
             "commit_spilled_hints",
             "commit_decoded_blocks",
+            "commit_previewed_commands",
             "site_frame_parts",
             "site_column_blocks",
             "commit_confirmed_passes",

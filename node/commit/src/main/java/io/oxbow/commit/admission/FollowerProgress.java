@@ -104,9 +104,20 @@ final class FollowerProgress {
     int slowCount =
         Math.min(maxIgnoredCount, (int) slowNames.stream().filter(this::isReady).count());
     int releasedCount = (int) releasedNames.stream().filter(this::isReady).count();
+    long pacingCsn = csns[Math.min(Math.max(1, slowCount), csns.length - 1)];
+    // A demoted member may be ahead for now, and a member with sites must not lag in its place.
+    for (Map.Entry<String, Report> entry : reportsByMember.entrySet()) {
+      long csn = entry.getValue().csn();
+      if (slowCount > 0
+          && !slowNames.contains(entry.getKey())
+          && isRecent(entry.getValue())
+          && !isFarBehind(csn)) {
+        pacingCsn = Math.min(pacingCsn, csn);
+      }
+    }
     return new Progress(
         csns[Math.min(maxIgnoredCount, Math.max(releasedCount, isFarBehind(csns[0]) ? 1 : 0))],
-        csns[Math.min(Math.max(1, slowCount), csns.length - 1)],
+        pacingCsn,
         slowCount > 0);
   }
 

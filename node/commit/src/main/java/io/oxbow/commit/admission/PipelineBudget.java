@@ -19,7 +19,13 @@ final class PipelineBudget {
   /** Exceeds the rounds in flight, so that a single pause of the process has no effect. */
   private static final int LATENCY_SAMPLE_COUNT = 8;
 
-  private static final int BASE_SAMPLE_COUNT = 3;
+  private static final int BASE_SAMPLE_COUNT = 4;
+
+  /**
+   * Base samples this close together count as one. A stalled member empties the pipeline for many
+   * rounds, whose latency would otherwise replace the base, and so raise the budget.
+   */
+  private static final long BASE_SAMPLE_INTERVAL_NANOS = 1_500_000_000;
 
   /**
    * One round takes at most this share of the budget. A round's commands are sent and synced
@@ -83,6 +89,7 @@ final class PipelineBudget {
   private double roundLimitBytes;
   private long liveBytes;
   private long lastBaseRoundNanos;
+  private long nextBaseSampleNanos = Long.MIN_VALUE;
   private boolean isProbing;
   private int remainingRefillRoundCount;
   private boolean hasSlowMember;
@@ -189,8 +196,11 @@ final class PipelineBudget {
 
   /** Adjusts the budget when the first command of {@code round} has been executed. */
   void recordLatency(Round round, long nowNanos) {
-    if (!round.hasBacklogAhead()) {
+    if (!round.hasBacklogAhead() && nowNanos >= nextBaseSampleNanos) {
+      nextBaseSampleNanos = nowNanos + BASE_SAMPLE_INTERVAL_NANOS;
       baseNanos.addSample(nowNanos - round.startNanos());
+    } else if (!round.hasBacklogAhead()) {
+      baseNanos.lowerLastSample(nowNanos - round.startNanos());
     }
     if (round.isProbe()) {
       return;
@@ -235,6 +245,11 @@ final class PipelineBudget {
 
     void addSample(long sample) {
       samples[(int) (sampleCount++ % samples.length)] = sample;
+    }
+
+    void lowerLastSample(long sample) {
+      int index = (int) ((sampleCount - 1) % samples.length);
+      samples[index] = Math.min(samples[index], sample);
     }
 
     long getMinimum() {

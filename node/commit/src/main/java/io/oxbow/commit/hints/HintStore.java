@@ -120,6 +120,10 @@ public final class HintStore {
     }
   }
 
+  public synchronized boolean hasHint(ByteString blockDigest) {
+    return hintsByDigest.containsKey(blockDigest);
+  }
+
   public synchronized long getSizeBytes() {
     return sizeBytes;
   }

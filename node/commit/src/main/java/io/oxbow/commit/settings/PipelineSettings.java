@@ -26,8 +26,8 @@ import io.oxbow.runtime.Setting;
  *     paused, until level 0 has 256 files or the debt is half of its limit
  * @param minEpochMillis the least interval at which changes are handed to the feed
  * @param maxEpochMillis that interval while commands are queued, when coalescing pays
- * @param smallSectionBytes a block up to this compressed size is speculated without waiting for its
- *     replica set's blocks in the two previous commands
+ * @param smallSectionBytes a block up to this compressed size is speculated without waiting for the
+ *     earlier blocks of its replica set, if the executor loop would otherwise idle
  * @param preparedBlockBytes a block of this uncompressed size is executed by the member that
  *     receives it, which sends the others a hint
  * @param hintAuditInterval a member executes one in this many of the others' hints again, and stops

@@ -72,6 +72,21 @@ final class PipelineBudgetTest {
   }
 
   @Test
+  void aBriefStallThatEmptiesThePipelineLeavesTheBaseUnchanged() {
+    measureUtilization(5_000);
+    long baseMillis = budget.getBaseLatencyMillis();
+    for (int count = 0; count < 20; count++) {
+      nowMillis += ROUND_MILLIS;
+      Round round =
+          new Round(
+              (nowMillis - 200) * 1_000_000, /* hasBacklogAhead= */ false, /* isProbe= */ false);
+      budget.recordLatency(round, nowMillis * 1_000_000);
+    }
+
+    assertThat(budget.getBaseLatencyMillis()).isLessThan(baseMillis + ROUND_MILLIS);
+  }
+
+  @Test
   void singlePauseLeavesTheBudgetUnchanged() {
     measureUtilization(5_000);
     long budgetBytes = budget.getBudgetBytes();

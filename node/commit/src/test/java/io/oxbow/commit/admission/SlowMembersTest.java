@@ -125,6 +125,9 @@ final class SlowMembersTest {
         .isEqualTo(new FollowerProgress.Progress(0, 2, true));
     assertThat(followers.findProgress(Set.of("hq-0", "hq-1"), Set.of("hq-0", "hq-1")))
         .isEqualTo(new FollowerProgress.Progress(2, 2, true));
+    assertThat(followers.findProgress(Set.of("hq-0", "hq-4"), Set.of()).pacingCsn())
+        .as("a demoted member that is ahead")
+        .isEqualTo(1);
     followers.removeMember("hq-4");
     assertThat(followers.findProgress(Set.of("hq-0", "hq-1"), Set.of("hq-0", "hq-1")))
         .isEqualTo(new FollowerProgress.Progress(1, 1, true));

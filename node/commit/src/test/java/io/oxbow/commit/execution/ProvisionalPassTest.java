@@ -16,6 +16,9 @@ import org.junit.jupiter.api.Test;
 
 /** A member whose workers write verdicts must store the same bytes as one that never speculates. */
 final class ProvisionalPassTest {
+  /** A block of this many writes counts as backlog. */
+  private static final int LARGE_WRITE_COUNT = 300;
+
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final TestMember member = createMember();
   private final TestMember reference = createMember();
@@ -35,16 +38,20 @@ final class ProvisionalPassTest {
   }
 
   @Test
-  void aSmallBlockBuildsOnItsSitesBlockSeveralCommandsEarlier() {
-    applyTogether(
-        site.buildReceipts(range(0, 3)),
-        otherSite.buildReceipts(range(10, 13)),
-        otherSite.buildReceipts(range(13, 16)),
-        site.buildReceipts(range(3, 6)));
+  void smallBlocksWaitForTheirPredecessorsOnlyBeyondTheNextFewCommands() {
+    List<Command.Section> blocks = new ArrayList<>();
+    range(0, 8).forEach(index -> blocks.add(site.buildReceipts(IntStream.of(index))));
+    applyTogether(blocks.toArray(Command.Section[]::new));
 
-    // The third command does not wait for the second.
-    assertThat(member.takeCount("commit_final_passes")).isEqualTo(1);
-    assertThat(member.takeCount("commit_confirmed_passes")).isEqualTo(3);
+    assertThat(member.takeCount("commit_confirmed_passes")).as("the first").isEqualTo(1);
+
+    blocks.clear();
+    blocks.add(otherSite.buildReceipts(IntStream.of(20)));
+    range(0, 7).forEach(index -> blocks.add(site.buildReceipts(IntStream.of(index))));
+    blocks.add(otherSite.buildReceipts(IntStream.of(21)));
+    applyTogether(blocks.toArray(Command.Section[]::new));
+
+    assertThat(member.takeCount("commit_confirmed_passes")).as("also the ninth").isEqualTo(3);
   }
 
   @Test
@@ -94,6 +101,64 @@ final class ProvisionalPassTest {
     assertThat(member.takeCount("commit_confirmed_passes")).isGreaterThan(400);
     assertThat(member.takeCount("commit_rewritten_sessions")).isGreaterThan(20);
     assertThat(member.takeCount("commit_final_passes")).isGreaterThan(20);
+  }
+
+  @Test
+  void aPreviewIsAppliedOnlyOnceItIsCommitted() {
+    Command.Section block = site.buildReceipts(range(0, LARGE_WRITE_COUNT));
+    deliverHint(block);
+    member.previewEntry(lastIndex + 1, 1, new Command(0, 64 << 20, List.of(block)));
+    runTasks();
+    assertThat(member.takeCount("commit_used_hints")).isEqualTo(1);
+    assertThat(member.state.getApplied().csn()).isZero();
+
+    applyTogether(block);
+    assertThat(member.takeCount("commit_missing_hints")).isZero();
+    assertThat(member.takeCount("commit_confirmed_passes")).isEqualTo(1);
+  }
+
+  @Test
+  void aPreviewWaitsForItsHintUntilTheCommit() {
+    Command.Section block = site.buildReceipts(range(0, LARGE_WRITE_COUNT));
+    member.previewEntry(lastIndex + 1, 1, new Command(0, 64 << 20, List.of(block)));
+    runTasks();
+    deliverHint(block);
+    applyTogether(block);
+
+    assertThat(member.takeCount("commit_used_hints")).isEqualTo(1);
+  }
+
+  @Test
+  void replacedPreviewsLeaveNoTrace() {
+    Random random = new Random(1);
+    for (int round = 0; round < 40; round++) {
+      List<Command.Section> blocks = new ArrayList<>();
+      for (int count = 0; count < 3; count++) {
+        blocks.add(
+            (random.nextBoolean() ? site : otherSite)
+                .buildRandomWrites(random, random.nextInt(4) == 0 ? 4 : LARGE_WRITE_COUNT));
+        deliverHint(blocks.getLast());
+      }
+      // Each attempt is a leader's log, which may end with entries that are never committed.
+      for (int attempt = 0; attempt < 3; attempt++) {
+        int term = 1;
+        for (int offset = 0; offset <= random.nextInt(blocks.size()); offset++) {
+          term = random.nextInt(3) == 0 ? 2 : term;
+          Command.Section block = blocks.get(term == 1 ? offset : random.nextInt(blocks.size()));
+          member.previewEntry(
+              lastIndex + 1 + offset, term, new Command(0, 64 << 20, List.of(block)));
+        }
+        for (int count = random.nextInt(8); count > 0 && !tasks.isEmpty(); count--) {
+          tasks.remove().run();
+        }
+      }
+      applyTogether(blocks.toArray(Command.Section[]::new));
+    }
+
+    assertThat(member.takeCount("commit_used_hints")).isGreaterThan(60);
+    assertThat(member.takeCount("commit_missing_hints"))
+        .as("taken by replaced previews")
+        .isPositive();
   }
 
   private TestMember createMember() {

@@ -101,7 +101,17 @@ final class TestMember implements Metrics, AutoCloseable {
 
   void addEntry(long index, Command decoded) {
     byte[] command = decoded.encode();
-    loop.execute(() -> queue.add(new CommittedEntry(index, 1, command), 0));
+    loop.execute(
+        () -> {
+          queue.add(new CommittedEntry(index, 1, command), 0);
+          applyCommands();
+        });
+  }
+
+  /** {@link #addEntry} commits a preview of term 1, and replaces one of any other. */
+  void previewEntry(long index, int term, Command decoded) {
+    byte[] command = decoded.encode();
+    loop.execute(() -> queue.preview(new CommittedEntry(index, term, command)));
   }
 
   void publishState(long index, long csn, Catalog catalog) {

@@ -3,9 +3,11 @@ package io.oxbow.server.process;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.regex.Pattern;
 
 /**
  * Tells whether other processes leave most of this one's CPUs alone. Only then may a thread run in
@@ -22,11 +24,14 @@ final class ForeignCpuLoad {
 
   private static final long MILLIS_PER_TICK = 10;
 
-  /** The fields user, nice, system, irq and softirq in the first line of proc_stat(5). */
+  /** The fields user, nice, system, irq and softirq in a CPU's line of proc_stat(5). */
   private static final int[] BUSY_FIELD_INDEXES = {1, 2, 3, 6, 7};
 
   /** The fields utime and stime among those that follow the name in proc_pid_stat(5). */
   private static final int[] OWN_FIELD_INDEXES = {11, 12};
+
+  private static final String ALLOWED_CPUS_PREFIX = "Cpus_allowed:";
+  private static final Pattern CPU_LINE = Pattern.compile("^cpu(\\d+) .*", Pattern.MULTILINE);
 
   private final Path procDirectory;
   private final int processorCount;
@@ -44,7 +49,7 @@ final class ForeignCpuLoad {
     return isLow && nowMillis - sampleMillis <= MAX_SAMPLE_MILLIS;
   }
 
-  /** Takes a sample if one is due. It reads two files. */
+  /** Takes a sample if one is due. It reads three files. */
   synchronized void sampleLoad(long nowMillis) {
     long elapsedMillis = nowMillis - sampleMillis;
     if (elapsedMillis < MIN_SAMPLE_MILLIS) {
@@ -54,8 +59,7 @@ final class ForeignCpuLoad {
     try {
       String own = readFile("self/stat");
       foreignTicks =
-          sumFields(readFile("stat"), BUSY_FIELD_INDEXES)
-              - sumFields(own.substring(own.lastIndexOf(')') + 2), OWN_FIELD_INDEXES);
+          readBusyTicks() - sumFields(own.substring(own.lastIndexOf(')') + 2), OWN_FIELD_INDEXES);
       isLow =
           elapsedMillis <= MAX_SAMPLE_MILLIS
               && (foreignTicks - previousTicks) * MILLIS_PER_TICK
@@ -65,6 +69,24 @@ final class ForeignCpuLoad {
       isLow = false;
     }
     sampleMillis = nowMillis;
+  }
+
+  /** Counts only the CPUs that this process may use. */
+  private long readBusyTicks() throws IOException {
+    BigInteger allowedCpus =
+        readFile("self/status")
+            .lines()
+            .filter(line -> line.startsWith(ALLOWED_CPUS_PREFIX))
+            .map(line -> line.substring(ALLOWED_CPUS_PREFIX.length()).strip().replace(",", ""))
+            .map(mask -> new BigInteger(mask, 16))
+            .findFirst()
+            .orElseThrow(() -> new IOException("self/status has no " + ALLOWED_CPUS_PREFIX));
+    return CPU_LINE
+        .matcher(readFile("stat"))
+        .results()
+        .filter(line -> allowedCpus.testBit(Integer.parseInt(line.group(1))))
+        .mapToLong(line -> sumFields(line.group(), BUSY_FIELD_INDEXES))
+        .sum();
   }
 
   private String readFile(String name) throws IOException {

@@ -12,7 +12,7 @@ final class ForeignCpuLoadTest {
   @TempDir private Path directory;
 
   @Test
-  void onlyOtherProcessesInARecentIntervalCount() throws IOException {
+  void onlyOtherProcessesOnAllowedCpusInARecentIntervalCount() throws IOException {
     ForeignCpuLoad load = new ForeignCpuLoad(directory, /* processorCount= */ 8);
     assertThat(sampleLoad(load, 1_000, 0, 0)).as("the first sample").isFalse();
     assertThat(sampleLoad(load, 2_000, 800, 700)).as("one foreign core").isTrue();
@@ -34,10 +34,12 @@ final class ForeignCpuLoadTest {
       throws IOException {
     Files.writeString(
         directory.resolve("stat"),
-        "cpu  %d 0 0 %d 5 0 0 9 0 0\ncpu0 1\n".formatted(busyTicks, nowMillis));
+        "cpu  9 9 9 9 9 9 9 9\ncpu0 %d 0 0 0 0 0 0 0\ncpu32 %d 0 0 %d 5 0 0 9\n"
+            .formatted(nowMillis, busyTicks, nowMillis));
     Files.writeString(
         Files.createDirectories(directory.resolve("self")).resolve("stat"),
         "7 (a) b) S 9 9 9 0 -1 4194368 77 0 0 0 %d 0 0 0 20 0\n".formatted(ownTicks));
+    Files.writeString(directory.resolve("self/status"), "Name:\tjava\nCpus_allowed:\t1,000000fe\n");
     load.sampleLoad(nowMillis);
     return load.isLow(nowMillis);
   }

@@ -64,6 +64,9 @@ public final class ExecutionPipeline {
   /** A generation with this many large blocks belongs to a drain, even if it did not fill up. */
   private static final int MIN_BACKLOG_BLOCK_COUNT = 96;
 
+  /** Previews cost a wake-up for each round, so they end this long after the last backlog. */
+  private static final long PREVIEW_TIMEOUT_MILLIS = 1_000;
+
   private final Clock clock;
   private final PipelineSettings settings;
   private final Components components;
@@ -95,6 +98,8 @@ public final class ExecutionPipeline {
   private boolean epochTimerSet;
   private boolean hasLiveChanges;
   private boolean installing;
+  private boolean hasYielded;
+  private long previewEndMillis = Long.MIN_VALUE;
   private volatile long unflushedBytes;
 
   public ExecutionPipeline(
@@ -182,7 +187,18 @@ public final class ExecutionPipeline {
     batchEndIndexes.add(entries.getLast().index());
     long nowNanos = clock.getMonotonicNanos();
     entries.forEach(entry -> queue.add(entry, nowNanos));
-    stages.recordWait(queue.peek());
+    applyPreparedCommands();
+  }
+
+  public boolean usesPreviews() {
+    return clock.getMonotonicMillis() < previewEndMillis;
+  }
+
+  /** Lets workers start on entries that may be committed next. */
+  public void previewEntries(List<CommittedEntry> entries) {
+    if (!installing) {
+      entries.forEach(queue::preview);
+    }
   }
 
   /** Flushes what has been applied, and then runs {@code action} on the flush loop. Any thread. */
@@ -275,6 +291,9 @@ public final class ExecutionPipeline {
   }
 
   private void applyPreparedCommands() {
+    if (hasYielded) {
+      return;
+    }
     for (QueuedCommand next; (next = queue.peek()) != null && next.job != null; ) {
       if (unflushedBytes >= getMaxUnflushedBytes() && generations.size() > 1) {
         metrics.stalls().increment();
@@ -287,8 +306,26 @@ public final class ExecutionPipeline {
         closeBacklogGeneration();
       }
       closeEpochIfDue();
+      if (next.isBacklog) {
+        previewEndMillis = clock.getMonotonicMillis() + PREVIEW_TIMEOUT_MILLIS;
+        QueuedCommand following = queue.peek();
+        if (following != null && following.job != null) {
+          yieldToEvents();
+          return;
+        }
+      }
     }
     stages.recordWait(queue.peek());
+  }
+
+  /** Lets commands that have arrived meanwhile reach the workers, which would otherwise idle. */
+  private void yieldToEvents() {
+    hasYielded = true;
+    loop.execute(
+        () -> {
+          hasYielded = false;
+          applyPreparedCommands();
+        });
   }
 
   private void applyCommand(QueuedCommand queued, CommandJob job, Generation generation) {

@@ -51,6 +51,13 @@ public final class HintLoader {
         metrics.getCounter("commit_audited_hints", "Hints that this member executed again");
   }
 
+  /** Returns whether the hints of all large blocks in {@code command} have arrived. */
+  boolean hasHints(Command command) {
+    return command.sections().stream()
+        .filter(section -> section.isLargeBlock(minBlockBytes))
+        .allMatch(section -> store.hasHint(HintFormat.computeDigest(section)));
+  }
+
   /** Returns the hints of the log's entry {@code index}, and charges {@code budget} for them. */
   CommandHints loadHints(Command command, long index, MemoryBudget budget) {
     CommandHints hints = new CommandHints(new ArrayList<>(0), new HashMap<>());

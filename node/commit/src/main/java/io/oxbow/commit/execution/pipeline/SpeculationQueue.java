@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -31,15 +32,19 @@ import org.jspecify.annotations.Nullable;
  * Committed commands on their way to execution. One site's blocks share most of their hot keys, so
  * a command is speculated after the earlier commands of its replica sets, on top of what they
  * wrote. Otherwise its sessions would be outdated, and the executor loop would have to run it in
- * full, just when it is behind. A small section skips that wait for the nearest commands: those of
- * a few sites nearly always share a replica set, and waiting would put a round trip to a worker
- * between any two.
+ * full, just when it is behind. Small sections skip that wait while the executor loop is about to
+ * idle: consecutive rounds nearly always share a replica set, and a slow member could not keep up
+ * with a round trip to a worker between any two.
+ *
+ * <p>Backlog is speculated from a preview, while it is being replicated, so that the live writes
+ * behind it wait only for its serial part. A live command awaits its commit, and so its supplied
+ * values.
  *
  * <p>Owned by the executor loop.
  */
 public final class SpeculationQueue {
   /** Speculated commands hold their records on the heap, and each young collection copies them. */
-  private static final int COMMANDS_PER_WORKER = 2;
+  private static final int COMMANDS_PER_WORKER = 3;
 
   /** A command's weight is its share in that bound. */
   private static final int BYTES_PER_WEIGHT = 2 << 10;
@@ -49,8 +54,8 @@ public final class SpeculationQueue {
   /** Speculating commands of this total weight hold as many records as one final pass may. */
   private static final int WEIGHT_PER_MEMORY_BUDGET = 4 * MAX_COMMAND_WEIGHT;
 
-  /** A small section waits only for commands that are at least this far ahead of it. */
-  private static final int MIN_AWAITED_DISTANCE = 3;
+  /** While the next command is not speculated, this many skip their optional waits. */
+  private static final int URGENT_COMMAND_COUNT = 8;
 
   private static final Comparator<QueuedCommand> LOG_ORDER =
       Comparator.comparingLong(queued -> queued.index);
@@ -66,6 +71,10 @@ public final class SpeculationQueue {
   private final int preparedBlockBytes;
   private final Runnable onPrepared;
   private final Deque<QueuedCommand> commands = new ArrayDeque<>();
+
+  /** The end of {@link #commands} that is not known to be committed. */
+  private final Deque<QueuedCommand> previews = new ArrayDeque<>();
+
   private final Map<String, QueuedCommand> lastCommandBySet = new HashMap<>();
   private final NavigableSet<QueuedCommand> startable = new TreeSet<>(LOG_ORDER);
 
@@ -80,28 +89,41 @@ public final class SpeculationQueue {
    */
   private final Queue<Long> historyStartIndexes = new ArrayDeque<>();
 
-  private int startedWeight;
+  /** The weight of all commands that were added. */
+  private long weightTotal;
 
   /** The sum of {@link Command#estimateCsnCount} over all commands that were added. */
   private long estimatedCsnTotal;
+
+  private record Wait(QueuedCommand successor, boolean isRequired) {}
 
   /** A log entry, and its job from when a worker has prepared it until it is applied. */
   public static final class QueuedCommand {
     public final long index;
     final long term;
     public final Command command;
-    final long deliveryNanos;
     final boolean isBacklog;
+    long deliveryNanos;
+    boolean isStartedEarly;
+    private boolean isCommitted;
+    private boolean isDiscarded;
+
+    /** Whether a worker has found that a hint has yet to arrive. */
+    private boolean lacksHint;
+
     long speculationStartNanos;
     long speculationEndNanos;
     private final int weight;
 
-    /** The previous command of each replica set, and the next ones that wait for this one. */
+    /** The previous command of each replica set, and the waits of the next ones for this one. */
     private final List<QueuedCommand> predecessors = new ArrayList<>();
 
-    private final List<QueuedCommand> successors = new ArrayList<>();
-    private int unpreparedPredecessorCount;
+    private final List<Wait> waits = new ArrayList<>();
+    private int requiredWaitCount;
+    private int optionalWaitCount;
+    private boolean isUrgent;
     private long earlierCsnTotal;
+    private long earlierWeightTotal;
     private long expectedStartCsn;
     private @Nullable WriteExecutor executor;
     private List<Predecessor> predecessorRecords = List.of();
@@ -110,11 +132,10 @@ public final class SpeculationQueue {
     /** Those of its large blocks, once it has a job. */
     List<ByteString> blockDigests = List.of();
 
-    QueuedCommand(CommittedEntry entry, long deliveryNanos, int preparedBlockBytes) {
+    QueuedCommand(CommittedEntry entry, int preparedBlockBytes) {
       index = entry.index();
       term = entry.term();
       command = Command.decode(entry.command());
-      this.deliveryNanos = deliveryNanos;
       isBacklog =
           !command.sections().isEmpty()
               && command.sections().getLast().isLargeBlock(preparedBlockBytes);
@@ -143,13 +164,65 @@ public final class SpeculationQueue {
     this.onPrepared = onPrepared;
   }
 
-  boolean isEmpty() {
-    return commands.isEmpty();
+  public void add(CommittedEntry entry, long deliveryNanos) {
+    QueuedCommand queued = previews.peek();
+    if (queued == null || queued.index != entry.index() || queued.term != entry.term()) {
+      discardPreviewsFrom(0);
+      queued = appendCommand(entry);
+    } else {
+      previews.remove();
+    }
+    queued.isCommitted = true;
+    queued.deliveryNanos = deliveryNanos;
+    offerCommand(queued);
+    startCommands();
   }
 
-  public void add(CommittedEntry entry, long deliveryNanos) {
-    QueuedCommand queued = new QueuedCommand(entry, deliveryNanos, preparedBlockBytes);
+  /** Adds an entry that may never be committed, in place of the previews from its index on. */
+  public void preview(CommittedEntry entry) {
+    discardPreviewsFrom(entry.index());
+    long lastIndex = commands.isEmpty() ? state.getApplied().index() : commands.getLast().index;
+    if (entry.index() == lastIndex + 1) {
+      previews.add(appendCommand(entry));
+      offerCommand(previews.getLast());
+      startCommands();
+    }
+  }
+
+  private void discardPreviewsFrom(long index) {
+    if (previews.isEmpty() || previews.getLast().index < index) {
+      return;
+    }
+    while (!previews.isEmpty() && previews.getLast().index >= index) {
+      QueuedCommand discarded = previews.removeLast();
+      commands.removeLast();
+      discarded.isDiscarded = true;
+      startable.remove(discarded);
+      historyStartIndexes.remove(discarded.index);
+      estimatedCsnTotal = discarded.earlierCsnTotal;
+      weightTotal = discarded.earlierWeightTotal;
+    }
+    lastCommandBySet.clear();
+    for (QueuedCommand kept : commands) {
+      kept.waits.removeIf(wait -> wait.successor().isDiscarded);
+      kept.command.sections().forEach(section -> lastCommandBySet.put(section.replicaSet(), kept));
+    }
+  }
+
+  private void offerCommand(QueuedCommand queued) {
+    if (queued.requiredWaitCount == 0
+        && (queued.optionalWaitCount == 0 || queued.isUrgent)
+        && queued.executor == null
+        && (queued.isCommitted || (queued.isBacklog && !queued.lacksHint))) {
+      startable.add(queued);
+    }
+  }
+
+  private QueuedCommand appendCommand(CommittedEntry entry) {
+    QueuedCommand queued = new QueuedCommand(entry, preparedBlockBytes);
     commands.add(queued);
+    queued.earlierWeightTotal = weightTotal;
+    weightTotal += queued.weight;
     queued.earlierCsnTotal = estimatedCsnTotal;
     estimatedCsnTotal += queued.command.estimateCsnCount();
     for (Command.Section section : queued.command.sections()) {
@@ -162,30 +235,28 @@ public final class SpeculationQueue {
           queued.predecessors.add(previous);
         }
         // A hint builds on the earlier blocks, so without them its reads would look changed.
-        if (previous.job == null
-            && (queued.index - previous.index >= MIN_AWAITED_DISTANCE
-                || section.payload().length > smallSectionBytes
-                || section.isLargeBlock(preparedBlockBytes))) {
-          queued.unpreparedPredecessorCount++;
-          previous.successors.add(queued);
+        boolean isRequired =
+            section.payload().length > smallSectionBytes
+                || section.isLargeBlock(preparedBlockBytes);
+        if (previous.job == null) {
+          queued.requiredWaitCount += isRequired ? 1 : 0;
+          queued.optionalWaitCount += isRequired ? 0 : 1;
+          previous.waits.add(new Wait(queued, isRequired));
         }
       }
     }
-    if (queued.unpreparedPredecessorCount == 0) {
-      startable.add(queued);
-    }
-    startCommands();
+    return queued;
   }
 
-  /** Returns the next command in log order, or null if there is none. */
+  /** Returns the next committed command, or null if there is none. */
   public @Nullable QueuedCommand peek() {
-    return commands.peek();
+    QueuedCommand first = commands.peek();
+    return first != null && first.isCommitted ? first : null;
   }
 
   /** Removes the next command, whose changes have been published. */
   public void removeApplied() {
     QueuedCommand applied = commands.remove();
-    startedWeight -= applied.weight;
     historyStartIndexes.removeIf(index -> index == applied.index);
     if (applied.executor != null) {
       idleExecutors.push(applied.executor);
@@ -199,15 +270,25 @@ public final class SpeculationQueue {
     startCommands();
   }
 
-  /** The next command in log order starts even at the limit, since all others wait for it. */
+  private void markUrgentCommands() {
+    Iterator<QueuedCommand> remaining = commands.iterator();
+    for (int count = 0; count < URGENT_COMMAND_COUNT && remaining.hasNext(); count++) {
+      QueuedCommand queued = remaining.next();
+      if (queued.isCommitted && !queued.isUrgent) {
+        queued.isUrgent = true;
+        offerCommand(queued);
+      }
+    }
+  }
+
   private void startCommands() {
-    while (!startable.isEmpty()
-        && (historyStartIndexes.isEmpty()
-            || startable.first().index <= historyStartIndexes.element())
-        && (startedWeight < maxStartedWeight
-            || startable.first().index == commands.element().index)) {
+    QueuedCommand next = peek();
+    if (next != null && next.job == null) {
+      markUrgentCommands();
+    }
+    while (!startable.isEmpty() && mayStart(startable.first())) {
       QueuedCommand queued = startable.removeFirst();
-      startedWeight += queued.weight;
+      queued.isStartedEarly = !queued.isCommitted;
       queued.executor =
           idleExecutors.isEmpty() ? WriteExecutor.createForCommitGroup() : idleExecutors.pop();
       queued.predecessorRecords = listPredecessorRecords(queued);
@@ -216,6 +297,15 @@ public final class SpeculationQueue {
       awaitingWorker.add(queued);
       workers.execute(this::prepareEarliestCommand);
     }
+  }
+
+  /**
+   * The limit is a distance in the log. If it counted the started commands, later ones could fill
+   * it while an earlier one awaits a predecessor, and that one would then run with no overlap.
+   */
+  private boolean mayStart(QueuedCommand queued) {
+    return (historyStartIndexes.isEmpty() || queued.index <= historyStartIndexes.element())
+        && queued.earlierWeightTotal - commands.element().earlierWeightTotal < maxStartedWeight;
   }
 
   /**
@@ -245,6 +335,10 @@ public final class SpeculationQueue {
   /** Runs on a worker. */
   private void prepareEarliestCommand() {
     QueuedCommand queued = awaitingWorker.remove();
+    if (queued.isStartedEarly && !hints.hasHints(queued.command)) {
+      loop.execute(() -> postponeUntilCommit(queued));
+      return;
+    }
     queued.speculationStartNanos = clock.getMonotonicNanos();
     CommandJob job = decodeCommand(queued);
     job.expectStartCsn(queued.expectedStartCsn);
@@ -271,15 +365,28 @@ public final class SpeculationQueue {
         loaded.hintsBySection());
   }
 
+  private void postponeUntilCommit(QueuedCommand queued) {
+    if (!queued.isDiscarded) {
+      idleExecutors.push(Objects.requireNonNull(queued.executor));
+      queued.executor = null;
+      queued.lacksHint = true;
+      offerCommand(queued);
+      startCommands();
+    }
+  }
+
   private void finishPreparation(QueuedCommand queued, CommandJob job) {
+    if (queued.isDiscarded) {
+      return;
+    }
     queued.job = job;
     queued.predecessorRecords = List.of();
-    for (QueuedCommand next : queued.successors) {
-      if (--next.unpreparedPredecessorCount == 0) {
-        startable.add(next);
-      }
+    for (Wait wait : queued.waits) {
+      wait.successor().requiredWaitCount -= wait.isRequired() ? 1 : 0;
+      wait.successor().optionalWaitCount -= wait.isRequired() ? 0 : 1;
+      offerCommand(wait.successor());
     }
-    queued.successors.clear();
+    queued.waits.clear();
     startCommands();
     onPrepared.run();
   }

@@ -38,12 +38,16 @@ final class StageMetrics {
   private final LaneHistograms live;
   private final LaneHistograms backlog;
   private final StateDurations<ExecutorState> durations;
+  private final Metrics.Counter previewedCommands;
   private long applicationStartNanos;
 
   StageMetrics(Clock clock, Metrics metrics) {
     this.clock = clock;
     live = new LaneHistograms(metrics, "commit_live");
     backlog = new LaneHistograms(metrics, "commit_backlog");
+    previewedCommands =
+        metrics.getCounter(
+            "commit_previewed_commands", "Commands whose speculation began before their commit");
     durations =
         new StateDurations<>(
             clock, metrics, "commit_executor", "The executor loop's time", ExecutorState.EMPTY);
@@ -70,9 +74,13 @@ final class StageMetrics {
   void recordApplicationEnd(QueuedCommand queued) {
     long nowNanos = clock.getMonotonicNanos();
     LaneHistograms lane = queued.isBacklog ? backlog : live;
-    lane.workerWait().recordNanos(queued.speculationStartNanos - queued.deliveryNanos);
-    lane.speculation().recordNanos(queued.speculationEndNanos - queued.speculationStartNanos);
-    lane.orderWait().recordNanos(applicationStartNanos - queued.speculationEndNanos);
+    // Only the part of a speculation that follows the commit delays anything.
+    long startNanos = Math.max(queued.speculationStartNanos, queued.deliveryNanos);
+    long endNanos = Math.max(queued.speculationEndNanos, queued.deliveryNanos);
+    previewedCommands.add(queued.isStartedEarly ? 1 : 0);
+    lane.workerWait().recordNanos(startNanos - queued.deliveryNanos);
+    lane.speculation().recordNanos(endNanos - startNanos);
+    lane.orderWait().recordNanos(applicationStartNanos - endNanos);
     lane.application().recordNanos(nowNanos - applicationStartNanos);
     lane.delay().recordNanos(nowNanos - queued.deliveryNanos);
   }

@@ -72,4 +72,4 @@ docs do not state, and the property tests already compare the evaluator with cel
 | Strings are ordered, and `size` counts, by code point | Holds, on UTF-8 bytes. |
 | Integer overflow and division by zero are errors | Holds. |
 | A repeated key in a map literal is an error | Holds. |
-| Numbers of different types compare by value | Not so: a stored `1.0` does not equal `1`. [procedures.md](../docs/developers/procedures.md#expressions) says so. |
+| Numbers of different types compare by value | Not so: a stored `1.0` does not equal `1`. [procedures.md](../docs/reference/procedure-language.md#expressions) says so. |

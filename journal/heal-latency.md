@@ -38,3 +38,28 @@ A pause after 0.4 ms, and nice 19 for the store's threads, each ran once at a lo
 
 On an idle machine, with the pauses, the worst window's p99 was 12, 11 and 15 ms at 2 Mbit/s. At 20 Mbit/s and 200,000 pallets it was 31, 44 and 35 ms, so **that target is missed**, and the pauses show no clear gain there.
 The slow seconds are mostly the later ones, in which the feed lags by 30,000 to 80,000 writes. I did not find their cause. Two runs also had one second at 64 and 84 ms, which suggests a full collection.
+
+## The loop that never slept
+
+`perf record --switch-events` on the three cores showed what the pauses had missed. The loop of the node with the uplink ran 169 times for over 4 ms without sleeping, and each time it stayed runnable,
+a thread of low priority could take the core for a tick. A profile with timestamps showed why: a block took 2 ms to encode, and the view's slices ran during that pause and the reverse.
+
+| Change | What it showed |
+| --- | --- |
+| Blocks of 32 KiB or more are compressed on a thread of their own | Runs of over 4 ms fell from 169 to 77, and the p99 from 33 to 16 ms, in one run each. That run also had a smaller page cache |
+| The view's page cache has 80 MiB, not 128 | The peak fell from 412-427 MiB to 365-390. The replay benchmark was not repeated |
+| `HeapLimiter` collects once a burst has ended | A backlog left up to 72 MB of garbage, and the drain then reached the limit: a pause of 57 ms gave one run a p99 of 41 ms. **The pause is moved, not removed**: one run had two seconds with a p99 of 80 ms just after its backlog |
+| A step of the sessions' scan counts their writes | A step refreshed 16 sessions with all their committing writes. At the peers, runs of over 8 ms fell from 15 to 11, which is within the noise. One session is still refreshed at once |
+
+A first rule for the end of a burst looked at the old generation's growth. The peers promote nothing for seconds in mid-drain, so it collected there. The count of young collections replaced it.
+
+**The target is still missed.** Later runs had 21, 27, 30 and 30 ms, on a machine with a load of 30 to 200, at 18 to 29 CPU-seconds for the site where the run with 16 ms had 17. They cannot tell the code from the machine.
+The uplink node's core is 94 to 97% busy: the loop takes 3.3 s of 8, compaction 0.8 to 1.5, the compiler 1.0, the frames 0.7 to 0.9 and the encoder 0.5 to 0.7. Fewer compactions during a drain are the next thing to try.
+
+## Large sites
+
+Single runs on shared processors, without violations.
+
+- **5,800,000 pallets**, of which 0.5% have bodies: healed in 6.8 s, with a p99 of 31 ms and 317 MiB. The size of the store showed no cost.
+- **A tail of 12,000,000**, before the changes above: restarted in 18 s, healed in 192 s, with 1.1 GB. The p99 was 102 ms for acknowledgements, and 2.7 s for reads in the worst window. Most slow seconds were those of a publication,
+  which led to the change of the sessions' scan. The long reads and a single acknowledgement of 205 ms every few seconds are not explained, and the run was not repeated.

@@ -36,7 +36,7 @@ Single runs, with BBR in the first three columns and CUBIC in the last. An entry
 | kbit/s; up/down, s | Before, in 200 s | Timeouts and attempts, in 300 s | The meter and the trials, in 420 s | The kernel's round trip, in 560 s |
 | --- | --- | --- | --- | --- |
 | 64; 10/5 | 1,360 | 159 s | 153 s | 138 s |
-| 16; 20/5 | 0 | 860 | 1,500 | over 560 s |
+| 16; 20/5 | 0 | 860 | 1,500 | 560 s |
 | 16; 5/5 | 0 | 80 | 170 | 540 |
 | 1,000; round trip 10 s | 500 | 852 | 209 s; bare TCP 191 s | 135 s; bare TCP 101 s |
 
@@ -44,4 +44,5 @@ Single runs, with BBR in the first three columns and CUBIC in the last. An entry
 
 After each outage TCP waits for a retransmission timer and restarts from one packet, which costs 2 to 4 s of the period. Headers, acknowledgements and spurious retransmissions take a fifth of 16 kbit/s.
 At a round trip of 10 s, the handshakes and the first credit take four round trips where a bare connection takes one, and the feed's slow start begins only after the upload's. BBR also cuts its window to four packets every 10 s.
-Only a transport of Oxbow's own, over UDP, would remove those.
+On a fast link the heal takes 1 to 4 s longer than the bare transfer. That was not traced; a bare connection has no handshakes, no commit and no rebase, and its two directions do not wait for each other.
+Only a transport of Oxbow's own, over UDP, would remove TCP's share.

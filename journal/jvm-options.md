@@ -48,7 +48,8 @@ Storms on five 8-core machines, with a cache of 2 GiB. One run each.
 | --- | --- | --- |
 | 5 GiB; 1.3 to 1.9 GiB, as G1 chose | 13 ms, about each second | One or more at every member, of 90 to 170 ms. The cache's next segment found no free region |
 | 8 GiB; fixed at 3.5 GiB | 30 to 45 ms, every 2 s | One, at one member |
-| 7 GiB; fixed at 1.2 GiB | Chosen | |
+| 7 GiB; fixed at 1.2 GiB (chosen) | 13 to 21 ms, about every 0.7 s | None in a storm of 48,000,000 writes |
+| The same, with `-XX:MaxTenuringThreshold=0` | 13 to 20 ms | |
 
 I had expected a larger young generation to make pauses rarer and no longer. But most survivors live for seconds, such as the Raft log's cache and the write log's open batch, so a pause grows with the interval.
 The feed's recent chunks and the entries of used supplied values were among them, and are now dropped early.

@@ -17,6 +17,8 @@ A move closed the link first. The site then paid three round trips for the set-u
 | **The leader counts both kinds, and offers moves. The site opens the new link first** | Chosen |
 
 In the simulator, with 24 sites and a round trip of 50 ms, the longest verdict during the moves took 115 ms.
+On five machines, a storm of 14,000,000 writes had a live p99 of 281 ms, and its worst second 523 ms. A build without this change had 565 and 970 ms on the same machines.
+One run each, and that build had other changes too, with which it healed in 28 s in place of 34.
 
 ## What was wrong at first
 

@@ -316,6 +316,9 @@ final class ScriptedSite {
       } else if (message.hasFeedRedirect()) {
         nextFeedMember = message.getFeedRedirect();
         link.close();
+      } else if (message.hasFeedOffer()) {
+        nextFeedMember = message.getFeedOffer();
+        link.close();
       } else if (message.hasHistoryUnauthorized()) {
         // Like a site node, it asks again on a new link.
         link.close();

@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sites that have gathered at three members spread over all five again, while they write. */
 final class SiteBalanceTest {
@@ -55,14 +57,41 @@ final class SiteBalanceTest {
     }
     fleet.startNodes(RESTARTED_MEMBERS);
     fleet.simulation.runFor(15_000);
-    assertThat(fleet.simulation.getCounterTotal("commit_offered_moves")).isZero();
+    assertThat(countOffers()).isZero();
 
     long longestMillis = writeFor(15_000);
 
-    assertThat(fleet.simulation.getCounterTotal("commit_offered_moves")).isGreaterThan(5);
+    assertThat(countOffers()).isGreaterThan(5);
     assertThat(RESTARTED_MEMBERS)
         .allMatch(member -> countUploads(member) + countFeeds(member) == 0);
     assertThat(longestMillis).isLessThan(8 * ONE_WAY_MILLIS);
+  }
+
+  /** The delays fall into the new link's set-up, its first round trip, and its first blocks. */
+  @ParameterizedTest
+  @ValueSource(longs = {80, 200, 280})
+  void everyWriteCommitsOnceIfTwoMembersDieDuringAMove(long delayMillis) {
+    gatherSites(delayMillis);
+    fleet.startNodes(RESTARTED_MEMBERS);
+    fleet.simulation.runFor(18_000);
+    long endMillis = fleet.simulation.getNowMillis() + 8_000;
+    SITES.forEach(site -> writeUntil(site, 1, endMillis));
+    // The other members have been ready for longer, and get their offers earlier.
+    fleet.waitUntil(() -> RESTARTED_MEMBERS.stream().anyMatch(member -> countUploads(member) > 0));
+    long offerCount = countOffers();
+    fleet.simulation.runUntil(() -> countOffers() > offerCount, 5_000);
+    fleet.simulation.runFor(delayMillis);
+    assertThat(fleet.simulation.getNowMillis()).isLessThan(endMillis);
+
+    fleet.killNodes(RESTARTED_MEMBERS);
+    fleet.simulation.runFor(12_000);
+
+    assertThat(verdictCount).isEqualTo(writeCount);
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(writeCount);
+  }
+
+  private long countOffers() {
+    return fleet.simulation.getCounterTotal("commit_offered_moves");
   }
 
   private void gatherSites(long seed) {

@@ -86,3 +86,9 @@ The same comparison at d94376b3 ran on a contended host, in this order:
 
 The rate follows the host and not the log, so **these runs neither show a cost nor exclude one of 5%**. The threads' own times are steadier. In the run of b63b327d above, on a quiet host, the members used 433 CPU-seconds in the drain.
 The loggers used 15.6 s, which is 0.26 µs a write, the archive 1.3 s, and the flush loops, which also write the store, 12.1 s. That leaves out the garbage that logging makes, and the smaller verdict runs that it saves.
+
+## Further measurements
+
+In the run of 12,000,000 writes that [the guide](../docs/operators/write-log.md#figures) reports, the log and its index took 39 bytes a write. The threads that encode the log and write the archive took 3.9% of the members' CPU time. The thread that writes both the log and the store to disk took another 2.8%.
+
+With 52,000,000 writes, and the client on another 8-core machine over TLS, the reader got 297,000 writes/s, and the slowest history took 56 ms.

@@ -157,12 +157,19 @@ final class RestoreLedger {
     idsListedWithoutDetails.add(id);
   }
 
-  /** A rejection may lack its details only while it is listed so, or once another set has them. */
+  /**
+   * A rejection may lack its details only while it is listed so, or once another set or a later
+   * verdict has them.
+   */
   private boolean mayLackDetails(StoredVerdict stored, Restores restores) {
     WriteId id = WriteLedger.getId(stored.status());
     return stored.hasLostDetails()
         && (idsListedWithoutDetails.contains(id)
             || storedVerdicts.stream()
+                .filter(
+                    other ->
+                        !other.replicaSet().equals(stored.replicaSet())
+                            || other.status().csn() > stored.status().csn())
                 .map(StoredVerdict::status)
                 .anyMatch(
                     other ->

@@ -1,3 +1,4 @@
+import { hasErrorCode } from "./errors.js";
 import { formatJson, type Json } from "./json.js";
 import { readPages, readRecords } from "./pages.js";
 import type { ChangesReply } from "./protocol.js";
@@ -117,7 +118,16 @@ export class FleetReader {
       limit: MAX_PAGE_SIZE,
       wait_ms: waitMillis,
     };
-    return this.#fetchPage(formatTarget(["changes"], query), part !== undefined, waitMillis);
+    const target = formatTarget(["changes"], query);
+    try {
+      return await this.#fetchPage(target, part !== undefined, waitMillis);
+    } catch (error) {
+      if (part !== undefined || !hasErrorCode(error, "expired")) {
+        throw error;
+      }
+      // Another member's log may start earlier, as that of a restore's founder does.
+      return this.#fetchPage(target, true, waitMillis);
+    }
   }
 
   #fetchPage<Reply>(target: string, needsNodeState = false, waitMillis = 0): Promise<Reply> {

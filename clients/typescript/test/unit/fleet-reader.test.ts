@@ -50,3 +50,13 @@ test("a view that no node has is refused as expired, after one request to each",
   );
   assert.deepEqual(origins, [...new Set(origins)]);
 });
+
+test("changes that one member has truncated are requested from the others", async (context) => {
+  const site = new MockSite(context);
+  const origins = new Set<string>();
+  site.answerRead = ({ url }) =>
+    origins.add(url.origin).size === 1
+      ? createExpired()
+      : Response.json({ from_csn: 1, to_csn: 2, csn: 2, changes: [] });
+  assert.equal((await site.createClient().getFleetReader().getChanges({ after: 1 })).to_csn, 2);
+});

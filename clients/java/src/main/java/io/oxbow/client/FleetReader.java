@@ -1,5 +1,8 @@
 package io.oxbow.client;
 
+import com.fasterxml.jackson.core.JsonParser;
+import io.oxbow.api.ApiJson;
+import io.oxbow.api.ErrorCode;
 import io.oxbow.api.FleetChangesReply;
 import io.oxbow.api.FleetRecord;
 import io.oxbow.api.FleetReply;
@@ -7,8 +10,11 @@ import io.oxbow.api.PartitionsReply;
 import io.oxbow.api.Protocol;
 import io.oxbow.client.core.NodePool;
 import io.oxbow.client.http.HttpCall;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,18 +54,26 @@ public final class FleetReader {
    * @param after the previous page's {@code next}, or null for the first page
    */
   public FleetReply readPage(FleetQuery query, @Nullable String after, int limit) {
-    return fetchReply(
-        query
-            .toCall()
-            .withParameter("after", after)
-            .withParameter("limit", limit)
-            .withNodeState(after != null));
+    return parsePage(requestPage(query, after, limit).awaitReply());
   }
 
-  /** Returns all pages of {@code query}, which have one CSN, and fetches them on demand. */
+  /**
+   * Returns all pages of {@code query}, which have one CSN. It requests each page before it parses
+   * the previous one, so that the member and the client work at the same time.
+   */
   public Stream<FleetReply> readPages(FleetQuery query) {
+    AtomicReference<PendingReply<byte[]>> pending =
+        new AtomicReference<>(requestPage(query, null, Protocol.MAX_PAGE_SIZE));
     return Pages.streamPages(
-        after -> readPage(query, after, Protocol.MAX_PAGE_SIZE), FleetReply::next);
+        after -> {
+          byte[] body = Objects.requireNonNull(pending.get()).awaitReply();
+          String next = parseNext(body);
+          if (next != null) {
+            pending.set(requestPage(query, next, Protocol.MAX_PAGE_SIZE));
+          }
+          return parsePage(body);
+        },
+        FleetReply::next);
   }
 
   /** Returns the records of {@link #readPages}. */
@@ -75,18 +89,66 @@ public final class FleetReader {
    * @param part the previous page's {@code nextPart}
    */
   public FleetChangesReply getChanges(long afterCsn, @Nullable String part, Duration wait) {
-    return fetchReply(
+    HttpCall<FleetChangesReply> call =
         HttpCall.create(FleetChangesReply.class, "GET", "/v1/changes")
             .withParameter("partition", Protocol.ALL_PARTITIONS)
             .withParameter("after", afterCsn)
             .withParameter("part", part == null ? Protocol.FIRST_PART : part)
             .withParameter("limit", Protocol.MAX_PAGE_SIZE)
-            .withWait(wait)
-            .withNodeState(part != null));
+            .withWait(wait);
+    try {
+      return fetchReply(call.withNodeState(part != null));
+    } catch (RefusedException e) {
+      if (part != null || !e.hasCode(ErrorCode.EXPIRED)) {
+        throw e;
+      }
+      // Another member's log may start earlier, as that of a restore's founder does.
+      return fetchReply(call.withNodeState(true));
+    }
+  }
+
+  private PendingReply<byte[]> requestPage(FleetQuery query, @Nullable String after, int limit) {
+    return sendRequest(
+        query
+            .toCall()
+            .withParameter("after", after)
+            .withParameter("limit", limit)
+            .withNodeState(after != null));
   }
 
   private <T> T fetchReply(HttpCall<T> call) {
-    return new PendingReply<>(pool, lock, call.withServiceTime(SERVICE_TIME).withUplinkWait())
-        .awaitReply();
+    return sendRequest(call).awaitReply();
+  }
+
+  private <T> PendingReply<T> sendRequest(HttpCall<T> call) {
+    return new PendingReply<>(pool, lock, call.withServiceTime(SERVICE_TIME).withUplinkWait());
+  }
+
+  private static FleetReply parsePage(byte[] body) {
+    try {
+      return ApiJson.MAPPER.readValue(body, FleetReply.class);
+    } catch (IOException e) {
+      throw createMalformedError(e);
+    }
+  }
+
+  /** Reads only the start of {@code body}, since a node sends {@code next} before the records. */
+  private static @Nullable String parseNext(byte[] body) {
+    try (JsonParser parser = ApiJson.MAPPER.createParser(body)) {
+      parser.nextToken();
+      for (String field; (field = parser.nextFieldName()) != null; parser.skipChildren()) {
+        parser.nextToken();
+        if (field.equals("next")) {
+          return parser.getValueAsString();
+        }
+      }
+      return null;
+    } catch (IOException e) {
+      throw createMalformedError(e);
+    }
+  }
+
+  private static UnavailableException createMalformedError(IOException cause) {
+    return new UnavailableException("the body of a page is malformed: " + cause.getMessage());
   }
 }

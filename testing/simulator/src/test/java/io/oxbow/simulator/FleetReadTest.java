@@ -13,6 +13,7 @@ import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.ScanRequest;
+import io.oxbow.service.SessionToken;
 import io.oxbow.simulator.SimulatedCluster.Answer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -80,6 +81,17 @@ final class FleetReadTest extends SessionTestBase {
     assertRefused(listPartitions(NODE_A).refusal(), ErrorCode.COMMIT_UNREACHABLE);
     assertRefused(
         listChanges(NODE_A, first.csn(), null, 100).refusal(), ErrorCode.COMMIT_UNREACHABLE);
+  }
+
+  @Test
+  void memberWithoutAQuorumDoesNotReportTheEndOfTheChanges() {
+    startWithRecords(Map.of());
+    isolateNodes(List.of(COMMIT_NODE));
+    long csn = cluster.findService(COMMIT_NODE).getStatus().csn();
+    scanner.token = SessionToken.EMPTY;
+
+    assertRefused(listChanges(COMMIT_NODE, csn, null, 100).refusal(), ErrorCode.COMMIT_UNREACHABLE);
+    assertThat(listChanges("hq-2", csn, null, 100).refusal()).isNull();
   }
 
   @Test

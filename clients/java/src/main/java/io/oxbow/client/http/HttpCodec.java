@@ -83,7 +83,7 @@ public final class HttpCodec {
         .withParameter("after", afterSequence);
   }
 
-  /** Decodes a complete response, which may be from a proxy in place of the node. */
+  /** Decodes a complete response, which may be from a proxy. A reply of type byte[] is its body. */
   public static <T> Response<T> decodeResponse(
       Class<T> replyType, int status, Function<String, @Nullable String> headers, byte[] body) {
     return decodeBody(replyType, status, headers, body)
@@ -95,7 +95,11 @@ public final class HttpCodec {
     String token = headers.apply(Protocol.SESSION_TOKEN_HEADER);
     try {
       if (status / 100 == 2) {
-        return Response.ofValue(ApiJson.MAPPER.readValue(body, replyType), token);
+        return Response.ofValue(
+            replyType == byte[].class
+                ? replyType.cast(body)
+                : ApiJson.MAPPER.readValue(body, replyType),
+            token);
       }
       String retryAfter = String.valueOf(headers.apply("Retry-After"));
       Response<T> response =

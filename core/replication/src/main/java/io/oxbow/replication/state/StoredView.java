@@ -1,10 +1,12 @@
 package io.oxbow.replication.state;
 
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SplitRecords;
 import io.oxbow.replication.state.StateCursor.Direction;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.storage.ReferenceCount;
 import io.oxbow.storage.StoreSnapshot;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -88,8 +90,19 @@ final class StoredView implements StateView {
     }
   }
 
-  /** Spares the many short scans of internal partitions a second iterator. */
+  /** Spares a second iterator to scans of internal partitions, of records and of index entries. */
   private static boolean mayContainBodies(KeyRange range) {
-    return !range.isEmpty() && (range.startKey()[0] != '_' || range.endKey()[0] != '_');
+    byte[] start = range.startKey();
+    if (range.isEmpty() || (start[0] == '_' && range.endKey()[0] == '_')) {
+      return false;
+    }
+    for (int index = 0; index < start.length; index++) {
+      if (start[index] == 0) {
+        RecordKey firstBody =
+            SplitRecords.getBodyKey(RecordKey.wrap(Arrays.copyOf(start, index + 1)));
+        return Arrays.compareUnsigned(range.endKey(), firstBody.getEncoded()) > 0;
+      }
+    }
+    return true;
   }
 }

@@ -29,6 +29,7 @@ final class FleetChangeReads {
   private final FairPool pool;
   private final PartitionDirectory partitions;
   private final FleetChangeScan.Source source;
+  private final BooleanSupplier isFollowingGroup;
   private final int maxPendingCount;
   private int pendingCount;
 
@@ -38,7 +39,9 @@ final class FleetChangeReads {
       CommitState state,
       FeedLog feedLog,
       FairPool pool,
-      PartitionDirectory partitions) {
+      PartitionDirectory partitions,
+      BooleanSupplier isFollowingGroup) {
+    this.isFollowingGroup = isFollowingGroup;
     this.clock = environment.getClock();
     this.loop = environment.getMainLoop();
     this.state = state;
@@ -110,7 +113,18 @@ final class FleetChangeReads {
             scanWhen(() -> state.getStore().getPosition().getCsn() > csn);
         case FleetChangeScan.Changes(FleetChangePage changes) -> {
           long toCsn = changes.page().toCsn();
-          if (!changes.page().changes().isEmpty()
+          if (toCsn >= changes.nodeCsn()
+              && changes.page().changes().isEmpty()
+              && isAtBoundary()
+              && !isFollowingGroup.getAsBoolean()) {
+            // An empty page would tell the reader that it has caught up, and keep it at this
+            // member.
+            pendingCount--;
+            responder.refuse(
+                new Refusal(
+                    ErrorCode.COMMIT_UNREACHABLE,
+                    "this member has no quorum, so it may lack changes after CSN " + toCsn));
+          } else if (!changes.page().changes().isEmpty()
               || changes.nextPart() != null
               || !isAtBoundary()
               || (toCsn >= token.csn() && hasTimedOut())) {

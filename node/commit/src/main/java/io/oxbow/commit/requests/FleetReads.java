@@ -67,7 +67,9 @@ public final class FleetReads implements FleetReadService {
     partitions = new PartitionDirectory(state, feedLog);
     leases = new ViewLeases(environment, settings, state, pool);
     flushes = new FlushRequests(environment, state, runAfterFlush);
-    changes = new FleetChangeReads(environment, settings, state, feedLog, pool, partitions);
+    changes =
+        new FleetChangeReads(
+            environment, settings, state, feedLog, pool, partitions, reads::isFollowingGroup);
   }
 
   /**

@@ -83,6 +83,11 @@ public final class ViewReads {
     this.readiness = readiness;
   }
 
+  /** Returns false while the group may be committing without this member. */
+  boolean isFollowingGroup() {
+    return readiness.isReady();
+  }
+
   Catalog getCatalog() {
     return state.getApplied().catalog();
   }

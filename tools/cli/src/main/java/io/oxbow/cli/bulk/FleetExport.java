@@ -19,16 +19,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -39,6 +45,9 @@ import java.util.stream.Stream;
 final class FleetExport {
   /** An export to a directory starts again this often if its view is lost. */
   private static final int MAX_ATTEMPT_COUNT = 5;
+
+  /** Finished files are synced while later ones are read. */
+  private static final int SYNC_THREAD_COUNT = 4;
 
   /** What was exported. {@code partitionCount} counts the partitions that have such records. */
   record Totals(long recordCount, int partitionCount, long csn) {}
@@ -106,19 +115,30 @@ final class FleetExport {
     byte[] header =
         (format == FileFormat.CSV ? '\uFEFF' + formatHeader() : "")
             .getBytes(StandardCharsets.UTF_8);
-    SequencedMap<String, Path> filesByPartition = new LinkedHashMap<>();
-    Totals totals =
-        transferSections(
-            section -> {
-              Path file = filesByPartition.get(section.partition());
-              if (file == null) {
-                file = directory.resolve(formatFileName(section.partition()));
-                filesByPartition.put(section.partition(), file);
-                Files.write(file, header, StandardOpenOption.CREATE_NEW);
-              }
-              Files.write(file, section.text(), StandardOpenOption.APPEND);
-            });
-    filesByPartition.values().stream().toList().parallelStream().forEach(FleetExport::syncFile);
+    Deque<Path> files = new ArrayDeque<>();
+    List<CompletableFuture<Void>> syncs = new ArrayList<>();
+    Totals totals;
+    try (ExecutorService syncThreads = Executors.newFixedThreadPool(SYNC_THREAD_COUNT)) {
+      Consumer<Path> startSync =
+          file -> syncs.add(CompletableFuture.runAsync(() -> syncFile(file), syncThreads));
+      totals =
+          transferSections(
+              section -> {
+                Path file = directory.resolve(formatFileName(section.partition()));
+                if (!file.equals(files.peek())) {
+                  Optional.ofNullable(files.poll()).ifPresent(startSync);
+                  files.add(Files.write(file, header, StandardOpenOption.CREATE_NEW));
+                }
+                Files.write(file, section.text(), StandardOpenOption.APPEND);
+              });
+      files.forEach(startSync);
+    }
+    for (CompletableFuture<Void> sync : syncs) {
+      if (sync.isCompletedExceptionally()) {
+        throw new IOException(
+            "a file of the export was not synced: " + sync.exceptionNow().getMessage());
+      }
+    }
     return totals;
   }
 

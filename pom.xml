@@ -26,6 +26,7 @@
     <module>clients/java</module>
     <module>tools/bench</module>
     <module>tools/fleet</module>
+    <module>tools/mirror</module>
     <module>tools/cluster</module>
     <module>tools/cli</module>
     <module>testing/testkit</module>

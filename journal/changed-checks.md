@@ -272,3 +272,9 @@ A site now moves a slow link only to a member that has proved faster ([resumable
 | `check-browser.ts` | It closes and deletes the last opened database that is not `#signing`. Without that filter it would no longer hit the outbox |
 | `check-example.ts` | The buttons are now "Sign in" and "Sign out". It waits for the stock line without "may lack", and no longer requires the number and the note to change in one step: the local copy can show a write just before its acknowledgement arrives |
 | `SimulatedTransport.toSubmission` | It reads a write's fields from its JSON, so that signed batches take the same path |
+
+## The mirror command, and reads across partitions
+
+- `PostgresMirrorTest` starts `oxbow mirror postgres --tables records,writes` in place of the deleted example, and waits for `oxbow_writes` in place of `oxbow_cursor`. Its assertions are unchanged, and one on the records is added.
+- The simulator's `QueueConsumer` also draws `lookup_range`, so four of seven actions are additions, where three of five were. The new `FleetAudit` changes every seed's later draws. The limits of pinned views come from a separate random source, so each seed keeps its other settings: drawn among them, they left no seed of 40 with an incremental checkpoint.
+- `torture` has two more shared partitions and one of headquarters, for `TotalChecks`.

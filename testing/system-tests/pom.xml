@@ -38,12 +38,6 @@
       <version>0.25.0</version>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>org.postgresql</groupId>
-      <artifactId>postgresql</artifactId>
-      <version>42.7.13</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
   <build>
     <plugins>

@@ -28,6 +28,11 @@
     </dependency>
     <dependency>
       <groupId>io.oxbow</groupId>
+      <artifactId>oxbow-mirror</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.oxbow</groupId>
       <artifactId>oxbow-replay</artifactId>
       <version>${project.version}</version>
     </dependency>

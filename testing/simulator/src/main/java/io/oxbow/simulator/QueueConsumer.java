@@ -13,10 +13,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Adds items to a small queue and takes its first ones, by {@code scan} or by {@code lookup}, at
- * every node. {@link ViewOracle} checks the sites' replay of these writes. Some also compare their
- * range read with reads of every possible key, and store a difference, which checks the commit
- * group too.
+ * Adds items to a small queue and takes its first ones, by each kind of range read, at every node.
+ * {@link ViewOracle} checks the sites' replay of these writes. Some also compare their range read
+ * with reads of every possible key, and store a difference, which checks the commit group too.
  */
 final class QueueConsumer implements Participant {
   private static final String PARTITION = PermissionChanges.PROBE_PARTITION;
@@ -39,11 +38,13 @@ final class QueueConsumer implements Participant {
       {"parameters": {"p": "partition", "action": "string", "id": "string", "limit": "int",
                       "checked_ids": "list"},
        "let": {"found": "action == 'add' ? [] : action == 'scan' ? scan(p, 'queue/', limit)\
-       : lookup(p, 'queue_by_rank', [], limit)"},
+       : action == 'lookup' ? lookup(p, 'queue_by_rank', [], limit)\
+       : lookup_range(p, 'queue_by_rank', [], -5, -1, limit)"},
        "update": [
          {"if": "checked_ids != []",
           "then": [
-            {"let": {"live": "checked_ids.filter(id, read(p, 'queue/' + id) != null)"}},
+            {"let": {"live": "checked_ids.filter(id, read(p, 'queue/' + id) != null\
+       && (action != 'range' || (id >= '2' && id <= '5')))"}},
             {"let": {"expected": "live.filter(id, size(live.filter(other,\
        action == 'scan' ? other < id : other > id)) < limit)",
                      "report": "read(p, 'queue-report')"}},
@@ -102,7 +103,7 @@ final class QueueConsumer implements Participant {
   }
 
   private void submitWrite(String node) {
-    String action = run.drawElement(List.of("add", "add", "add", "scan", "lookup"));
+    String action = run.drawElement(List.of("add", "add", "add", "add", "scan", "lookup", "range"));
     // A checked write reads every key, so it has no phantoms, and most writes must be unchecked.
     boolean isChecked = !action.equals("add") && run.getRandom().nextInt(3) == 0;
     List<String> orderedIds = action.equals("scan") ? IDS : IDS.reversed();

@@ -6,6 +6,7 @@ import io.oxbow.commit.settings.BackupSettings;
 import io.oxbow.commit.settings.FeedSettings;
 import io.oxbow.commit.settings.LogSettings;
 import io.oxbow.commit.settings.PipelineSettings;
+import io.oxbow.commit.settings.RequestSettings;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.consensus.ConsensusSettings;
@@ -66,7 +67,7 @@ final class RandomSettings {
         1L << random.nextInt(6));
   }
 
-  CommitSettings drawCommitSettings() {
+  CommitSettings drawCommitSettings(RequestSettings requests) {
     CommitSettings defaults = CommitSettings.DEFAULTS;
 
     return new CommitSettings(
@@ -83,12 +84,27 @@ final class RandomSettings {
         drawFeedSettings(),
         drawSnapshotSettings(),
         drawRetentionSettings(),
-        defaults.requests(),
+        requests,
         drawConsensusSettings(),
         defaults.link(),
         drawDigestSettings(),
         new BackupSettings(
             drawLimit(1500, defaults.backup().intervalMillis()), random.nextInt(1, 4)));
+  }
+
+  RequestSettings drawRequestSettings() {
+    RequestSettings defaults = RequestSettings.DEFAULTS;
+    return new RequestSettings(
+        defaults.tokenWaitMillis(),
+        defaults.leaderWaitMillis(),
+        defaults.writeTimeoutMillis(),
+        defaults.maxPendingReads(),
+        defaults.maxPendingWriteBytes(),
+        defaults.maxRevertPlanBytes(),
+        drawLimit(1, defaults.maxPinnedViews()),
+        drawLimit(100, defaults.pinnedViewIdleMillis()),
+        defaults.pinnedViewMaxAgeMillis(),
+        drawLimit(8 << 10, defaults.maxFleetChangeBytes()));
   }
 
   private RetentionSettings drawRetentionSettings() {

@@ -4,6 +4,7 @@ import io.oxbow.checker.Check;
 import io.oxbow.checker.history.GoodsCounter;
 import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.CommitSettings;
+import io.oxbow.commit.settings.RequestSettings;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.consensus.GateSettings;
 import io.oxbow.engine.IndexRecord;
@@ -28,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -126,13 +128,16 @@ public final class SimulationRun {
     this.recorder = recorder;
     this.trace = line -> trace.accept(simulation.getNowMillis() + " ms: " + line);
     RandomSettings settings = new RandomSettings(simulation.getRandom());
-    CommitSettings commitSettings = settings.drawCommitSettings();
+    // These have a source of their own, since few seeds draw the other limits that a rare path
+    // needs.
+    RequestSettings requests = new RandomSettings(new SplittableRandom(seed)).drawRequestSettings();
+    CommitSettings commitSettings = settings.drawCommitSettings(requests);
     SiteSettings siteSettings = settings.drawSiteSettings();
     // A recovery keeps the exact order only within the retention of the verdicts.
     while (scenario == Scenario.EQUIVALENCE
         && commitSettings.retention().acknowledgedVerdictMillis()
             < RetentionSettings.DEFAULTS.acknowledgedVerdictMillis()) {
-      commitSettings = settings.drawCommitSettings();
+      commitSettings = settings.drawCommitSettings(requests);
     }
     // It promises nothing beyond the sites' retained writes.
     while (hasRestores
@@ -335,6 +340,7 @@ public final class SimulationRun {
     participants.add(new RevertingAdmin(run));
     participants.add(new BindingWriter(run));
     participants.add(new QueueConsumer(run, administrator));
+    participants.add(new FleetAudit(run, administrator));
     if (simulation.getSeed() % 5 != 0) {
       participants.addAll(OwnedWriter.startWriters(run, administrator));
     }

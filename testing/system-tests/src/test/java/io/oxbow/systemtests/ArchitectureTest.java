@@ -26,7 +26,7 @@ class ArchitectureTest {
       List.of(
           List.of("api", "runtime"),
           List.of("client", "storage", "engine"),
-          List.of("witness"),
+          List.of("witness", "mirror"),
           List.of("freight", "replay", "replication", "consensus", "checker"),
           List.of("service"),
           List.of("site", "commit"),

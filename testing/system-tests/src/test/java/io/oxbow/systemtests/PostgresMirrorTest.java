@@ -1,16 +1,22 @@
 package io.oxbow.systemtests;
 
+import static io.oxbow.systemtests.Commands.runForError;
 import static io.oxbow.systemtests.Commands.runForJson;
 import static io.oxbow.systemtests.Commands.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.oxbow.api.ApiJson;
 import io.oxbow.api.WriteBody;
+import io.oxbow.api.WriteReply;
+import io.oxbow.client.FleetQuery;
 import io.oxbow.client.Freight;
+import io.oxbow.client.ProcedureCall;
 import io.oxbow.client.View;
 import io.oxbow.cluster.LocalCluster;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +25,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -30,7 +38,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Runs examples/PostgresMirror.java through its own crashes, restarts of PostgreSQL, and a restore
+ * Runs {@code oxbow mirror postgres} through its own crashes, restarts of PostgreSQL, and a restore
  * from the archive.
  */
 @Timeout(900)
@@ -128,6 +136,7 @@ class PostgresMirrorTest {
                   .value()
                   .path("available")
                   .asLong());
+      waitForRecords(postgres);
       assertThat(consumers).allMatch(Process::isAlive);
     }
   }
@@ -165,12 +174,140 @@ class PostgresMirrorTest {
     }
   }
 
+  @Test
+  void recordsAreCopiedAndFollowedAcrossAHalfOpenConnection(@TempDir Path postgresDirectory)
+      throws Exception {
+    assumeTrue(PostgresServer.isInstalled(), "PostgreSQL is not installed");
+    Path data = directory.resolve("cluster");
+    cluster =
+        LocalCluster.start(
+            TestClusters.createOptions(data, 1).setWitnesses(false).setSitesStarted(false));
+    try (PostgresServer postgres = new PostgresServer(postgresDirectory)) {
+      putRecords(
+          "global",
+          "{`a`: {`n`: 1}, `b`: {`n`: 2}, `large`: {`text`: `%s`}}".formatted("é".repeat(100_000)));
+      // The tables of release 0.6.0's example program, whose cursor skips the first write.
+      long skippedCsn = putRecords("site-001", "{`a`: {`n`: 3}}");
+      postgres.executeSql("CREATE TABLE oxbow_cursor AS SELECT " + skippedCsn + "::bigint AS csn");
+      startConsumer(postgres);
+      waitForSchema(postgres);
+      waitForRecords(postgres);
+
+      // A stopped backend neither reads nor closes its socket.
+      List<Long> backends =
+          postgres.queryLongs(
+              "SELECT pid FROM pg_stat_activity WHERE application_name = 'oxbow mirror oxbow_records'");
+      assertThat(backends).hasSize(1);
+      pauseIdleBackend(postgres, backends.getFirst());
+      try {
+        putRecords("global", "{`a`: null, `b`: {`n`: 5}, `c`: {}}");
+        waitForRecords(postgres);
+      } finally {
+        sendSignal("CONT", backends.getFirst());
+      }
+
+      // The mirror prefers the first member.
+      cluster.cut("hq-1");
+      waitUntil("hq-1 has no quorum", () -> !cluster.getStatus("hq-1").getFirst().ready());
+      long lastCsn =
+          putRecords(
+              "global", "{`nul`: {`a\\u0000`: `\\u0000\\uffff`, `big`: 1e200000, `exact`: 0.10}}");
+      waitUntil(
+          "the mirror has the value that jsonb would refuse",
+          () ->
+              postgres
+                      .queryLongs(
+                          "SELECT min(csn) FROM oxbow_mirror WHERE current_at > now() - interval '1 minute'")
+                      .getFirst()
+                  >= lastCsn);
+      waitUntil(
+          "both tables have it",
+          () ->
+              postgres
+                  .queryTexts(
+                      "SELECT value FROM oxbow_records, oxbow_writes WHERE key = 'nul' AND csn = version")
+                  .equals(
+                      List.of(
+                          "{\"big\": \"1e200000\", \"a\uffff0\": \"\uffff0\uffff\uffff\", \"exact\": 0.10}")));
+      assertThat(postgres.queryLongs("SELECT min(csn) FROM oxbow_writes").getFirst())
+          .isGreaterThan(skippedCsn);
+
+      consumers.removeLast().destroyForcibly().waitFor();
+      postgres.executeSql("UPDATE oxbow_mirror SET fleet_id = 'other'");
+      assertThat(runForError("mirror postgres %s --dir %s", postgres.getUrl(), data))
+          .contains("mirrors another fleet");
+      assertThat(runForError("mirror postgres %s --dir %s", "postgres://secret@db", data))
+          .contains("JDBC_URL")
+          .doesNotContain("secret");
+    }
+  }
+
+  /** Returns the CSN. In {@code json}, backticks stand for quotes. */
+  private long putRecords(String partition, String json) throws IOException {
+    JsonNode records = ApiJson.MAPPER.readTree(json.replace('`', '"'));
+    WriteReply reply =
+        cluster
+            .createAdminClient()
+            .sendWrite(
+                ProcedureCall.of("put_records", Map.of("partition", partition, "records", records)),
+                Duration.ofSeconds(30));
+    assertThat(reply.reason()).isNull();
+    return reply.csn();
+  }
+
+  private void waitForRecords(PostgresServer postgres) {
+    Set<List<Object>> expected =
+        cluster
+            .createAdminClient()
+            .getFleetReader()
+            .readRecords(FleetQuery.ofPrefix("").withLatestView())
+            .map(
+                record ->
+                    List.<Object>of(
+                        record.partition() + "/" + record.key() + "@" + record.version(),
+                        record.value()))
+            .collect(Collectors.toSet());
+    assertThat(expected).isNotEmpty();
+    waitUntil(
+        "oxbow_records has the current records",
+        () ->
+            !postgres
+                    .queryLongs("SELECT 1 FROM pg_tables WHERE tablename = 'oxbow_records'")
+                    .isEmpty()
+                && postgres
+                    .queryTexts(
+                        "SELECT json_build_array(partition || '/' || key || '@' || version, value) FROM oxbow_records")
+                    .stream()
+                    .map(PostgresMirrorTest::parseRow)
+                    .collect(Collectors.toSet())
+                    .equals(expected));
+  }
+
+  private static List<Object> parseRow(String json) {
+    try {
+      JsonNode row = ApiJson.MAPPER.readTree(json);
+      return List.of(row.get(0).asText(), row.get(1));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Stops the backend {@code pid} between two statements. */
+  private static void pauseIdleBackend(PostgresServer postgres, long pid) throws Exception {
+    do {
+      sendSignal("CONT", pid);
+      sendSignal("STOP", pid);
+    } while (postgres
+        .queryLongs("SELECT pid FROM pg_stat_activity WHERE state = 'idle' AND pid = " + pid)
+        .isEmpty());
+  }
+
   private static void waitForSchema(PostgresServer postgres) {
     waitUntil(
         "the schema exists",
         () ->
             !postgres
-                .queryLongs("SELECT 1 FROM pg_tables WHERE tablename = 'oxbow_cursor'")
+                .queryLongs("SELECT 1 FROM pg_tables WHERE tablename = 'oxbow_writes'")
                 .isEmpty());
   }
 
@@ -192,9 +329,7 @@ class PostgresMirrorTest {
     runForJson("admin confirm-gap --dir %s --timeout 60s", data);
   }
 
-  /**
-   * A table lock stops the consumer after it has moved its cursor, and before it inserts the page.
-   */
+  /** A table lock stops the consumer after it has staged a page, and before it commits. */
   private void killConsumerInsideTransaction(PostgresServer postgres) throws Exception {
     waitUntil("the mirror is current", () -> postgres.queryLongs(MIRRORED_CSNS).equals(csns));
     try (java.sql.Connection blocker = DriverManager.getConnection(postgres.getUrl())) {
@@ -221,7 +356,11 @@ class PostgresMirrorTest {
   }
 
   private static void sendSignal(String name, Process process) throws Exception {
-    ProcessBuilder kill = new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid());
+    sendSignal(name, process.pid());
+  }
+
+  private static void sendSignal(String name, long pid) throws Exception {
+    ProcessBuilder kill = new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid);
     assertThat(kill.start().waitFor()).isZero();
   }
 
@@ -245,6 +384,10 @@ class PostgresMirrorTest {
   }
 
   private void startConsumer(PostgresServer postgres) throws IOException {
+    startConsumer(postgres.getUrl());
+  }
+
+  private void startConsumer(String jdbcUrl) throws IOException {
     Path tokenFile = directory.resolve("reader-" + UUID.randomUUID());
     runForJson(
         "admin issue-token erp --role reader --site hq --keys %s --output %s",
@@ -254,12 +397,12 @@ class PostgresMirrorTest {
             .map(node -> node.url().toString())
             .collect(Collectors.joining(","));
     consumers.add(
-        Commands.createJavaProcess(
-                List.of(
-                    "../../examples/PostgresMirror.java",
-                    urls,
-                    tokenFile.toString(),
-                    postgres.getUrl()))
+        Commands.createProcess(
+                directory,
+                "mirror postgres %s --tables records,writes --url %s --token-file %s",
+                jdbcUrl,
+                urls,
+                tokenFile)
             .redirectOutput(Redirect.appendTo(Path.of("target/postgres-mirror.log").toFile()))
             .start());
   }

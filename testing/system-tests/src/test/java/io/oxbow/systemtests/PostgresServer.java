@@ -58,12 +58,23 @@ final class PostgresServer implements AutoCloseable {
     return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=oxbow";
   }
 
+  void executeSql(String sql) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(getUrl())) {
+      connection.createStatement().execute(sql);
+    }
+  }
+
+  /** Returns the first column, with 0 for null. */
   List<Long> queryLongs(String query) {
+    return queryTexts(query).stream().map(text -> text == null ? 0 : Long.parseLong(text)).toList();
+  }
+
+  List<String> queryTexts(String query) {
     try (Connection connection = DriverManager.getConnection(getUrl());
         ResultSet rows = connection.createStatement().executeQuery(query)) {
-      List<Long> values = new ArrayList<>();
+      List<String> values = new ArrayList<>();
       while (rows.next()) {
-        values.add(rows.getLong(1));
+        values.add(rows.getString(1));
       }
       return values;
     } catch (SQLException e) {

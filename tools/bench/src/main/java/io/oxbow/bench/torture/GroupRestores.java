@@ -29,7 +29,7 @@ import java.util.concurrent.locks.ReentrantLock;
  * them. The history records nothing of it, so whatever a restore changes is a violation. One thread
  * restores, and another may inject the witnesses' faults.
  */
-final class GroupRestores {
+public final class GroupRestores {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
 
   private final LocalCluster cluster;
@@ -40,7 +40,7 @@ final class GroupRestores {
   private int restoreCount;
 
   /** {@code sites} are those that may be cut off. */
-  GroupRestores(LocalCluster cluster, List<String> sites, SplittableRandom random) {
+  public GroupRestores(LocalCluster cluster, List<String> sites, SplittableRandom random) {
     this.cluster = cluster;
     this.sites = sites;
     this.random = random;
@@ -57,7 +57,7 @@ final class GroupRestores {
   }
 
   /** Restores from a new backup and from a random older one in turn. */
-  void restoreGroup() {
+  public void restoreGroup() {
     witnessLock.lock();
     try {
       String site = sites.get(random.nextInt(sites.size()));

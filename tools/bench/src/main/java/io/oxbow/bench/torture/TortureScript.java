@@ -61,6 +61,7 @@ public record TortureScript(LoadPlan load, Duration duration, int restoreCount)
               + options.getDirectory().toAbsolutePath());
     }
     options.addSharedPartition(DepotWriter.POOL_PARTITION);
+    TotalChecks.SHARED_PARTITIONS.forEach(options::addSharedPartition);
     for (int index = 0; index < siteCount; index++) {
       String site = WorkloadShape.getSiteName(index);
       options.addOwnedPartition(site, DepotChecks.getDepotPartition(site));
@@ -199,12 +200,20 @@ public record TortureScript(LoadPlan load, Duration duration, int restoreCount)
           reverts.runCases(endMicros);
           return List.of();
         });
+    TotalChecks totals =
+        new TotalChecks(run.getCluster(), new SplittableRandom(load.shape().seed() + 2));
+    tasks.add(
+        () -> {
+          totals.runChecks(endMicros);
+          return List.of();
+        });
     Map<String, Long> counts = new TreeMap<>();
     for (List<Fault> faults : ParallelTasks.mapAll(tasks, Supplier::get)) {
       faults.forEach(fault -> counts.merge(fault.name().toLowerCase(Locale.ROOT), 1L, Long::sum));
     }
     probe.addFigures(run.getReport());
     clients.addFigures(run.getReport());
+    totals.addFigures(run.getReport());
     return counts;
   }
 }

@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       SteadyCommand.class,
       ReplayCommand.class,
       SnapshotCommand.class,
+      ReadsCommand.class,
       LongTailCommand.class,
       LoadCommand.class,
       UplinksCommand.class,

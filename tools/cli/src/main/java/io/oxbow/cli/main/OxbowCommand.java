@@ -17,6 +17,7 @@ import io.oxbow.cli.data.HistoryCommand;
 import io.oxbow.cli.data.IndexCommand;
 import io.oxbow.cli.data.LogCommand;
 import io.oxbow.cli.data.LookupCommand;
+import io.oxbow.cli.data.MirrorCommand;
 import io.oxbow.cli.data.PartitionsCommand;
 import io.oxbow.cli.data.ProcedureCommand;
 import io.oxbow.cli.data.ScanCommand;
@@ -69,6 +70,7 @@ public final class OxbowCommand {
           DevicesCommand.class,
           ImportCommand.class,
           ExportCommand.class,
+          MirrorCommand.class,
           ProcedureCommand.class,
           AdminCommand.class,
           MachineCommand.class,

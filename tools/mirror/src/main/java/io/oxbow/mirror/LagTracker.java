@@ -1,0 +1,35 @@
+package io.oxbow.mirror;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the last time at which the fleet had no commit that a table lacks. */
+final class LagTracker {
+  /** A table that is further behind keeps its oldest samples, and so overstates its lag. */
+  private static final int MAX_SAMPLE_COUNT = 10_000;
+
+  private record Sample(long nodeCsn, long nanos) {}
+
+  private final Deque<Sample> samples = new ArrayDeque<>();
+  private @Nullable Long currentNanos;
+
+  /** Records that a member's last CSN was {@code nodeCsn} at {@code nanos}. */
+  void addSample(long nodeCsn, long nanos) {
+    // A lower CSN replaces one of a lost history, or of a member that was further ahead.
+    while (!samples.isEmpty()
+        && (samples.getLast().nodeCsn() >= nodeCsn || samples.size() >= MAX_SAMPLE_COUNT)) {
+      samples.removeLast();
+    }
+    samples.addLast(new Sample(nodeCsn, nanos));
+  }
+
+  /** Returns the lag of a table at {@code csn}, or null if no sample shows it. */
+  @Nullable Duration computeLag(long csn) {
+    while (!samples.isEmpty() && samples.getFirst().nodeCsn() <= csn) {
+      currentNanos = samples.removeFirst().nanos();
+    }
+    return currentNanos == null ? null : Duration.ofNanos(System.nanoTime() - currentNanos);
+  }
+}

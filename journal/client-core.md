@@ -40,6 +40,8 @@ A refused write is reported and skipped only if no node can hold it. Two simpler
 `BatchBudget` instead limits a batch to what the link has been seen to carry in a second, and allows the time for it. It shrinks only after 4 s, because an overloaded
 node is slow at any batch size, and small batches would keep it from catching up. In virtual time at 256 kbit/s, 1,000 writes are each sent once (`DeliveryTest`).
 
+While acknowledgements are slow, the failover timeout is twice the median of the last three, up to 2 s, and it halves every 2 s without one. It is also at least twice the fastest answer of the last 30 s. A Java batch holds from 1 KiB to 512 KiB, and a TypeScript batch starts at 16 KiB. A batch without an answer shrinks to a quarter. A request that ends without a response discards the node's idle connections, because the network may have dropped them all.
+
 ### Android
 
 The signature check found `Stream.toList` and `CompletableFuture.copy` in code that had been written with Android in mind. It cannot see that Android's compiler turns

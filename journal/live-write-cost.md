@@ -63,3 +63,23 @@ at 1,000 sites and 133,000 writes/s it is about 0.6 Mbit/s at each site, and 16 
 ## 999 sites
 
 With 40,000 writes/s from 995 sites, a write cost 44.8 µs, as it does with 100 sites. Two things grew faster: the linear search of the topology, and the [uneven placement](site-placement.md) of the sites.
+
+## Latency without a storm
+
+`bench commit --workload standard --secure` with 90 sites at 222 writes/s and a round trip of 50 ms, in the second half of the outage. The three builds alternated on 16 CPUs of a machine whose other work shared the disk.
+Release 0.6.0 was patched to report that interval. The first row is of an earlier build, with a quieter machine and the default cache. Each cell is p50 and p99 in ms.
+
+| Release 0.6.0 | Without witnesses | With witnesses |
+| --- | --- | --- |
+| 61, 76 | 60, 70 | 63, 79 |
+| 61, 86 | 61, 80 | 67, 144 |
+| 74, 127 | 70, 114 | 65, 124 |
+| 65, 100 | 65, 106 | 65, 105 |
+
+So it is no worse than 0.6.0 without witnesses, within a noise of tens of milliseconds. Only one run met the target of 75 ms.
+
+## What stands in the way
+
+On five machines a live write still takes about 44 µs without a storm (1.5 to 2.2 cores, in one sample of 5 s), against 55 before on other hosts. The profile is flat: in a storm's profile, nothing in the feed, the write log or the
+supply of values has over 0.05 cores. What is left is paid for with latency: a block interval of 30 ms in place of 20 would save about 2 µs and a third of the sites' packets.
+Speculating a command when it is appended, and not when it is released, would hide its 3 ms and its wait for a worker. But the supplied values would then arrive too late.

@@ -80,6 +80,6 @@ So it is no worse than 0.6.0 without witnesses, within a noise of tens of millis
 
 ## What stands in the way
 
-On five machines a live write still takes about 44 µs without a storm (1.5 to 2.2 cores, in one sample of 5 s), against 55 before on other hosts. The profile is flat: in a storm's profile, nothing in the feed, the write log or the
+On five machines a live write still takes 44 to 52 µs without a storm, against 54 to 56 before. The 44 is one sample of 5 s on quiet hosts, and the 52 a whole measurement on slow ones, so the hosts differ as much as the builds. The profile is flat: in a storm's profile, nothing in the feed, the write log or the
 supply of values has over 0.05 cores. What is left is paid for with latency: a block interval of 30 ms in place of 20 would save about 2 µs and a third of the sites' packets.
 Speculating a command when it is appended, and not when it is released, would hide its 3 ms and its wait for a worker. But the supplied values would then arrive too late.

@@ -61,3 +61,40 @@ That command then started only as the head of the queue, and the executor loop w
 
 Backlog is also speculated from the moment of its append, during the 15 to 20 ms of its replication. A block whose hint has not arrived waits for its commit, since executing it would cost far more than the wait.
 Live commands wait too, or they would race with their supplied values.
+
+On a slow member those waits then chained round by round, at about the speed of the log, so it could not catch up. A live command now skips them when the executor loop would otherwise idle.
+
+**Previews have a cost.** A block is speculated about 15 ms earlier, so more of its shared keys change before its turn. On one machine with three CPUs a member, one run each:
+
+| | Backlog verdicts/s | Executor awaits backlog, % | Serial executions/s | Live p50, p99, ms |
+| --- | --- | --- | --- | --- |
+| Without previews | 290,000 | 11 to 17 | 730 to 1,380 | 137, 563 |
+| With them, and with a steadier base latency | 285,000 | 7 to 9 | 1,180 to 1,360 | 110, 237 |
+
+Those members had no idle class, and their CPUs were saturated. There the higher target buys no rate, and only adds latency: compare the 96 and 156 ms above.
+
+## A slow leader
+
+| Option | Outcome |
+| --- | --- |
+| Release the budget by the followers' CSNs, which the commands' declared write counts predict | Built. The leader's own execution then holds nothing back |
+| Resign once the backlog has stopped waiting for the leader | Built, and not enough. A leader whose host took half of its time had a delay of only 60 ms, but took 51 ms to commit and release a round in place of 13. The others idled for 50 to 80% of their time, at 130,000 writes/s |
+| In a storm, resign at three times the median delay | Built |
+
+## Tried without a gain
+
+| Idea | Result |
+| --- | --- |
+| The workers at nice 5, with one sorting thread a generation | The executor loop waited as long for its CPU, and the workers longer. Not kept. The idea came from the delay at a member, which doubles while it sorts a generation |
+| A quarter of the uploads' share for the leader and for demoted members | With two demoted, two members prepared nearly everything while the leader idled. It is now a half, and the leader's only while three followers keep up |
+| A round of at most a quarter of the budget, in place of 0.4 | No lower latency in the model. The overshoot came from the rounds that refill the pipeline after a probe, which no longer count |
+
+## What stands in the way
+
+On machines with little steal, the last run of 14,000,000 writes took 25.5 s, with 600,000 to 770,000 verdicts in most seconds, a live p50 of about 125 ms and a p99 of 341 ms. The followers were 75 to 90% busy, and the leader 50 to 80%.
+
+- **The executor loop.** At the busier followers it applies commands for 60 to 70% of the time, and waits for live speculation for another 20%. So any pause leaves a queue of 15 to 30 ms, and the budget holds the backlog back for 85% of the time.
+  It runs 2,600 writes a second again, and 30 to 40 final passes.
+- **The processors.** A follower uses 5.0 to 5.6 cores at 580,000 backlog writes a second, and the network takes about one more. The target needs 800,000.
+- **The p99 of 150 ms.** The uplink, the site's interval, the batch, the round and the replication take about 85 ms. A young collection adds 15 to 25 ms at the site's member, the leader or the feeding member.
+  On hosts with steal, even seconds of 130,000 backlog writes had a p99 of 135 to 147 ms.

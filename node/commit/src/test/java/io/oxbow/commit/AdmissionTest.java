@@ -144,6 +144,22 @@ final class AdmissionTest {
   }
 
   @Test
+  void leaderOnASlowMachineResignsInAStorm() {
+    group = new TestGroup(7, settings);
+    String leader = group.getLeader();
+    for (int index = 0; index < 15; index++) {
+      backlogSites.add(group.addSite("site-" + index));
+    }
+    TestGroup.MEMBERS.forEach(name -> group.simulation.getNode(name).setBackgroundDelayMillis(1));
+    group.simulation.getNode(leader).setWorkerDelayMillis(90);
+    backlogSites.forEach(site -> site.addBacklog(2 * BACKLOG_WRITE_COUNT));
+    group.simulation.runFor(4_500);
+
+    assertThat(group.getLeader()).isNotEqualTo(leader);
+    backlogSites.forEach(ScriptedSite::waitUntilDrained);
+  }
+
+  @Test
   void uploadsLeaveAMemberWhosePreparersAreSlow() {
     settings.maxPreparedBlockBytes = 1;
     startStorm(5 * BACKLOG_WRITE_COUNT, 5 * BACKLOG_WRITE_COUNT);

@@ -272,8 +272,8 @@ final class AdmissionTerm {
       proposer
           .getBudget()
           .setExecutionDelayMicros(slowMembers.findPacingDelayMicros(readySessions));
-      if (slowMembers.getReleasedNames().contains(nodeName)) {
-        log.resignLeadership(term, "it cannot keep up with its followers even without sites");
+      if (slowMembers.shouldReplaceLeader(nodeName)) {
+        log.resignLeadership(term, "it is far slower than its followers even without sites");
       }
       environment.getMainLoop().schedule(TICK_MILLIS, this::runTick);
     }

@@ -44,6 +44,19 @@ final class SlowMembers {
   /** The balancer needs about this long to move a member's backlog uploads. */
   static final int MIN_LIMITING_TICK_COUNT = 30;
 
+  /**
+   * A leader with this multiple of the median delay, and this much more, is on a slow machine. It
+   * then also replicates slowly, which delays every write although the budget does not wait for it.
+   */
+  private static final int MIN_LEADER_DELAY_FACTOR = 3;
+
+  private static final int MIN_LEADER_EXCESS_MICROS = 10_000;
+
+  /**
+   * An election stops all verdicts for a moment, so a flush or a brief stall must not cause one.
+   */
+  static final int MIN_SLOW_LEADER_TICK_COUNT = 25;
+
   /** What the leader knows of a ready member. */
   interface Member {
     String getMemberName();
@@ -71,6 +84,10 @@ final class SlowMembers {
 
   private final Set<String> releasedNames = new HashSet<>();
   private long tickCount;
+
+  /** The ticks in which a busy leader has been that slow, less the others. */
+  private int slowLeaderTickCount;
+
   private @Nullable String busyLeaderName;
   private long nextLeaderMoveTick;
 
@@ -99,6 +116,11 @@ final class SlowMembers {
     busyLeaderName = leaderName;
   }
 
+  /** Returns whether the group would be faster under another leader than {@code leaderName}. */
+  boolean shouldReplaceLeader(String leaderName) {
+    return releasedNames.contains(leaderName) || slowLeaderTickCount >= MIN_SLOW_LEADER_TICK_COUNT;
+  }
+
   /** Returns whether {@code name} should do little besides executing the log. */
   boolean isStrained(String name) {
     return slowNames.contains(name) || (sparesLeader && name.equals(busyLeaderName));
@@ -116,6 +138,17 @@ final class SlowMembers {
         fastNames.stream().filter(name -> !name.equals(busyLeaderName)).toList();
     sparesLeader = followerNames.size() >= MIN_FAST_MEMBER_COUNT;
     List<String> targetNames = sparesLeader ? followerNames : fastNames;
+    boolean isLeaderSlow =
+        sparesLeader
+            && readyMembers.stream()
+                .anyMatch(
+                    member ->
+                        member.getMemberName().equals(busyLeaderName)
+                            && !member.isFlushLagging()
+                            && member.getExecutionDelayMicros()
+                                >= MIN_LEADER_DELAY_FACTOR * medianMicros
+                                    + MIN_LEADER_EXCESS_MICROS);
+    slowLeaderTickCount = Math.max(0, slowLeaderTickCount + (isLeaderSlow ? 1 : -1));
     boolean isMoveDue = ++tickCount % MOVE_INTERVAL_TICK_COUNT == 0;
     for (Member member : readyMembers) {
       String name = member.getMemberName();

@@ -91,6 +91,23 @@ final class SlowMembersTest {
   }
 
   @Test
+  void aBusyLeaderIsReplacedOnlyIfItStaysFarSlowerThanThreeFollowers() {
+    isFlushLagging = false;
+    runTicks(100, 60, 8, 8, 8, 8);
+    assertThat(slowMembers.shouldReplaceLeader("0")).as("without a storm").isFalse();
+
+    slowMembers.setBusyLeader("0");
+    runTicks(100, 30, 8, 8, 8, 8);
+    runTicks(100, 60, 8, 8, 60, 60);
+    runTicks(SlowMembers.MIN_SLOW_TICK_COUNT, 8, 8, 8, 8, 8);
+    runTicks(SlowMembers.MIN_SLOW_LEADER_TICK_COUNT - 1, 60, 8, 8, 8, 8);
+    assertThat(slowMembers.shouldReplaceLeader("0")).isFalse();
+
+    runTicks(1, 60, 8, 8, 8, 8);
+    assertThat(slowMembers.shouldReplaceLeader("0")).isTrue();
+  }
+
+  @Test
   void theThirdOfThreeMembersLosesItsSitesWheneverItIsFarBehind() {
     runTicks(SlowMembers.MOVE_INTERVAL_TICK_COUNT, 10, 10, FAR_BEHIND_MILLIS);
 

@@ -87,6 +87,7 @@ Those members had no idle class, and their CPUs were saturated. There the higher
 | --- | --- |
 | The workers at nice 5, with one sorting thread a generation | The executor loop waited as long for its CPU, and the workers longer. Not kept. The idea came from the delay at a member, which doubles while it sorts a generation |
 | A quarter of the uploads' share for the leader and for demoted members | With two demoted, two members prepared nearly everything while the leader idled. It is now a half, and the leader's only while three followers keep up |
+| The base latency as the least of all rounds without backlog in 6 s | Worse. A small budget gave more such rounds, and so a lower base. With four slow members it was 13 ms against a latency of 57, and the budget stayed near its floor at 70,000 writes/s. It is now the least of three samples, at least 1.5 s apart |
 | A round of at most a quarter of the budget, in place of 0.4 | No lower latency in the model. The overshoot came from the rounds that refill the pipeline after a probe, which no longer count |
 
 ## What stands in the way

@@ -19,11 +19,11 @@ final class PipelineBudget {
   /** Exceeds the rounds in flight, so that a single pause of the process has no effect. */
   private static final int LATENCY_SAMPLE_COUNT = 8;
 
-  private static final int BASE_SAMPLE_COUNT = 4;
+  private static final int BASE_SAMPLE_COUNT = 3;
 
   /**
-   * Base samples this close together count as one. A stalled member empties the pipeline for many
-   * rounds, whose latency would otherwise replace the base, and so raise the budget.
+   * The least interval between base samples. A stalled member empties the pipeline for many rounds,
+   * whose latency would otherwise replace the base, and so raise the budget.
    */
   private static final long BASE_SAMPLE_INTERVAL_NANOS = 1_500_000_000;
 
@@ -199,8 +199,6 @@ final class PipelineBudget {
     if (!round.hasBacklogAhead() && nowNanos >= nextBaseSampleNanos) {
       nextBaseSampleNanos = nowNanos + BASE_SAMPLE_INTERVAL_NANOS;
       baseNanos.addSample(nowNanos - round.startNanos());
-    } else if (!round.hasBacklogAhead()) {
-      baseNanos.lowerLastSample(nowNanos - round.startNanos());
     }
     if (round.isProbe()) {
       return;
@@ -245,11 +243,6 @@ final class PipelineBudget {
 
     void addSample(long sample) {
       samples[(int) (sampleCount++ % samples.length)] = sample;
-    }
-
-    void lowerLastSample(long sample) {
-      int index = (int) ((sampleCount - 1) % samples.length);
-      samples[index] = Math.min(samples[index], sample);
     }
 
     long getMinimum() {

@@ -87,6 +87,22 @@ final class PipelineBudgetTest {
   }
 
   @Test
+  void rareFastRoundsDoNotSetTheBase() {
+    for (int count = 1; count <= 2_000; count++) {
+      nowMillis += ROUND_MILLIS;
+      long latencyMillis = count % 97 == 0 ? 5 : 50;
+      Round round =
+          new Round(
+              (nowMillis - latencyMillis) * 1_000_000,
+              /* hasBacklogAhead= */ false,
+              /* isProbe= */ false);
+      budget.recordLatency(round, nowMillis * 1_000_000);
+    }
+
+    assertThat(budget.getBaseLatencyMillis()).isEqualTo(50);
+  }
+
+  @Test
   void singlePauseLeavesTheBudgetUnchanged() {
     measureUtilization(5_000);
     long budgetBytes = budget.getBudgetBytes();

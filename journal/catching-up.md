@@ -65,3 +65,25 @@ The receivers read and write more in ten times the data: about 1.5 times for a s
 
 200 new simulator seeds (770000 on) passed with 1,870 prefetches, 215 redirects and 6,993 chunks from retained changes. 150 s of `torture` passed with 17, 5 and 136.
 `CatchUpCostTest` and `SiteRetentionTest` assert the bytes, the number of transfers and the bounds on disk use.
+
+## Sizes, rules and limits
+
+**Sizes** follow from the disk. A member with 3 TB keeps 188 GB of log, and at most twice 47 GB more for catching up; a site node keeps up to a sixteenth of its
+disk for a peer (`log.catch_up_bytes` in [internal-settings.md](../docs/reference/internal-settings.md)). `log_covered_hours` in a node's status, and the metrics `commit_feed_log_covered_seconds` and
+`site_commit_log_covered_seconds`, give the outage that its log currently covers.
+
+**Retained changes.** Members tell each other which CSN each site has acknowledged. Before a member truncates changes that a subscriber lacks, it copies the last version of each
+key into the store `retained-changes/`. It deletes a partition from it once no subscriber lags, and the whole store if that is damaged or exceeds the quota.
+
+**One transfer.** A member holds its log after the view of each transfer, and after the CSN of each connected site, within the quota. So the site
+continues by frames, however much commits meanwhile.
+
+**The longest log serves.** A member whose log is too short, as after a rebuild, names one that has the site's position. The site tries that one once, and otherwise takes the snapshot.
+
+**A new partition** is staged by all three nodes while frames and verdicts continue (`fetching_partitions` in the status). A short transfer then brings everything to one CSN,
+and the partition joins the view. Until then, the node treats it as one that it does not hold.
+
+- Verdicts wait for that last transfer, which has the new partition's changes since the start of the fetch, and for a verification of the staged chunks.
+  A change of subscription that also removes a partition stops them for the whole transfer, so apply the two parts separately.
+- A site node that is down while its site installs a snapshot makes a peer scan its store. If that snapshot added a partition, the node gets a full copy.
+- A site node reads its whole commit log when it starts, including what it holds for a peer. It holds nothing while its free space is below four times `site.disk_reserve_bytes`.

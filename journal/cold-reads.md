@@ -73,3 +73,20 @@ Merging 12,300,000 changed heads into that store took 48 s of CPU time and wrote
 - A member whose kernel forbids io_uring splits each batch over blocking threads. That path is not measured.
 - Scans and range reads still go through RocksDB, at one blocking read for each file in their range. So does a point read of a view that a later change has outdated.
 - Uncompressed heads would save 1.5 µs a read and the compression in each flush, for more bytes on disk.
+
+## Costs and limits
+
+A commit node reads the records that its cache lacks straight from RocksDB's table files (`TableReads`), because RocksDB's Java build blocks a thread for each read of the disk.
+For example, a block of 2,000 writes misses 1,000 keys. Its worker probes the files' Bloom filters for all of them, and reads the blocks that remain through io_uring, up to 64 at a time.
+All batches share a depth of 128, and each has a queue of its own, so the few reads of live writes never wait for a backlog's batch to end.
+
+| Case | Result |
+| --- | --- |
+| A key that exists | About one read of 4 KiB, unless its block is among the last ones read. Those take about three fifths of `pipeline.store_memory_bytes` |
+| A new id | No read, once the filters of its key range are in memory. Under 1% pass a filter and cost one. Random ids in a range whose filters [do not fit](../docs/operators/capacity.md#memory) cost about one each |
+| A filter or index is not in memory | It is read with the batch, in pieces of 4 KiB. Nothing is loaded at the start |
+| The key is in the memtable, or its block is above 12 KiB, damaged or in another format | RocksDB answers, or reports the damage. `commit_store_slow_reads` counts these |
+| The kernel or a container forbids io_uring | Each read blocks one of `pipeline.fetch_thread_count` threads, at several times the CPU time |
+
+Filters and indexes take at most a quarter of `pipeline.cache_bytes`, or 128 MiB if that is more (`commit_store_metadata_bytes`), whatever the store's size. A quarter of that limit is for filters that consecutive files of level 0 share, which the metric leaves out. Of the others, only those of the key ranges in use are loaded: about 0.35 bytes for each record, and 2 more
+for each recently changed one and each in a range that gets new ids. If they do not fit, a key costs up to three reads, and `commit_store_block_reads` grows faster than `commit_store_reads`.

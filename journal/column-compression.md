@@ -69,3 +69,17 @@ One site with 40,000 pallets and 400,000 writes, at 20 Mbit/s and one core a nod
 The upload's columns alone changed no heal time, since the download was the limit. The members' figure includes compilation and other changes between the two commits, so it is no measure of the columns.
 `admission.backlog_window_bytes` at 6 MiB in place of 2 gave 7.4, 8.4 and 7.1 s, so it stays. The first second carries only 30,000 writes, while the member compiles its executor; then the download is the limit, at 75,000 writes a second.
 On a busy machine the member's one preparing thread is the limit, at 30,000 to 50,000 writes a second. The link then has no queue, and the download stays at 55 bytes.
+
+## The format
+
+An uploaded block of at least 48 writes is compressed by columns once the upgrade is finalized, and so is a chunk for a [link that limits its feed](../docs/internals/links.md#a-link-that-is-slower-than-its-partitions-change). The payload is the number of columns, each one's length (varints), and zstd frames with all columns in order.
+
+| Column | Content |
+| --- | --- |
+| 0, 1 | In a block: each entry's origin index, timestamp distance and write count; each write's sender index. A sender is the bytes that a session's writes begin with |
+| 2 | The definitions (bytes each) of origins, senders and shapes. An index that equals the size of its table takes the next one |
+| 3 | Each row's shape index. A row is the rest of a write, an effect, or one verdict of a run |
+| 4 to 7 | Varints as zigzag differences: a sender's acknowledged sequence and sequence, and the block's accept time and accepted CSN |
+| 8 to 47 | The values of one map key each, without lengths |
+
+A shape is a list of operations, each a code and a byte count. Code 0 is followed by that many literal bytes, and code 1 by a distance back within the row. Any other code names the column to read.

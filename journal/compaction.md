@@ -126,3 +126,15 @@ Its samples are 57% final passes, which include executing again the 9% of writes
 
 Disk writes miss the target of 280 as well. The table files of the drain are about 60 bytes a write, so most of the rest is the three logs, in which the quarter of the writes that are live cost the most. The figures also include what was left of the pallets' compaction.
 The 32-core machine above, with 6% live writes, wrote 191 to 217.
+
+## Key ranges and limits
+
+A commit node ingests each generation as table files for three disjoint key ranges: the header, the heads and the bodies. `TableWriter` writes them with direct I/O.
+RocksDB's levelled compaction takes level 0 one range at a time,
+the one with the oldest file first. It runs on up to `pipeline.flush_thread_count` subcompactions at the lowest priority, so it uses the processors that execution leaves idle.
+
+A site node writes through its memtable. Its store compacts at 4 files, slows writes down at 20 and stops them at 36.
+
+- A follower's files and debt do not hold backlog back. A follower with a much slower disk than the leader's can reach the stop, and then lags like any slow member.
+- Bodies are not rewritten with the heads, but a compaction of new bodies rewrites the older ones that the next level has between them.
+- Old versions that a view kept in the last level may take space for a day.

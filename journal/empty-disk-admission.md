@@ -40,3 +40,20 @@ leaving the group one member short.
 - With two damaged logs, a restart of a third member now needs the override. `RebuildTest` had required that case to recover by itself, which is the second row.
 
 `RandomFaultTest` now also wipes up to four disks at once. On 0.1.0 that forks the history within its 12 default seeds.
+
+## Founding and replacing
+
+`RaftGroup.create` records the founders and a history id on one founder's disk. A restore does the same with a new history
+id and the applied index of the restored state. That member stays in phase `FOUNDING` until **all** other founders run with
+empty directories. It then records each directory's random id, and those directories join without the flag. A local
+cluster creates the group on all five disks instead.
+
+A group that is created beside a running one therefore never starts, and no wiped member joins it. Its founder discards
+it and joins the running group, unless it holds a restored state.
+
+`replaceMember(old, new)` runs on the leader. It adds the new member as a learner once that node has reported, promotes it
+once it has caught up, and removes the old one. Start the new member with an empty directory and a name that the group has
+never used. The request fails if the new member is silent for ten leader timeouts. If
+the leader changes meanwhile, repeat the request. While there are six voters, a commit needs four and so does a
+restarted member's admission, so finish an interrupted replacement promptly. Each member records a finished replacement in its metadata, so
+three reports suffice again even after a power loss. The request succeeds only once a quorum has recorded it.

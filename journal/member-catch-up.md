@@ -79,3 +79,37 @@ The reason rules out the probes of [slow links](slow-members.md): the leader had
 from disk to the returning member, which goes on during a download, but no run has confirmed that as the cause. The log line now names the stage that lagged.
 A later reading of `ProgressSupervisor` found no way for the returning member to make a healthy leader seem to lag: its low indexes can only lower the median of the applied indexes, and not raise the highest commit index.
 So the leader was slow, and its replacement is the intended response, at the cost of one election. Why it was slow stays unknown; the run's logs are gone, and its machines cannot be repeated on one host.
+
+## Thresholds and timeouts
+
+The log is truncated by size and age, but never beyond the state machine's durable index. It does not wait for an
+absent member. It may exceed `consensus.retention_bytes` by 64 batches for a connected follower. While a member is rebuilt, every
+other member also keeps the entries that it will need, until it has them or has been silent for 60 leader timeouts, or
+until the log is larger than the disk's free space.
+
+It also downloads one when that is faster than executing the entries: an incremental one if it returns lacking more than four times `consensus.max_pending_entries`,
+and either kind if it lacks more than a quarter of that limit and its state is smaller than 16 KiB for each entry, as with an empty disk.
+If eight such downloads fail, it executes the entries.
+
+1. It asks every live voter for an incremental checkpoint, the leader last. Only then does it ask for a full one: the leader twice, and then the others in turn.
+2. The sender creates hard links, and reads no record. The member keeps up to 32 chunks or 32 MiB in flight, at a limited rate.
+3. It syncs each complete file and verifies the store's own checksums in it. At the end it opens the checkpoint, which
+   must be at the announced index.
+4. If that fails, it discards the download, counts `consensus_damaged_checkpoints` and tells the sender. The sender
+   verifies its own file, and stops as damaged if that fails too.
+5. Otherwise one metadata write switches the log to the checkpoint's index and term. A crash during installation is finished at the next
+   start.
+
+An incremental checkpoint is installed one generation of the sender at a time. Each holds the changes of every partition, `_sessions` included, and ends at
+an index of the Raft log, so a crash leaves a committed prefix. The member's own retained log and write log get no gap. If many entries arrived
+during the installation, another incremental checkpoint follows, as long as each round halves them.
+
+**Interruptions.** A download survives cuts, and restarts of either end. The receiver saves its position 64 times, and at least every 128 MiB, so an
+interruption repeats at most that, the files that await verification, and one window. It changes its sender only when that has been silent for 30 leader timeouts
+plus the time that it would take to download the saved part again; time in which it reaches no member does not count. If the other members cannot commit without it, 3 leader timeouts replace the 30.
+A member whose log ends before the leader's starts acknowledges nothing until its download ends, so commits pause for that long if the quorum needs it. The sender keeps the
+files until the receiver reports that it is done, or for 3,600 leader timeouts, or for 60 if its own free space is below a tenth of their size.
+If the Raft log has passed a resumed checkpoint, an incremental one follows it.
+
+**Disk space.** If a full copy does not fit beside the old state, the member discards that state and any `state.damaged-N`, but only while a majority of the voters reports
+a state at least as new as the copy. It keeps its log, term and vote, so it is neither an old disk nor an empty one. If that would not make room, it logs the missing bytes and retries.

@@ -64,3 +64,44 @@ Bugs planted one at a time:
 
 The wrong guess was that random faults would find these. Four of six need a written schedule, and the third and the
 last survived the whole suite until their tests were added.
+
+## The complete rule
+
+Plain Raft can lose committed entries if a member forgets a vote or an entry, and a member cannot tell that its disk
+is old. So every start is a new *incarnation*:
+
+1. The member sends no vote or acknowledgement until three of the other four have durably recorded its incarnation and
+   reported their term and last log position.
+2. It durably records the highest reported term as already voted in. It supports no candidate, itself included, whose log ends
+   below the highest reported position, its *floor*. Reports repeat, and any three can lower the floor.
+3. Every message carries the incarnations that its sender knows. Messages of a superseded incarnation are dropped. A
+   leader that learns of a new one discards that member's acknowledgements, and a candidate gives up. Its report is
+   discarded too.
+4. The member serves nothing until it has synced and delivered every entry that was committed before it started.
+
+An empty or damaged log can be detected, so the member durably sets the flag `log_lost`. It clears the flag once it is
+admitted and has synced its log up to its floor.
+
+5. A flagged member's report admits nobody.
+6. A flagged member counts only the reports of members that have reached their own floor since they started.
+
+No committed entry changes under any crashes, with any number of empty or damaged disks and **one** old disk at a time.
+The group recovers by itself while the dead members, the flagged members, and one more if any other member is below its
+floor, are at most two. Beyond that it waits. So wait until a member is ready before you replace another disk.
+
+The price is that a restarted member needs four of five up, counting itself. Three running members keep committing,
+but three *restarted* members wait in `AWAITING_REPORTS`. The override admits such a member without reports. It lasts until
+that process ends, and can lose committed entries if the member's disk is old. It is refused on a flagged member, so a group
+that has lost three logs at once needs a restore.
+
+An override raises the term by 65,536, and every later message names it. The next leader first logs a [start record](../docs/internals/recovery.md#restore) (`commit.GenerationStarter`), and no member serves before it has executed that.
+The Raft group and its branch at the witnesses continue. A returning member whose state includes a lost entry stops as damaged, and then joins as with an empty disk.
+
+| At start, a member finds | It does this |
+| --- | --- |
+| An empty directory | Joins a history once three of its voters report without the flag, sets its own flag, and catches up. It never creates a group. |
+| A torn end of the log | Truncates it. |
+| Other damage in the log | Moves the log to `raft/log.damaged`, sets its flag, and catches up. |
+| State that ends before the log starts | Fetches a checkpoint. Meanwhile it votes and acknowledges entries, but does not lead. |
+| Damaged or missing metadata | Stops. At the next start its state and log are set aside, and it joins as with an empty disk. |
+| A peer with another history id | Ignores it, and logs an error. |

@@ -126,3 +126,22 @@ By the bytes of their write calls, a cut site's threads write no more than in 0.
 Without checkpoints, a view's pages are deleted before the kernel writes them. With them, the end of the drain freed 5 GB within three seconds, and the longest syncs fell into those seconds.
 `PacedExecutor` now spreads those deletions over time. Neither setting explains the heal time. In a drain of one site, the commit nodes' threads took about twice the CPU time of 0.1.0's,
 and the largest increase was the optimizing compiler's: 10.1 s against 4.5 s.
+
+## Threads and the longest waits
+
+**Threads.** One event loop serves HTTP, links and all state. Two threads sync the two logs, and one applies frames to RocksDB. Large batches of frames, flushes and compactions run at low priority. A worker
+parses large batches, and another thread compresses large upload blocks. The writes that arrive in one turn of the loop share an entry. Long work (replay, a large batch) runs in short slices between requests.
+For a large page, the loop only selects a view. `site.request.PageReader` reads it on one worker, and `server.http.PageEncoder` encodes it on another.
+
+**Pacing.** A sync, a store write and a rebase each have a fixed cost, so a node does background work in batches. `PacingPolicy` holds all the rules,
+as pure functions of what the node observes. Frames and rebases do not wait while a request or a peer waits for the view.
+
+| Work | When it waits | Longest wait |
+| --- | --- | --- |
+| Logging frames | The node's syncs take over 1 ms | 25 ms |
+| | It uploads a backlog | 200 ms |
+| Applying frames | The tail is long | Half of `site.max_rebase_delay_millis` |
+| A rebase | The previous one spent long on replays | `site.max_rebase_delay_millis`; four times that without reads or writes |
+| Advancing the view | The node has no clients | 150 ms |
+| The view | That work has held the loop for 0.8 ms | 1 ms |
+| Sending to the third node | No reply has outlasted `site.hedge_delay_millis` plus twice the sync time | 150 ms |

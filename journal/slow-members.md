@@ -64,3 +64,34 @@ needs to be told too: without that, a saturated network cost the leader its term
 
 - A member whose links carry its Raft traffic but not its feeds stays ready. A site cannot tell that from its own slow uplink.
 - A site's `latest` queries still leave a paused member only at their 3 s timeout.
+
+## The exact conditions
+
+| Health | Condition | Ready, and feeds sites | Answers clients |
+| --- | --- | --- | --- |
+| `healthy` | None of the others | Yes | Yes |
+| `no_quorum` | It has known no leader for 1 s, or has held uncommitted entries for 5 s without any commit | No | From its own state |
+| `lagging` | It has not synced what was committed 1.5 s ago, or not executed what most members had executed then. That ends when it is within 0.5 s | No | No |
+| `lagging` | Its process has been paused or starved for 1.5 s more than it has run, while a quorum of the others has not. That ends at 0.5 s | No | No |
+| `blocked` | Its Raft loop has not run for 1.5 s | No | No |
+
+Lag is relative to a majority, so a group that is saturated as a whole has no lagging member. An idle member's blocked disk
+shows with the next write. Health covers only the links between members: a site leaves a member whose link to it is silent for 3 s, but not one whose link is only slow.
+
+On a slow link, heartbeats wait behind batches. A follower therefore counts the arriving bytes of the leader's message as
+a heartbeat, and answers them.
+
+A leader loses its term in four cases:
+
+- No quorum of voters has responded for a leader timeout.
+- It is lagging or [cannot keep up with a drain](../docs/internals/commit-group.md#admission), and the other members that are not lagging form a quorum.
+- Its messages reach a quorum of followers more than a leader timeout late, and their own links are faster. To test that, a
+  follower sends the others as many bytes as the leader delivered in the last second, and they must arrive within 0.2 s.
+  `consensus_link_probes` counts these probes, which back off to one in 30 s.
+- A follower's link for forwarding uploads has a round trip above 0.6 s, and the leader fails the probe that the other followers then send:
+  a quorum of followers answers within 0.2 s, but the leader not within 0.8 s. If the leader answers within 0.2 s and the delay lasts, the forwarding follower counts as lagging for 3 s.
+  `consensus_forwarding_checks` counts these checks, which back off in the same way.
+
+In the last three cases the leader is *deposed*: all members ignore it and start an election at once, which
+`consensus_deposed_leaders` counts. It counts as lagging for the next 3 s. A lagging member stands for election only after a
+second without a leader.

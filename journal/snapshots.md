@@ -142,3 +142,15 @@ Two later runs with the key list took 6.7 and 6.8 s, so it gains nothing at this
 
 The first version of the comparison was wrong. It covered the writes that the tail held when the rebase began, but a write that is appended while
 committed ones are removed keeps a key's stale value alive. The property test and the simulator's fixed seeds both found that before it was merged.
+
+## Relays and disk space
+
+The node that receives from the commit group relays each chunk to the nodes of its site that are at
+the same position, so all three install together and the uplink carries one copy. If its transfer
+stops, they keep their staged chunks, and whichever node gets the uplink next resumes from them. A
+node that missed chunks fetches those ranges from a peer that has installed. The last 4 MiB of chunks
+stay on offer for 5 s after the installation.
+
+The receiver stages the compressed chunks beside its store. It pauses the transfer, with a
+warning, while the free space is below twice their size. Meanwhile it leaves the uplink and the clients to any peer that serves, and no peer waits for its disk.
+A receiver leaves a peer whose disk is stalled, and continues from another source.

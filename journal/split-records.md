@@ -82,3 +82,24 @@ The scan never reads more keys than a scan of the store, and no answer depends o
 
 `SplitRecordsTest` compares random writes with their execution on whole records, limits included. `LargeRecordsTest` runs the freight procedures with the bodies removed. The simulator has a client that edits large records, and counts its checks. Two minutes of
 `torture --workload warehouse --sites 3 --records 2000` applied 107,831 heads and 1,714 bodies, with no violation. A cluster of release 0.1.0 with 3,000 pallets of 1 KB was restarted on this build, and one pallet was moved; a site's export then had every record whole.
+
+## The layout and its costs
+
+| Row | Key | Holds |
+| --- | --- | --- |
+| Head | The record's | The *hot* fields, the hash of the body, and what the evaluator needs to meter the whole record |
+| Body | `0xfe` and the record's key, in the same partition | The other fields, if they have at least 192 bytes |
+
+A field is hot if the latest version of some procedure names it and it has at most 96 bytes, or if a write has changed it since the body was written. Nothing is declared.
+A write first runs on heads. If it needs a cold field, or the record as a whole, it runs again on joined records. Clients always see whole records, and limits are
+metered on them, so the layout never changes a verdict. `engine.RecordLayout` has the rules, which are part of the write format.
+
+| Write | Reads | Stores and sends to sites |
+| --- | --- | --- |
+| Uses and changes hot fields, as `move_pallet` does | The head | The head |
+| Changes a small cold field, or replaces the record by a similar one | Both rows | The head |
+| Leaves a head of more than 256 bytes plus 8 times the square root of the cold bytes, or changes over a fifth of the body | Both rows | Both rows |
+
+- A record that release 0.1.0 stored stays whole until a write changes it. That write stores and sends both rows.
+- A record whose only field keeps changing, such as a dock's list of bookings, stays whole.
+- Replacing a body costs more than replacing a whole record did. Each node reads the old body, and keeps it for the change feed until its log is truncated past the change.

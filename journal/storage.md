@@ -47,3 +47,23 @@ Jazzer found nothing in 30 s each on segments (756,195 inputs) and effect chunks
 
 Opening it adds 6 MB of anonymous memory and 4 threads. After 1,000,000 writes and 300,000 reads the
 process has grown by 24 MB, JIT included (one run, fixed heap, `MALLOC_ARENA_MAX=2`).
+
+## Limits of damage detection
+
+A directory from release 0.1.0 names no owner. It is refused if its content shows another role or another replica set, and otherwise becomes the starting node's.
+
+Opening a log verifies its last segment and the headers of the others; their records are verified
+when they are read. Three kinds of loss look like an older disk, and replication repairs them as
+such: a deleted newest segment, a damaged end of RocksDB's manifest, and damage to the last 17
+synced groups if a power loss also dropped the sync mark that followed them. If such a loss takes a site node's
+committed state below the CSN at which it last deleted a log segment (`commit-log/truncation-csn`), the node treats it as damage.
+So it does when the oldest segment of its tentative log is missing (`tentative-log/start-position`); it then takes its tentative writes from a peer.
+
+Each checksum is the CRC32C of the position (8), the length of the data (4) and the data. After each
+sync, the log writes the durable position to one mark. Records are written with `O_DSYNC`. At least
+every 17th group syncs the mark too, and the log then changes to the other one. An invalid record below the
+higher valid mark is damage; at or above it, a torn write. A segment is synced completely before the
+next is created. While syncs are small, 16 to 256 KiB of zeros are written ahead of the records.
+
+An installation has the native libraries of RocksDB, zstd and Netty for x86-64 and ARM64 in `lib/native/`. A node loads them before it listens.
+On other platforms they extract themselves into the temporary directory, and a node that cannot load one does not start.

@@ -61,3 +61,8 @@ On an overloaded machine, with a verdict p99 of 5 s, expiry fell behind, since a
 | **Counted ids, and two bits for each once its verdict has expired** | Exact, with no clock. The bits say all that the session's record did |
 
 20,000 such writes left 40,037 rows with 3.3 MB in a member's store, 75 s after a retention of 10 s. They now leave 25 rows with 11.5 KB. Sessions that 0.6.0 assigned keep their rows.
+
+## The compactor's schedule
+
+`replication.state.VerdictCompactor` passes over the sessions every 15 minutes, or every sixteenth of `retention.tombstone_millis` if that is less. It drops covered runs, and packs those that its previous pass found. A member pauses it during a drain.
+A digest leaves out a session whose floor has changed since the compared CSN.

@@ -56,3 +56,54 @@ A run of 40 s with four planted bugs caught each:
 | A hold expires without waiting for the seal | 5 of `OwnedOutcomeStands` |
 | Watches miss one key | Over 1,000 of `ConsistentView` |
 | One pallet's old index entries stay | 462 of `ConsistentView` |
+
+## The simulator's faults and checks
+
+1. The seed draws the settings. Most limits are tiny, so truncation, snapshots, tombstone sweeps and verdict expiry happen within seconds.
+2. Clients work under faults for 20 s. In every third seed, two sites are peers in one replica set. In every seventh, most writes update one
+   stock record, so rebases [shift its counter](../docs/internals/replay.md#counters).
+3. In every second seed, one site then stays cut and one more fault stays in place: a blocked disk, a paused leader, two cut members or a cut
+   site node. Every other site must return a verdict within 30 s, and so must each of its nodes that reports itself ready.
+4. All faults end. The cluster must converge, and every outbox must drain.
+5. The history goes to the same `HistoryChecker` as that of real processes.
+
+| Target | Faults |
+| --- | --- |
+| Links | Cuts of a site or a node, one-way cuts, resets, low bandwidth, and an uplink with one shared queue, from 16 kbit/s and up to a round trip of 10 s. In every eighth seed such an uplink keeps flapping, and a write that needs several periods each way must still commit and return (`ProgressCheck`) |
+| Processes | Kills, pauses, slow replay, and power loss, also just after an acknowledgement or a log truncation, and at either end of a checkpoint transfer |
+| Disks | Slow, blocked or full disks; failed syncs; empty and rolled-back disks. Every second empty disk of a site node gets a carried copy |
+| Files | A flipped bit, a zeroed or unreadable sector, truncation or deletion, in any file |
+| Clocks | Jumps of up to an hour, which outlast the faults at site nodes, and a leader whose clock is wrong by 91 to 400 days |
+| Witnesses | Seven seeds in eight have them, and one of those adds them under faults. Any number are killed, paused or cut off, or get slow, blocked or full disks; one at a time gets an empty, old or damaged disk. `WitnessAudit` checks `WitnessedBeforeExecution`: a member executes only what two witnesses have synced, unless it marks that as unprotected |
+| Operators | Member replacement, the removal and return of a site node, and changes of subscriptions, rights and procedure versions |
+| Devices | An outbox that is reopened, restored from a copy, cloned, reset, opened for another principal or carried to another site |
+| Exact restores | In odd seeds with witnesses, the whole group is lost up to twice, or replaced while it runs, and restored from any scheduled backup while the other faults go on (`GroupLosses`). No check is told |
+| Overrides | In every fourth seed, two members lose power, and an operator overrides the restart rule at a third, which starts a generation (`RestartRuleOverrides`). No check is told |
+| Restores | Every fourth seed runs a second cluster, whose commit disks are all destroyed once or twice, under cuts and power losses, with roaming sessions (some of which continue at the restored group), late sites, expiring verdicts and removed site nodes (`RestoreScenario`). Every acknowledged write must take effect once. Every lost verdict that a site held must stay or be listed, and so must a write that runs after a later one of its session. If the admin waits for every node, only a write whose verdict had reached no site may do that |
+| Gaps with witnesses | Half of the clusters of the rows above and below have witnesses. Two or three lose their disks with the group, or are down while it goes on committing (`WitnessLosses`) |
+| Equivalence | Another fourth runs the ordinary clients and operators on a second cluster, may retire a site, and then restores from a backup or from the archive, once or twice (`RecoveryEquivalence`). It may lose the group again during the resubmission. The write log, records, scheduled calls and exceptions must equal the lost ones, apart from CSNs |
+| Beyond the [fault bounds](../docs/reference/guarantees.md#fault-bounds) | Two or three empty disks at one site, or in the commit group |
+
+Beyond the bounds a site may lose writes and the group may stop, but every answer must still be right. A group that stays stopped gets its
+disks back, so that the run can end and its verdicts can be checked.
+
+| Class | Role |
+| --- | --- |
+| `ScannerDevice`, `SimulatedScanner` | A freight application on the Java client's core. Its connections break, some of its requests arrive twice, and some of its writes must follow the tentative writes that it has read. |
+| `GatewayClient` | Calls the API without an outbox, so a lost write stays lost. It also makes nodes compact its token, and reuses write ids. |
+| `OperationAudit` | Checks that each submitted operation takes effect exactly once, by counting units of stock and without using write ids. |
+| `WriteLedger`, `WriteApi` | Check every answer about a write. A refusal needs a true cause, a verdict may not expire early, and a final status stays final for its token. |
+| `VerdictAudit` | Checks that each acknowledged write has a verdict, and that a wrong prediction in any reply, or a reused id, is listed. A write that depends only on its own session must be predicted exactly, so a binding rejection of it must be true. |
+| `ViewOracle`, `SimulatedObserver` | Run a node's whole tail again on its committed prefix, and compare every value and prediction with the published view and with a read. Each write must run once, after its predecessor, and in every view that has reached the CSN at which a node ran it. |
+| `BindingWriter` | Sends contended reservations with a binding conflict to several nodes. None that was answered with a conflict may take effect. |
+| `OwnedWriter` | Mixes writes to its site's owned partition with writes to a shared one, and compares each prediction of site scope with its verdict. |
+| `ExpiringHolds` | Picks reservations at about their expiry time. Each must end, return its unit at most once, and not expire after a pick that was acknowledged as applied. |
+| `ExceptionResolver` | Resolves and reopens exceptions at any node of a replica set. Each list must show the session's acknowledged resolutions. |
+| `WatchAudit` | Keeps copies of prefixes from watches that move between nodes. A copy that a page calls current must equal a scan of the same view. |
+| `CopyAudit` | Keeps a local copy with the client's core through restarts, other users, other sites and restores. Both layers must equal scans, its CSN must never fall, and only its last reader may see it. |
+| `RestoreReader` | Reads at any node throughout a restore. Until its token is forked, it must see each of its writes once. |
+| `FleetAudit` | Moves units between partitions, reads all partitions in small pages, and follows the fleet's change feed. Each state must have the sum 0 and equal the model. |
+| `ChangeFeedConsumer` | Keeps a copy of a partition from the feeds of random nodes, which must equal the model after every page. |
+
+The oracle skips and counts a view that differs in a write whose required verdict may have expired, since the view may still know that rejection.
+It lets a write run twice only if its copy may have been accepted after the verdict expired.

@@ -76,3 +76,14 @@ It makes every gap detectable, but stops headquarters whenever its own uplink is
 
 The command also skipped the sites if its own settings were synchronous, which says nothing of the lost group. It now always asks them.
 Two full witnesses would have let the command fence the old group, and then wait for the start record. It now refuses before the claim.
+
+## Positions across a restore
+
+The start record moves the CSN to its generation's first, and the log index goes on. Later restores replay through it. `restore.BackupDrill` is steps 1 and 2.
+Without two witnesses, `restore.GapStart` does steps 4 and 5 when the member starts.
+
+A witness knows a position as (generation, log index). A site, token or cursor knows only a CSN, whose upper bits are its generation, and `engine.Restores.containsCsn` says whether the log leads through it.
+An archive has no indexes, so a replay changes from it to the witnesses at a digest or start record, which names both.
+
+A site node learns the restores from the first offer of a member or peer. If they contain its position, it takes the new history id and keeps its state (`site.peer.HistoryGuard`). Frames then lead it through the start record.
+A node of release 0.6.0 instead gets a release from the leader, and a full snapshot.

@@ -62,3 +62,14 @@ Those seeds allocate 31.9 GB together, against 33.6 GB before, so their cost is 
 - A tail that is spread over several contended keys is still executed again, and is as stale as before.
 - A shift does not help while the counter stays near a threshold. In the recovery test the stock stays below 5, so another site's write changes the outcome of a third of the tail.
 - A conflict whose reason names the counter, as `insufficient_stock` does, runs again.
+
+## When a write is shifted
+
+The *counter* is the first field that the procedure sets to a sum or a difference. `engine.expression.CounterTrace` follows it through the execution, and yields the range of changes that alter
+no comparison. `CounterShifter` applies a change within that range. A second such field, like `addition_count`, is shifted too if the execution only adds to it. A write is executed again instead if:
+
+- another field or another record that it read has changed too, or the change is outside the range;
+- it uses the counter for anything but comparisons and a sum that it stores in the same field, as in a result or a conflict's reason;
+- it has a range read, or the record is indexed or larger than 170 bytes.
+
+A shifted write counts as a replay, but not as an execution. A tail that no single record dominates is not traced.

@@ -34,3 +34,30 @@ For the second cause, `outcome_unknown` now carries the end of the decided seque
 `outcome_unknown` would have needed no new field, but misses a reopened outbox, whose writes are not acknowledged in that opening.
 
 The changes were measured only together; see [torture.md](torture.md).
+
+## Bounds on a rebase, and merges
+
+| Event | Writes that run again |
+| --- | --- |
+| Writes commit with the effects that were predicted | None |
+| A committed record changes, or a write enters, leaves or changes its effects | Exactly those that would now read a different value, absent records included |
+| A record appears in the interval that a [range read](../docs/internals/replay.md#range-reads) covered | That write |
+| The catalog changes, as when an [index](../docs/developers/indexes.md) is registered | All. The rebase waits while the tail drains faster than it could be replayed (`site.pacing.FullReplayDelay`) |
+| A snapshot is installed | The same. After a large, full or restarted transfer, the rebase reads each key of the tail from the store to find them |
+| A snapshot changes the subscription or the history | All |
+| A peer's write that waits for commits sorts into the tail | All that follow it |
+
+A rebase runs in steps of one write each, between requests. Reads and new writes use the published view meanwhile, and the result replaces it
+atomically. Each write accepted during a rebase advances it by two steps, so it always ends; a costly replay is spread over many cheap writes. Frames that arrive meanwhile share the next
+rebase, which keeps the cost linear even when the whole tail is one chain on a key that other sites keep changing. A rebase normally holds at most
+`site.rebase_bytes` of changes. If rebases replay at least half of the remaining tail, or more writes than they remove from it, the node drops that list and goes on applying frames, and the next rebase reads the tail's keys
+from the store instead. Watchers then scan again.
+
+The published view cannot predict a write whose predecessor the running rebase inserts. Such a write waits until the rebase is `site.rebase_wait_millis` old. Then it is
+appended *unexecuted*: the published view lists it as deferred, and that rebase runs it. A retry of a write that only the rebase's commits have gets its verdict from them.
+
+When two sides of a split rejoin, each receives a tail that interleaves with its own. Those writes wait in the log until the stream ends, or until they
+outnumber the writes that they may replay (`site.pacing.MergePolicy`). One rebase then reads them from the log in batches, so a merge runs each write about once.
+Meanwhile each block names the view that its sender publishes, and a node appends that view's writes ahead of the merged ones (`site.replica.PeerViews`).
+It cannot once its own new writes sort among them. A tentative read or scan whose token is still uncovered after 25 ms therefore also goes to the site's other
+nodes, and one that covers the token answers it (`site_forwarded_reads`). During a merge of long tails, such a peer also takes the client's calls (`site_forwarded_writes`), so that one node keeps covering its token. A watch, a dry run, or a token that no single node covers still waits or gets `session_ahead`.

@@ -183,3 +183,40 @@ Whether the kernel, and the host below it, granted huge pages was not checked.
 | Hot key, stale s | 4.1, 4.7 | 4.3, 4.2 |
 
 In the hot key's profile the executor is 36% of the drain, page loads and evictions 10%, and removals 10%. The conclusion above stands: only not executing reaches 2 s.
+
+## Range reads and the page layout
+
+The rows that a range read returns are ordinary reads. The write also joins the chain of its prefix's readers, with the end of the interval that it covered: its last row,
+or the prefix's end if it found fewer than its limit. Once a row may have appeared under a prefix, the rebase visits that prefix's later readers. Each lists its interval
+again, and runs only if a row there is new to it (`PhantomTracker`). Deletions that commit as predicted cause no visit.
+
+A queue's readers would each skip all earlier deletions. `engine.LiveKeyCache` remembers which intervals hold no row, across reads and rebases. The commit group uses the same class.
+
+| Structure | Layout | Cost of a committed write |
+| --- | --- | --- |
+| Writes, accesses, keys, values | Separate pages for each, filled in tail order | A sequential read of its nodes. Its body and values are freed unread |
+| Values of 256 bytes or more | A delta from the key's previous value, with a whole copy after at most 64 | One reference count |
+| Keys by hash | Open addressing, probed in batches of 64 | Two probes per key |
+| Keys in order, for scans | A B+ tree per generation of up to 131,072 keys. A scan merges them | One flag. A tree is freed whole |
+
+- A page is returned with its last object, so a key that stays in use holds its page until the tail no longer touches it. The files may stay
+  until the tail fits in half the cache.
+- One view addresses 64 GiB, about 80 million writes.
+
+## The benchmark's method
+
+It builds a tail of `reserve_stock` writes with the real executor, then commits it in real time at 60,000 writes/s while other sites commit
+1,000 writes/s and 1,000 new writes/s arrive. Rebases are paced to half a core. The committed state is in memory: there is no network, log or
+store. With `disjoint` each write has its own SKU. With `hot-key` all share one, which the other sites change too. Samples of every published
+view, and all of the last one, are checked against the arithmetic of a sequential run.
+
+`--shape merge` commits nothing. It merges a second tail of the same length into the first, on the same 1,000 SKUs, and checks the final stock.
+With `--no-coalescing`, each 8,192 writes get a rebase of their own.
+
+| Field | Meaning |
+| --- | --- |
+| `cpu_seconds` | CPU time within the view's calls during the drain, without garbage collection |
+| `executions`, `replays` | All runs of writes; and the repeated runs together with the shifts |
+| `max_staleness_seconds` | The longest time from a frame's arrival to its publication |
+| `initial_cache_bytes` | The view's memory with the whole tail |
+| `max_rss_bytes` | The whole process, with the expression compiler and the frames that wait for the view |

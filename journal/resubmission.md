@@ -28,3 +28,25 @@ With witnesses, a restore [replays the order](exact-restore.md), so a gap is the
 ## Limits
 
 Order is lost where verdicts have expired, where a write's holder lacks its verdict, and between the generations of two gaps. Each verdict that changes as a result is listed, as `verdict_changed` or, if the former one is gone, as `unknown`.
+
+## What else a write depends on
+
+| Input | After a gap |
+| --- | --- |
+| Observations and predictions | They are in the write. Of its copies, the one that ran sorts first (`replication.LaterCopies`) |
+| An expired verdict | The write sorts by the CSN at which it was accepted. The exception list, `replication.UnpredictedVerdicts` or else the prediction shows whether it was rejected |
+| The session's order | A write that runs after a later one is listed as a `late_write`. A session keeps every open sequence, beyond the usual 512 ranges |
+| A lost write | Its sequence stays open, so any later copy finds the listing, takes the former verdict from it, and replaces it |
+| Scheduled calls | A replica set keeps the writes that ran its calls, and resubmits them like its own (`replication.ScheduledRuns`). The scheduler waits for the authorization. A call that was permitted then ignores revocations and owners, and may write the partitions of its former verdict |
+| A withheld rejection | It is repeated without details, and listed as `details_lost`. A later resubmission that has the details stores them in its own set's run, which readers prefer |
+| Seals | Markers from before the gap do not count, so an expiry waits until every node of its set has resubmitted and followed |
+| Indexes | The merge pauses while one is being built or dropped |
+| Exceptions | A supervisor's write finds one by its [id](../docs/operators/exceptions.md#after-a-restore), or by any CSN that it has had |
+| An earlier gap | The listings are records of the set's partition (`replication.GapListings`). A node resubmits each as one more former verdict |
+
+Only the duplicate check makes a write take effect once. The merge is a hint, so nothing is staged, a step can run twice, and a new leader needs no state.
+Until the history is authorized, the whole fleet is one merge, which waits for missing nodes as long as the admin has said. A history that looked exact gets the same merge for the nodes that wait for the confirmation. A late node waits up to 8 s, and only for its own replica set.
+
+A raised vector covers entries that have not run. A node that holds one may not be forked at all: it lagged, and still has the entry as tentative.
+So every node searches its logs whenever its set's record of open stamps has changed, and submits what it finds in the same way (`replication.OpenStamps`).
+Until then its status has `has_open_stamps`, and it logs no seal marker and truncates no entry.

@@ -67,3 +67,19 @@ under the textbook oracle. Two minutes of `torture` made 203 and restored 14,995
 [site-latency.md](site-latency.md) left a 14% loss unexplained. It was profiled, not bisected: the two builds' ranges overlap (57,200 to 62,900 against 49,300 to 57,500), and a second comparison gave 4%, so a bisection of their 16 commits would need many runs a step.
 In 857 samples of the main loop, accepting a write divides into execution 46%, the view and session 26% and validation 24%, and no method has over 5% of the samples itself. 200,000 a second allows 5 µs a write, and it takes 13 or more. That needs validation and
 execution off the loop, which was not built.
+
+## When a checkpoint is taken and used
+
+A checkpoint is valid only on the committed prefix that it was taken on. `site.replica.ViewCheckpointer` therefore takes one when no commit has arrived
+for 1.5 s, and `replay.checkpoint_writes` writes (65,536), or a sixteenth of the tail if that is more, have arrived since the last one. It deletes the checkpoint when commits
+arrive again. A connected site writes none, and **a node that restarts while its tail drains executes the rest of that tail.**
+
+The pages are shadowed: a checkpoint writes those that changed since the previous one to free slots, 16 at a time between requests, and a page that a
+write is about to change goes first. Another thread syncs the files and replaces the manifest. Only then are the old slots reused, so the files
+hold up to three versions of a page that keeps changing.
+
+| The start finds | Result |
+| --- | --- |
+| Another committed position, or a log that lacks one of the checkpoint's writes | The view is rebuilt from the log |
+| A damaged manifest, one of another format version, or a missing or short page file | The same |
+| Later, a page that fails its checksum | The node stops. Its next start deletes `view/` alone, and counts a repair |

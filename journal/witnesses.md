@@ -86,3 +86,28 @@ A released entry is on two witnesses. If one of them is rolled back and the othe
 Those two answers are the same as when the first has merely restarted and the entry never existed, as after a power failure that also destroyed headquarters. So a restore that must work with one witness down cannot exclude this.
 Requiring all three, or the admin's consent without the third, would only move the decision to someone who knows no more, in every restore that has lost a witness.
 An old disk therefore counts as that witness's fault, and the bound is one faulty witness. A restore asks all three, takes the highest position, and compares the sites' positions with it.
+
+## Details of the gate, readmission and retention
+
+If an entry has waited for `witness.max_wait_millis`, the leader releases everything that is committed, and the group is *unprotected*. It waits again once the witnesses are within half that time.
+With -1 the group is *synchronous*: it never goes on without two witnesses. A pause of the leader's own process does not count as waiting.
+
+Whether a verdict was protected depends on timing, so it is not part of the replicated state. Each member saves the last CSN before an unprotected period, and sends it with frames, snapshots and query replies.
+A node marks every later verdict with `"unprotected": true`, until it hears that the witnesses have caught up. A member that was rebuilt or restarted meanwhile may mark earlier verdicts too.
+
+The backlog's [budget](../docs/internals/commit-group.md#admission) counts bytes until they are executed, so a heal slows to the pace of the second fastest witness. When witnesses catch up with an unprotected group, backlog waits for up to 30 s.
+
+| A witness finds | It does this |
+| --- | --- |
+| An empty directory | Starts as not intact |
+| A torn end of its log | Truncates it |
+| Other damage | Moves its log to `witness-log.damaged`, and starts as not intact |
+| A log that ends before what it acknowledged to the leader | Marks itself as not intact |
+
+The leader makes it intact again once both others are intact and have accepted the leader's generation, and it has reached the ends of their logs. So replace one witness at a time.
+Two that lose their disks together wait in state `awaiting_peers`, until an admin runs `found-witnesses` at the leader. A group also *founds* empty witnesses the first time that it has any.
+
+An old disk that no leader has noticed still answers a claim. A restore asks all three witnesses and takes the highest position, so it tolerates [one faulty witness](../docs/reference/guarantees.md#not-promised) of any kind.
+
+A witness deletes only entries that the oldest retained verified backup includes, and only while its log exceeds half of `witness.max_log_bytes`. At three quarters the leader reports `needs_backup`.
+A full witness acknowledges nothing, and resumes when it has room.

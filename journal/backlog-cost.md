@@ -46,6 +46,21 @@ An earlier run had found no gain from larger blocks, when admission's least budg
 
 A digest of verdicts resolves each run from the write log, and so decodes a whole block for about 25 verdicts. It still does outside a drain.
 
+## All together
+
+81877d70 and ae2dcb4d, which has other changes of the links and of admission too, alternated with PostgreSQL 18.6 on 16 CPUs of an otherwise idle machine. Every run was checked. The host delayed the first round ten times as much as the others.
+The reservations are `--workload reservations --no-witnesses --outage 1s --round-trip 0s --uplink-mbit 0`.
+
+| | Before | After |
+| --- | --- | --- |
+| Warehouse: µs a write at a member; the target is 5 | 8.15, 8.81, 8.61 | **7.81, 6.42, 6.67** |
+| Its disk writes, bytes a write, without deferred compaction; the target is 280 | 142, 153, 145 | 128, 126, 129 |
+| Its verdicts/s | 331,000, 299,000, 312,000 | 291,000, 418,000, 406,000 |
+| Reservations: µs a write at a member | 6.17, 5.81, 6.71 | 5.54, 4.71, 4.78 |
+| Their verdicts/s | 431,000, 466,000, 403,000 | 463,000, 558,000, 570,000 |
+| PostgreSQL's | | 465,000, 441,000, 389,000 |
+| Ratio; the target is 2 | | **1.00, 1.27, 1.46** |
+
 ## Without a gain
 
 | Idea | Result |

@@ -27,6 +27,7 @@ behind a queue of 7 s that its predecessors had built. So it timed out, and adde
 - The retransmission limit first applied only while nothing arrived. But the other end's heartbeats got through in each period, and lifted the limit of the direction that was stuck.
 - It was then derived from the link's own shortest round trip. On a flapping link that includes an outage, so the limit was 10 to 20 s. The kernel's figure does not. It is used for nothing else, since a proxy that splits the connection would hide the path.
 - With that limit the kernel ended connections by itself, after 15 intervals, until `TCP_USER_TIMEOUT` was set too.
+- The long timeout also hid a paused member, to which the site then returned. Simulator seed 32 stalled for over 30 s. `SilenceProbe` now asks another member while a link is silent.
 - Delaying the first trial on a slow path kept a site at a slow member for over 30 s.
 
 ## Each step

@@ -50,6 +50,22 @@ final class SlowMemberLinkTest {
     assertThat(fleet.getStatus(NODE_A).tentativeCount()).isLessThan(3);
   }
 
+  /** The links' timeout is then 40 s, and a lost link would return to the same member. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void siteOnAThinUplinkLeavesAPausedMember(boolean isFeed) {
+    String member = findBusiestMember(isFeed);
+    network.setUplinkBandwidth(SITE, 2000);
+    fleet.submitWrite(NODE_A, createPut(8), 0);
+    fleet.waitUntil(() -> fleet.getStatus(NODE_A).tentativeCount() == 0);
+
+    fleet.simulation.getNode(member).pause();
+    fleet.submitWrite(NODE_A, createPut(1), 0);
+    fleet.simulation.runFor(30_000);
+
+    assertThat(fleet.getStatus(NODE_A).tentativeCount()).isZero();
+  }
+
   @Test
   void snapshotContinuesAtAnotherMember() {
     for (int index = 0; index < 10; index++) {

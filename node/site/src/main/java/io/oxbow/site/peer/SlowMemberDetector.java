@@ -30,6 +30,7 @@ public final class SlowMemberDetector {
   private final ReconnectingLink connection;
   private final boolean isUpload;
   private final EchoTimer echoes = new EchoTimer();
+  private final SilenceProbe silenceProbe;
   private final Metrics.Counter trials;
   private final Metrics.Counter moves;
   private @Nullable LinkTrial trial;
@@ -49,6 +50,7 @@ public final class SlowMemberDetector {
     this.environment = environment;
     this.connection = connection;
     this.isUpload = isUpload;
+    silenceProbe = new SilenceProbe(environment, connection);
     Metrics metrics = environment.getMetrics();
     trials = metrics.getCounter("site_slow_link_trials", "Members compared with a slow link");
     moves = SlowLinkDetector.getMoveCounter(metrics);
@@ -60,6 +62,11 @@ public final class SlowMemberDetector {
   }
 
   public void handleTick(long elapsedMillis) {
+    String answeringName = silenceProbe.checkSilence(elapsedMillis);
+    if (answeringName != null) {
+      leftLink = connection.getOpenLink();
+      connection.switchTarget(answeringName);
+    }
     MessageLink link = connection.getOpenLink();
     millisSinceTrial += elapsedMillis;
     boolean isLate = link != null && echoes.checkLate(link, elapsedMillis);

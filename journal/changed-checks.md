@@ -192,7 +192,8 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 
 `ViewOracle` remembers for each write its nearest predecessor that the view lacks, and did not update that for a fallback that it found deferred. In one seed, a lagging node's copies of writes 197 to 327 sorted before another node's copies of 192 to 327.
 The later copies ran in order, as fallbacks. Write 320 is deferred until its verdict at every node, so 321 inherited "lacks 196" from the first copies, although 196 had run before it.
-The oracle now also updates a fallback that is promoted in its position. A predecessor that is really absent is still inherited through it. No second model has reviewed this yet.
+The oracle now also updates a fallback that is promoted in its position. A predecessor that is really absent is still inherited through it. A second model read the change, and found it as strict.
+
 
 ## Moves between members
 
@@ -260,6 +261,8 @@ A site now moves a slow link only to a member that has proved faster ([resumable
 | `RestoreScenario` | A listing of any kind excused any change of the verdict | `details_lost` excuses only the details, and `unknown` only in seeds whose verdicts expire |
 | `RestoreCheck.checkRecovery` | A verdict whose details returned needed a listing | It needs none, since the listing disappears then. The outcome and the code must be equal |
 
+`RestoreLedger.mayLackDetails` needs the details in another set or at a later CSN. Before, a set that lost them excused itself.
+
 `RestoreLedger` still leaves out a lost verdict that no site node held. No surviving disk has it, so no restore could compare it. Its write must take effect once like any other.
 
 `LostCatalogChangesTest` expected a lost finalization to be repeated after the resubmission. It now expects it before, which is [the fix](bug-gap-loses-finalization.md).
@@ -278,3 +281,7 @@ A site now moves a slow link only to a member that has proved faster ([resumable
 - `PostgresMirrorTest` starts `oxbow mirror postgres --tables records,writes` in place of the deleted example, and waits for `oxbow_writes` in place of `oxbow_cursor`. Its assertions are unchanged, and one on the records is added.
 - The simulator's `QueueConsumer` also draws `lookup_range`, so four of seven actions are additions, where three of five were. The new `FleetAudit` changes every seed's later draws. The limits of pinned views come from a separate random source, so each seed keeps its other settings: drawn among them, they left no seed of 40 with an incremental checkpoint.
 - `torture` has two more shared partitions and one of headquarters, for `TotalChecks`.
+
+## Supplied values
+
+`anAuditFindsAWrongValue` expects the failure when the value arrives, where the audit now runs. The test of their eviction uses an audit interval of 2, since an interval of 1 now uses no supplied value. `CommitNodeSizingTest` has the new heap sizes.

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The steps of docs/operators/operations.md, on three sites. The backup holds a stock of 100. */
+/** The steps of docs/operators/gaps.md, on three sites. The backup holds a stock of 100. */
 record RestoreRunbook(RecoveryCluster fleet, Path backup) {
   static final String THIRD_SITE = "site-003";
   static final List<String> MEMBERS = SimulatedCluster.COMMIT_NODES;

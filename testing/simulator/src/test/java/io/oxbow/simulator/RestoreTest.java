@@ -32,7 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Follows the runbook of docs/operators/operations.md. The backup holds a stock of 100. */
+/** Follows the runbook of docs/operators/gaps.md. The backup holds a stock of 100. */
 final class RestoreTest {
   @TempDir private Path backup;
   private RestoreRunbook runbook;

@@ -49,7 +49,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Answers an admin's questions about gaps; docs/operators/operations.md lists the fields. */
+/** Answers an admin's questions about gaps; docs/operators/gaps.md lists the fields. */
 public final class GapReport {
   private static final int MAX_PAGE_WRITES = 1000;
   private static final HexFormat HEX = HexFormat.of();

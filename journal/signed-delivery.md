@@ -23,6 +23,11 @@ The signed batches are opaque copies beside the outbox, so its format and its ru
 A client reads the principal from a token without verifying it. With one key for each principal, the next user could enter a forged token with the earlier name, submit, and have the certified key sign that at the following sign-out.
 So any change of the token retires the key before the next submission. The cost is that a renewal also signs the pending writes, and needs a node before the new key counts.
 
+## Order across a shift change
+
+At first the next worker's queue was sent at once, and the signed batches at the next poll. A pallet that one worker had received and the next had moved then reached the site in reverse.
+The current queue now waits for one round of deliveries. Any answer ends the wait, and so do two unanswered rounds with a ready node between them, so that a proxy which drops only these requests cannot stop a scanner.
+
 ## Who certifies
 
 | Option | Why not, or why |

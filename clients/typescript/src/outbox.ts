@@ -29,6 +29,9 @@ export class Outbox {
   readonly queues = new Map<string, WriteQueue>();
   nextKey = 1;
 
+  /** Returns whether the current principal must let earlier principals' writes go first. */
+  awaitsDelivery = (): boolean => false;
+
   /** Precedes each submission, so that no key signs what another token has submitted. */
   prepareSubmission: ((bearerToken: string | undefined) => Promise<void>) | undefined;
   /** The keys of all pending writes, in ascending order. */

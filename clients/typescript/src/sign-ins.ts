@@ -1,4 +1,4 @@
-import { sleep } from "./concurrency.js";
+import { Notifier } from "./concurrency.js";
 import { findSubject } from "./credential.js";
 import { RefusedError } from "./errors.js";
 import { Exchange } from "./exchange.js";
@@ -47,6 +47,11 @@ export class SignIns {
   #signedOutToken: string | undefined;
   #nextCertificationMillis = 0;
   #lastSite: string | undefined;
+  readonly #tokenChanges = new Notifier();
+  /** Whether a round of deliveries has had its chance since the last sign-out. */
+  #hasFinishedRound = false;
+  /** Whether a node was ready after the last round got no answer. */
+  #wasNodeReady = false;
 
   constructor(
     private readonly outbox: Outbox,
@@ -59,9 +64,10 @@ export class SignIns {
       this.#signedOutToken = undefined;
       return this.#checkToken(bearerToken);
     };
+    outbox.awaitsDelivery = () => this.#awaitsDelivery();
     void this.#repeatStep(() => this.#pollToken());
     void this.#repeatStep(() => this.#certifyKey());
-    void this.#repeatStep(() => this.#deliverBatches());
+    void this.#repeatStep(() => this.#deliverBatches(), this.#tokenChanges);
   }
 
   signOut(): Promise<void> {
@@ -96,10 +102,10 @@ export class SignIns {
   }
 
   /** `step` may return a longer delay than the usual one. */
-  async #repeatStep(step: () => Promise<number | void>): Promise<void> {
+  async #repeatStep(step: () => Promise<number | void>, notifier = new Notifier()): Promise<void> {
     while (!this.signal.aborted) {
       const delayMillis = await step().catch((error) => this.signal.aborted || this.onError(error));
-      await sleep(
+      await notifier.wait(
         this.signal,
         typeof delayMillis === "number" ? delayMillis : POLL_INTERVAL_MILLIS,
       );
@@ -137,6 +143,7 @@ export class SignIns {
         await this.#retireKey();
       }
       this.#keyToken = bearerToken;
+      this.#tokenChanges.notify();
     }
   }
 
@@ -187,6 +194,7 @@ export class SignIns {
     }
     const queue = this.outbox.queues.get(key.principal);
     let batches = this.#listPendingBatches();
+    this.#hasFinishedRound = this.#wasNodeReady = false;
     try {
       if (queue?.writes.size && key.certificate) {
         await queue.releaseWrites();
@@ -242,10 +250,11 @@ export class SignIns {
     const principal = this.#findPrincipal();
     const stoppedChains = new Set<string>();
     let wasAnswered = false;
-    for (const batch of principal === undefined ? [] : this.#listPendingBatches()) {
-      const { content } = batch;
+    const bearerToken = this.#keyToken;
+    for (const batch of this.#listDeliverableBatches(principal)) {
+      const content = batch.content!;
       const chain = `${batch.chain} ${batch.principal}`;
-      if (!content || batch.principal === principal || stoppedChains.has(chain)) {
+      if (stoppedChains.has(chain)) {
         continue;
       }
       const ageMillis = Math.max(0, Date.now() - batch.signedAtMillis);
@@ -257,18 +266,57 @@ export class SignIns {
         signal: this.signal,
       })
         .fetchReply<DeliveryReply>()
-        .catch((error: unknown) => (error instanceof RefusedError ? error : undefined));
-      if (!reply) {
+        .catch((error: unknown) =>
+          error instanceof RefusedError && !error.problem.retry_safe ? error : undefined,
+        );
+      if (bearerToken !== this.#keyToken) {
         return;
       }
+      if (!reply) {
+        return this.#probeSite();
+      }
       wasAnswered = true;
+      this.#wasNodeReady = false;
       if (reply instanceof RefusedError || reply.code) {
         stoppedChains.add(chain);
       } else if (reply.durability === "replicated") {
         await this.outbox.runExclusively(() => this.state.storeDelivery(batch));
       }
     }
+    this.#hasFinishedRound ||= wasAnswered && bearerToken === this.#keyToken;
     return wasAnswered ? ROUND_INTERVAL_MILLIS : undefined;
+  }
+
+  /**
+   * Ends a round without an answer. If that happens at a site that is ready, as behind a proxy that
+   * drops only these requests, the current principal's writes stop waiting.
+   */
+  async #probeSite(): Promise<void> {
+    this.#hasFinishedRound ||= this.#wasNodeReady;
+    const answers = await Promise.all(
+      this.pool.origins.map((_, index) => this.pool.probeReadiness(index, SERVICE_TIME_MILLIS)),
+    );
+    this.#wasNodeReady = answers.includes(true);
+  }
+
+  /** Returns whether the current principal's writes must let earlier principals' go first. */
+  #awaitsDelivery(): boolean {
+    const { principal, suppliedToken } = this.pool.credentials;
+    // The next poll signs with another principal's key.
+    return (
+      (this.state.key?.principal ?? principal) !== principal ||
+      (!this.#hasFinishedRound &&
+        suppliedToken !== this.#signedOutToken &&
+        this.#listDeliverableBatches(principal).length > 0)
+    );
+  }
+
+  /** A principal's own batches are among them only to keep their order with another's. */
+  #listDeliverableBatches(principal: string | undefined): SignedBatch[] {
+    const batches = this.#listPendingBatches().filter((batch) => batch.content);
+    return principal !== undefined && batches.some((batch) => batch.principal !== principal)
+      ? batches
+      : [];
   }
 
   /** A restored or reset outbox gives a batch's sequences to other sessions. */

@@ -30,6 +30,7 @@ export interface FormattedCall {
 export interface QueueStorage {
   readonly name: string;
   readonly nextKey: number;
+  awaitsDelivery(): boolean;
   runExclusively<T>(task: () => Promise<T>): Promise<T>;
   commitChange(
     changed: QueueState,
@@ -56,6 +57,10 @@ export class WriteQueue {
     public state: QueueState,
   ) {
     this.principal = state.principal;
+  }
+
+  get awaitsDelivery(): boolean {
+    return this.outbox.awaitsDelivery();
   }
 
   get lastChain(): ChainState {

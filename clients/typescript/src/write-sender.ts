@@ -11,6 +11,7 @@ import { SESSION_TOKEN_HEADER } from "./session-tokens.js";
 import { isAboutContent, type BatchFailure, type WriteWindow } from "./write-window.js";
 
 const BLOCKED_RESEND_MILLIS = 5000;
+const DELIVERY_POLL_MILLIS = 100;
 /** Bounds the rate of requests if one URL leads to nodes whose catalogs differ. */
 const SCOPE_RESEND_MILLIS = 25;
 /** The `field` of a 413 that concerns the request line or the headers, not the body. */
@@ -36,6 +37,11 @@ export class WriteSender {
       const delayMillis = this.#blockedUntilMillis - performance.now();
       if (delayMillis > 0 && this.window.isBlocked()) {
         await this.window.sendable.wait(this.signal, delayMillis);
+        continue;
+      }
+      if (this.window.queue.awaitsDelivery) {
+        this.window.markWritesDelayed();
+        await this.window.sendable.wait(this.signal, DELIVERY_POLL_MILLIS);
         continue;
       }
       const batch = this.window.takeBatch(this.#budget.maxLength);

@@ -100,7 +100,7 @@ final class BatchSender {
       return;
     }
     BearerCredential credential = queue.findCredential();
-    if (credential == null) {
+    if (credential == null || queue.core.awaitsDelivery(credential)) {
       chain.markWritesDelayed();
       startBackoff(WriteQueue.POLL_INTERVAL_NANOS);
       return;

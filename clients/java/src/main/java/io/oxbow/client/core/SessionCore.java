@@ -189,6 +189,10 @@ public final class SessionCore {
     }
   }
 
+  boolean awaitsDelivery(BearerCredential credential) {
+    return signIns != null && signIns.awaitsDelivery(credential);
+  }
+
   boolean isClosed() {
     return isClosed;
   }

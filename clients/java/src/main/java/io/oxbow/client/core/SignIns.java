@@ -74,6 +74,14 @@ final class SignIns {
             || key.tokenHash().equals(SigningKey.computeTokenHash(credential.bearerToken())));
   }
 
+  /** Returns whether the writes of {@code credential} must let earlier principals' go first. */
+  boolean awaitsDelivery(BearerCredential credential) {
+    SigningKey key = state.findKey();
+    // The next poll signs with another principal's key.
+    return (key != null && !key.principal().equals(credential.principal()))
+        || (!credential.bearerToken().equals(signedOutToken) && delivery.isAwaited(credential));
+  }
+
   boolean isDelivered(StoredWrite write) {
     SignedBatch batch = state.findBatch(write.principal(), write.sequence());
     return batch != null

@@ -1,11 +1,13 @@
 package io.oxbow.client.core;
 
 import io.oxbow.api.DeliveryReply;
+import io.oxbow.api.Problem;
 import io.oxbow.api.SignedWrites;
 import io.oxbow.api.WriteReply;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,12 @@ final class SignedDelivery {
   private @Nullable Cancellable request;
   private long nextRoundNanos;
 
+  /** Whether a round has had its chance since the last sign-out. */
+  private boolean hasFinishedRound;
+
+  /** Whether a node was ready after the last round got no answer. */
+  private boolean wasNodeReady;
+
   SignedDelivery(SessionCore core, SigningState state) {
     this.core = core;
     this.pool = core.pool;
@@ -39,19 +47,29 @@ final class SignedDelivery {
     if (request != null || pool.scheduler.getNanos() - nextRoundNanos < 0) {
       return;
     }
-    for (SignedBatch batch : state.listBatches()) {
-      if (batch.content() != null
-          && !batch.principal().equals(credential.principal())
-          && core.hasWriteOf(batch)) {
-        round.add(batch);
-      }
-    }
+    round.addAll(listDeliverableBatches(credential));
     sendNextBatch(credential);
+  }
+
+  /** Returns whether the current principal's own writes, which are younger, must wait. */
+  boolean isAwaited(BearerCredential credential) {
+    return !hasFinishedRound && !listDeliverableBatches(credential).isEmpty();
+  }
+
+  /** A principal's own batches are among them only to keep their order with another's. */
+  private List<SignedBatch> listDeliverableBatches(BearerCredential credential) {
+    List<SignedBatch> batches = state.listBatches();
+    batches.removeIf(batch -> batch.content() == null || !core.hasWriteOf(batch));
+    return batches.stream().allMatch(batch -> batch.principal().equals(credential.principal()))
+        ? List.of()
+        : batches;
   }
 
   /** Ends the round, whose token or batches are out of date. */
   void restartDelivery() {
     stop();
+    hasFinishedRound = false;
+    wasNodeReady = false;
     nextRoundNanos = pool.scheduler.getNanos();
   }
 
@@ -80,18 +98,40 @@ final class SignedDelivery {
             pool.getCurrentIndex(),
             result -> {
               request = null;
-              handleResult(batch, result);
-              sendNextBatch(credential);
+              Problem problem = result.findProblem();
+              if (result.value() == null && (problem == null || problem.retrySafe())) {
+                probeSite(credential);
+              } else {
+                handleAnswer(batch, result.value());
+                hasFinishedRound |= round.isEmpty();
+                sendNextBatch(credential);
+              }
             });
   }
 
-  private void handleResult(SignedBatch batch, Result<DeliveryReply> result) {
-    DeliveryReply reply = result.value();
-    if (reply == null && result.findProblem() == null) {
-      // No node answers. The next poll begins again.
-      round.clear();
-      return;
-    }
+  /**
+   * Ends a round without an answer. If that happens at a site that is ready, as behind a proxy that
+   * drops only these requests, the current principal's writes stop waiting.
+   */
+  private void probeSite(BearerCredential credential) {
+    round.clear();
+    hasFinishedRound |= wasNodeReady;
+    request =
+        pool.sendRequest(
+            new Request.CheckReady(),
+            credential,
+            pool.getCurrentIndex(),
+            result -> {
+              request = null;
+              wasNodeReady = result.value() != null;
+              if (wasNodeReady && !hasFinishedRound) {
+                deliverBatches(credential);
+              }
+            });
+  }
+
+  private void handleAnswer(SignedBatch batch, @Nullable DeliveryReply reply) {
+    wasNodeReady = false;
     nextRoundNanos = pool.scheduler.getNanos() + ROUND_INTERVAL_NANOS;
     if (reply == null || reply.code() != null) {
       round.removeIf(

@@ -3,6 +3,7 @@ package io.oxbow.systemtests.conformance;
 import static io.oxbow.systemtests.conformance.ClientDriver.TIMEOUT;
 import static io.oxbow.systemtests.conformance.ClientDriver.createWriteCommand;
 import static io.oxbow.systemtests.conformance.ClientFixture.SITE;
+import static io.oxbow.systemtests.conformance.ClientFixture.createCall;
 import static io.oxbow.systemtests.conformance.ClientFixture.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -69,6 +70,26 @@ abstract class ShiftScenarios extends ClientScenarios {
               .filteredOn(entry -> worker.equals(entry.principal()))
               .extracting(entry -> entry.procedure() + " " + entry.code())
               .containsExactly("receive_stock unauthorized");
+        });
+  }
+
+  @Test
+  void earlierWorkersWritesGoFirst() {
+    runForEachClient(
+        (driver, name) -> {
+          Map<String, ?> creation = Map.of("partition", SITE, "pallet_id", name, "location", "a");
+          Map<String, ?> move =
+              Map.of("partition", SITE, "pallet_id", name, "from", "a", "to", "b");
+          queueOffline(
+              driver,
+              name,
+              cluster.issueToken("ana", SITE),
+              List.of(createCall("create_pallet", creation)));
+          String token = cluster.issueToken("bo", SITE);
+          driver.runCommand(Map.of("command", "set-token", "token", token));
+          driver.runCommand(createWriteCommand("submit", List.of(createCall("move_pallet", move))));
+          driver.runCommand(createOpenCommand(token, name));
+          assertThat(drainEvents(driver)).containsExactly("1 committed");
         });
   }
 

@@ -32,3 +32,8 @@ The members' 14 days were not taken: procedures scan on the site's main loop, an
 - Each waiting copy first held one of the Java client's 32 permits, so 32 idle copies delayed every acknowledgement by 3.5 s. A long poll now takes none.
 - An idle copy does not sync at each heartbeat. Its reported CSN therefore advances only with a sync, or a crash would lower it.
 - A record that is created and deleted between two pages changes nothing on the device, but the cursor must be synced: after a crash, a node between the two CSNs would bring the record back.
+
+## What is not explained
+
+The [measurements](../docs/developers/local-copies.md#cost) leave two outliers, and neither has been profiled. The slowest of 200 reads in a new JVM takes 12-21 ms, against a goal of 5 ms.
+Beside 20 continuous downloads, a scanner's slowest read at the node takes about 70 ms. Class loading and a collection of the pages' garbage are the first suspects.

@@ -54,12 +54,13 @@ final class SlowMemberLinkTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void siteOnAThinUplinkLeavesAPausedMember(boolean isFeed) {
-    String member = findBusiestMember(isFeed);
     network.setUplinkBandwidth(SITE, 2000);
-    fleet.submitWrite(NODE_A, createPut(8), 0);
+    // This outweighs the earlier traffic, which may have gone to another member.
+    fleet.submitWrite(NODE_A, createPut(25), 0);
+    fleet.simulation.runFor(60_000);
     fleet.waitUntil(() -> fleet.getStatus(NODE_A).tentativeCount() == 0);
 
-    fleet.simulation.getNode(member).pause();
+    fleet.simulation.getNode(findBusiestMember(isFeed)).pause();
     fleet.submitWrite(NODE_A, createPut(1), 0);
     fleet.simulation.runFor(30_000);
 

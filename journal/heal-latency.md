@@ -48,12 +48,13 @@ a thread of low priority could take the core for a tick. A profile with timestam
 | --- | --- |
 | Blocks of 32 KiB or more are compressed on a thread of their own | Runs of over 4 ms fell from 169 to 77, and the p99 from 33 to 16 ms, in one run each. That run also had a smaller page cache |
 | The view's page cache has 80 MiB, not 128 | The peak fell from 412-427 MiB to 365-390. The replay benchmark was not repeated |
-| `HeapLimiter` collects once a burst has ended | A backlog left up to 72 MB of garbage, and the drain then reached the limit: a pause of 57 ms gave one run a p99 of 41 ms. **The pause is moved, not removed**: one run had two seconds with a p99 of 80 ms just after its backlog |
+| `HeapLimiter` collects once a burst has ended. **Undone** | A backlog leaves up to 72 MB of garbage, and the drain may then reach the limit: a pause of 57 ms gave one run a p99 of 41 ms. But the rule only moved the pause, and added others |
 | A step of the sessions' scan counts their writes | A step refreshed 16 sessions with all their committing writes. At the peers, runs of over 8 ms fell from 15 to 11, which is within the noise. One session is still refreshed at once |
 
-A first rule for the end of a burst looked at the old generation's growth. The peers promote nothing for seconds in mid-drain, so it collected there. The count of young collections replaced it.
+A first rule for the end of a burst looked at the old generation's growth. The peers promote nothing for seconds in mid-drain, so it collected there. A second counted young collections. It collected in the middle of a heal
+at 2 Mbit/s, whose worst window then had a p99 of 45 ms, and at both peers just after each fast heal. Most figures below and in the manual were measured with one of those rules.
 
-**The target is still missed.** Later runs had 21, 27, 30 and 30 ms, on a machine with a load of 30 to 200, at 18 to 29 CPU-seconds for the site where the run with 16 ms had 17. They cannot tell the code from the machine.
+**The target is still missed.** Later runs had 21, 27, 30, 30, 28 and 15 ms, on a machine with a load of 30 to 200, at 18 to 29 CPU-seconds for the site where the run with 16 ms had 17. They cannot tell the code from the machine.
 The uplink node's core is 94 to 97% busy: the loop takes 3.3 s of 8, compaction 0.8 to 1.5, the compiler 1.0, the frames 0.7 to 0.9 and the encoder 0.5 to 0.7. Fewer compactions during a drain are the next thing to try.
 
 ## Large sites

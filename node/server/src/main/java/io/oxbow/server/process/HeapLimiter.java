@@ -1,8 +1,5 @@
 package io.oxbow.server.process;
 
-import java.lang.management.GarbageCollectorMXBean;
-import java.lang.management.ManagementFactory;
-
 /**
  * Keeps a site node's heap near its live data. The serial collector of JDK 25 grows the old
  * generation up to the maximum heap size before it first collects it, and that maximum has to allow
@@ -23,13 +20,6 @@ public final class HeapLimiter {
   /** About what a connected node holds, so that its first minutes need no collection. */
   private static final long INITIAL_LIVE_BYTES = 12 << 20;
 
-  private static final long BURST_INTERVAL_MILLIS = 1500;
-
-  /** A backlog or a drain has about 15 young collections in that time, and live traffic a few. */
-  private static final long MIN_BURST_COLLECTIONS = 8;
-
-  private static final long MAX_QUIET_COLLECTIONS = 2;
-
   private HeapLimiter() {}
 
   public static void start() {
@@ -48,36 +38,16 @@ public final class HeapLimiter {
     return Math.max(lastingBytes + Math.max(lastingBytes, slackBytes), liveBytes + MIN_SLACK_BYTES);
   }
 
-  /**
-   * Returns whether to collect the garbage of a burst that has ended. The next burst, such as the
-   * drain after a backlog, would otherwise reach the limit, and pause when the node is busiest.
-   */
-  static boolean isQuietCollectionDue(long liveBytes, long usedBytes, long youngCollectionCount) {
-    return youngCollectionCount <= MAX_QUIET_COLLECTIONS
-        && usedBytes - liveBytes >= Math.max(liveBytes / 2, MIN_SLACK_BYTES);
-  }
-
   private static void limitHeap() {
     long previousLiveBytes = INITIAL_LIVE_BYTES;
     long liveBytes = INITIAL_LIVE_BYTES;
     long millisSinceCollection = 0;
-    long collectionCount = 0;
-    boolean hasHadBurst = false;
     try {
       while (true) {
         Thread.sleep(CHECK_INTERVAL_MILLIS);
         millisSinceCollection += CHECK_INTERVAL_MILLIS;
-        boolean isDue =
-            getUsedBytes() > computeLimitBytes(previousLiveBytes, liveBytes, millisSinceCollection);
-        if (millisSinceCollection % BURST_INTERVAL_MILLIS == 0) {
-          long recentCount = countCollections() - collectionCount;
-          collectionCount += recentCount;
-          isDue |= hasHadBurst && isQuietCollectionDue(liveBytes, getUsedBytes(), recentCount);
-          hasHadBurst =
-              recentCount >= MIN_BURST_COLLECTIONS
-                  || (hasHadBurst && recentCount > MAX_QUIET_COLLECTIONS);
-        }
-        if (isDue) {
+        if (getUsedBytes()
+            > computeLimitBytes(previousLiveBytes, liveBytes, millisSinceCollection)) {
           System.gc();
           previousLiveBytes = liveBytes;
           liveBytes = getUsedBytes();
@@ -87,12 +57,6 @@ public final class HeapLimiter {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-  }
-
-  private static long countCollections() {
-    return ManagementFactory.getGarbageCollectorMXBeans().stream()
-        .mapToLong(GarbageCollectorMXBean::getCollectionCount)
-        .sum();
   }
 
   private static long getUsedBytes() {

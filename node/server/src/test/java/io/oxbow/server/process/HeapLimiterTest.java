@@ -20,14 +20,4 @@ final class HeapLimiterTest {
     assertThat(HeapLimiter.computeLimitBytes(previousMegabytes << 20, liveMegabytes << 20, millis))
         .isEqualTo(expectedMegabytes << 20);
   }
-
-  @ParameterizedTest
-  @CsvSource({"20, 60, 2, true", "20, 60, 3, false", "20, 40, 0, false", "200, 290, 0, false"})
-  void garbageOfABurstIsCollectedOnceTheNodeIsQuiet(
-      long liveMegabytes, long usedMegabytes, long youngCollectionCount, boolean isExpected) {
-    assertThat(
-            HeapLimiter.isQuietCollectionDue(
-                liveMegabytes << 20, usedMegabytes << 20, youngCollectionCount))
-        .isEqualTo(isExpected);
-  }
 }

@@ -60,6 +60,7 @@ for (const name of TAB_SETTINGS) {
   const input = getInput(name);
   input.value = sessionStorage.getItem(name) ?? localStorage.getItem(name) ?? input.value;
 }
+signInForm.hidden = false;
 if (signInForm.checkValidity()) {
   signInForm.requestSubmit();
 }

@@ -81,6 +81,9 @@ Those members had no idle class, and their CPUs were saturated. There the higher
 | Resign once the backlog has stopped waiting for the leader | Built, and not enough. A leader whose host took half of its time had a delay of only 60 ms, but took 51 ms to commit and release a round in place of 13. The others idled for 50 to 80% of their time, at 130,000 writes/s |
 | In a storm, resign at three times the median delay | Built |
 
+One pair of runs on one machine, with three CPUs a member and the leader cut to one when the drain began: the last rule changed the leader after about 4 s, in place of about 9 s.
+The backlog healed in 18.4 s against 20.2 s, with a live p99 of 348 ms against 373 ms. That is within the noise of single runs, and the rule has not run on five machines.
+
 ## Tried without a gain
 
 | Idea | Result |

@@ -72,3 +72,40 @@ Since every member validates every write, the leader's progress says little abou
 
 Two runs of 48,000,000 with the default gave 598,000 and 569,000, with a p99 of 254 and 245 ms. So no value meets either target. At 60 ms the budget is near its maximum, and the processors are the limit.
 At 5 ms, the p50 is the 50 ms round trip, 18 ms of waiting for the site's next block, 11 ms of base latency, and the rounds and frames. The default stayed, as the middle of that trade.
+
+## The thresholds
+
+Each upload has a credit window, counted in uncompressed bytes beyond what has been executed. Unused credit takes nothing
+from other sites, and a member's memory is bounded by the sum of the windows.
+
+| Lane | A link is in it when | Window | Served |
+| --- | --- | --- | --- |
+| Live | It reports at most `admission.live_max_unsent_writes` and its queue is short | 256 KiB, standing | First, in rounds of up to 8 commands with no site in common |
+| Backlog | Otherwise | An equal share of 96 MiB, from 256 KiB to 2 MiB | By weighted fair queuing, within the pipeline budget |
+| Costly | Its recent blocks were interrupted, or took far more steps than their bytes pay for | As in its previous lane | One command in flight for all such links, by fair queuing of steps |
+
+Backlogs get equal shares, except that one above the mean length gets more in proportion, up to four shares.
+
+The leader moves backlog uploads between members, so that each has a number in proportion to the pace of its preparers (`admission.UploadBalancer`). Those run at low priority, so their pace shows the capacity that a member has left.
+
+The leader sends every block to four followers and three witnesses. So in a *storm*, of at least 10 backlogs with 2,000,000 writes together, it moves its own feeds and live uploads to the followers and halves its share of the backlog uploads, if three followers keep up.
+
+A live write waits behind the backlog in flight, so a budget bounds the backlog bytes that are proposed and not yet executed by all members but one, which may lag by as much again. It adapts between 0.5 and 16 MiB, so that backlog adds
+`admission.target_latency_millis` to the latency at the second slowest member. The base latency is measured every 2 s with no backlog in flight, so slow links and disks do not shrink the budget.
+As the base rises from half of the target to all of it, the added delay falls by half. It rises while commands wait at the pacing member for less than three quarters of the target, since the rest of the latency is then not a queue of backlog.
+The budget is also at most the backlog executed in the last second, or one command, so a group that has just started on a busy machine is not sent seconds of work.
+Backlog always gets a fifth of the bytes in flight. A higher target drains faster, and delays live verdicts by about as much.
+
+A member that is silent for 1 s no longer holds backlog back. Nor does one that is more than 500 ms behind, if three others remain. Backlog also waits while the leader's flushing or [compaction](../docs/internals/storage.md#compaction) lags, and for up to 5 s while a follower's flushing does.
+
+The three fastest members set the pace. A member whose execution delay stays at twice the median, and 10 ms above it, for 2 s of a drain is *demoted* until it has kept up for 2 s (`admission.SlowMembers`).
+With or without a drain, so is a member whose delay stays 70 ms above twice the median for 0.4 s, or whose execution stays 500 ms behind the leader for 2 s.
+
+- Its feeds and live uploads [move](../docs/internals/commit-group.md#where-sites-connect) to the other members.
+- Its share of the backlog uploads is halved.
+- Its delay no longer shrinks the budget. It may lag by what it executes in 0.2 s, so that it still finds its hints.
+- If its delay then stays above 150 ms, or its flushing lags, for 3 s, the backlog stops waiting for it, as long as three others remain. It still syncs the log and votes, but becomes [lagging](../docs/internals/consensus.md#slow-members), and executes the backlog afterwards. A leader in that state resigns.
+
+`commit_demoted_members` counts these at the leader. A leader on a slow machine also replicates slowly, so in a storm it resigns once its delay has been three times the median, and 10 ms more, for 2.5 s.
+
+Each credit also names an interval of up to 40 ms between a site's live blocks. It aims at 15,000 blocks a second from all sites together, or 9,000 and at least 15 ms while a backlog drains.

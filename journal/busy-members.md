@@ -102,3 +102,15 @@ On machines with little steal, the last run of 14,000,000 writes took 25.5 s, wi
 - **The processors.** A follower uses 5.0 to 5.6 cores at 580,000 backlog writes a second, and the network takes about one more. The target needs 800,000.
 - **The p99 of 150 ms.** The uplink, the site's interval, the batch, the round and the replication take about 85 ms. A young collection adds 15 to 25 ms at the site's member, the leader or the feeding member.
   On hosts with steal, even seconds of 130,000 backlog writes had a p99 of 135 to 147 ms.
+
+## Scheduling and the stages' states
+
+A member gives its message loops and workers short time slices, so that from Linux 6.12 on they preempt the preparers, the flush, compaction and the optimizing compiler (`process.MemberScheduling`).
+The preparers run in the kernel's idle class, while other processes use under 35% of the processors and the store reads through io_uring.
+
+| Counters | States |
+| --- | --- |
+| `commit_admission_STATE_micros`, at the leader | `blocks`: none is prepared. `budget`, `round`, `probe`, `slowest_member`: the [budget's](../docs/internals/commit-group.md#admission) rules. `storage`: a flush, compaction or the witnesses lag |
+| `commit_executor_STATE_micros` | `empty`, `awaiting_live`, `awaiting_backlog`, `awaiting_flush`, `applying_live`, `applying_backlog` |
+| `commit_preparer_STATE_micros` | `uploads`: no block has arrived. `lookahead`: earlier blocks are unapplied. `threads`: all preparers are busy |
+| `thread_cpu_seconds`, `thread_run_queue_seconds` | Each group of threads runs, or waits for a processor |

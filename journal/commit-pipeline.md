@@ -281,3 +281,40 @@ Reservations, µs per write: the mean of the two runs with the defaults above.
 - Sharing the table files would save a fifth of the CPU time. But the leader would send each follower an estimated 50 more bytes a write, and its network would become the limit.
 - A rejection stored as a template id and its details would save an estimated 6% here, and little where most writes commit. Members and sites would have to change format in step.
 - Skipping the final pass of a command whose reads are unchanged would save an estimated 3%. In the standard workload nearly every command has a changed read.
+
+## Rules of the order
+
+| Case | Result |
+| --- | --- |
+| The replica set's committed vector does not dominate a block's base, or the block is malformed | The block is skipped, and the leader closes the link. The site resumes from the committed vector |
+| The vector covers an entry | The entry is skipped |
+| The command has read and written `admission.command_memory_bytes` | Its remaining writes wait: the leader proposes a site's block again, and a commit node's client gets `overloaded`. The leader's limit is in the command, so all members stop at the same write |
+| A replica set's writes in the command have taken 1,000,000 evaluator steps beyond 16 for each of their bytes | Its remaining writes wait, and the leader proposes their block or batch again. `commit_interrupted_sections` counts both kinds of interruption |
+| A write cannot be parsed | It is dropped, since it names no session. Later writes proceed |
+| An entry is of a site in another replica set | The block is skipped from there, and the leader closes the link. The entry's writes get no verdict |
+| The write's site is retired or unknown | Rejected with `forbidden` |
+| The sequence has a verdict already | No effect. The uploader's replica set gets the first verdict, and lists it under this copy's CSN if its prediction differs and no list has the write yet. If the verdict has expired, it gets a `duplicate_unverifiable` exception. With different content it gets a `sequence_reused` exception, and that rejection as the verdict unless it already holds the first |
+| A write skips sequences | It executes, and the skipped sequences stay open |
+| The sequence is open | The write executes, and is listed as a `late_write` |
+| A write in `requires` was rejected | Rejected with `dependency_rejected` |
+| A write in `requires` has not run, or its outcome is no longer kept | Rejected with `dependency_unknown` |
+| The write gets its verdict | Each partition that it used, or that it names if it did not run, gets a hidden mark with the session's last sequence, until the session's last verdict expires |
+| The outcome or the result differs from the prediction | An exception is recorded. A deferred write is an exception only if it is rejected |
+
+A write sent to a commit node is forwarded to the leader and answered with its verdict. There `sequence_gap` and
+`sequence_reused` are refusals with no effect. `commit_unreachable` means that the write was not proposed, and
+`outcome_unknown` that it may have been.
+
+## Frame sizes and intervals
+
+Any ready member serves it. One that [lags or has no quorum](../docs/internals/consensus.md#slow-members) closes its feed links, and its sites move to the next member.
+A site also keeps a link to one follower that announces each new leader, so it leaves a paused leader right after the election.
+
+A frame with a site's own verdicts is sent at once. Other changes are sent every 50 ms,
+and an idle site gets an empty frame every second while the member has a leader. At most 512 KiB are unacknowledged. A frame ends at
+the first boundary past 256 KiB.
+
+A site that keeps up is served from memory. One that is further behind is served from the retained log, where a boundary is a
+generation. Of a key's versions in it, only the last remains. The log is truncated at `log.retention_bytes` (a sixteenth of a large disk) and
+`log.retention_millis` (48 hours), and waits for sites only within a quota. A site gets a [snapshot](../docs/internals/storage.md#catching-up) instead if it is behind the log,
+its subscription has changed, it follows another history, or the frame would exceed `feed.max_frame_bytes`. A member that was rebuilt from a full checkpoint starts with an empty log.

@@ -102,3 +102,27 @@ Live load costs every member 45 µs a write, of which 12 are its execution. The 
 The hints above list each execution's reads and effects, so every member still decodes each write and builds its objects. The next version carries each block's net effects by
 [component](../docs/internals/commit-group.md#hints), which a member installs without parsing the writes. With only that, the full fleet healed in 154.5 s.
 [provisional-passes.md](provisional-passes.md) continues from there, and has the current roofline.
+
+## How a member uses a hint
+
+The preparer groups a block's writes into *components*: two writes are in one if they access the same key. For a component, the hint has each write's verdict, and for each key the version that the
+block expects and the value that it leaves. Keys in partitions that other sites write too have often changed by the block's turn. So the preparer dissolves their components, unless those hold over a quarter
+of the block's writes. For each of those writes, the hint has its bytes, the values that it read and its effects.
+
+In the block's turn, a member does the following (`execution.HintedUpload`):
+
+| Case | The member |
+| --- | --- |
+| A component's keys are as expected | Installs it: the writes get their verdicts in order, without being parsed, and each key is written once |
+| A key of a component has changed, a write is a duplicate or its dependency was rejected, or an executed write touches one of its keys | Decompresses the block, and executes the component's writes in their positions. If it had begun to install them, it repeats the command's pass |
+| A write is in no component | Compares the values that it read with the current ones, and executes it only if one differs. The hint's committed values replace reads of the store |
+| The catalog is not the hint's, an entry has run before, or a budget ends | Repeats the pass without the hint |
+
+A link's next block is prepared before the previous one is applied only if the other links' blocks would not keep the group busy, since a key that has changed stays stale in every block that builds on the speculation.
+
+Workers start on a block whose hint has arrived as soon as it is in their member's log, while it is being replicated. `commit_previewed_commands` counts these. Nothing is applied before its commit.
+
+A member never waits for a hint, so one that is lost, late, damaged or outdated costs time and changes no answer. It trusts that the hinted results follow from the expected values.
+For one hint in `pipeline.hint_audit_interval` it also executes the whole command, compares every record, and stops on a difference. That delays the live writes behind it, so by default 4 s pass before the next audit. With 1, every member executes everything.
+
+Hints await their blocks in a sixteenth of `pipeline.cache_bytes`. A member that lags keeps the others in a scratch file of up to twice the cache's size, if its disk has that much free space.

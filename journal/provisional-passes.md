@@ -92,3 +92,13 @@ No item is large enough to restore the old rate.
 `CommandPass` had thirteen calls of `requireFinalPass()`, one for each rule that a provisional pass cannot validate, and a forgotten one would have made members diverge. The list is now inverted. `ProvisionalPass.isConfirmable` accepts
 only a pass that gave each declared write its first verdict under one catalog. Every other record needs `DecisionRecorder.requestFinalVerdicts`, which gives a speculative pass null and ends its provisional state.
 The one explicit call that remains is for a block whose predecessor is not visible yet, which speculation runs although a final pass might skip it. A batch with a refusal now takes a final pass too.
+
+## When a pass is confirmed
+
+| What differs | The executor loop | Metric |
+| --- | --- | --- |
+| Nothing, or records that executed writes read | Runs those writes again, and puts the result in the cache | `commit_confirmed_passes` |
+| Also the verdict of such a write | Also records that session's verdicts again | `commit_rewritten_sessions` |
+| The CSN, the catalog, a session, an origin, a hinted key, or a dependency's outcome | Runs the whole command in a *final pass*, which reuses the executions that are still valid | `commit_final_passes` |
+
+Only a pass that gave each of its writes a first verdict can be confirmed. So duplicates, refusals, exhausted budgets and the members' own maintenance commands always take a final pass, as do range reads and catalog changes.

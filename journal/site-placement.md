@@ -24,3 +24,10 @@ One run each, and that build had other changes too, with which it healed in 28 s
 
 One move took 387 ms. That site's uplink was not at its first node, and a new feed link of such a node waits for the claims of its earlier peers ([site-pacing.md](site-pacing.md#a-slow-uplink)).
 A link that replaces an open one no longer does.
+
+## The balancer's thresholds
+
+A site first tries the member that its name selects, and then the next ones. So a restart or a demotion leaves a member without sites. The leader evens that out for the feeds and for the live uploads (`admission.SiteBalancer`).
+While one member has over 4 more than another, and over a twentieth of all, it asks 2% of the sites each second to move. A member gets sites only after it has been ready and fast for 20 s. `commit_offered_moves` counts the requests.
+
+A site opens its new link before it closes the old one, so a move delays its verdicts by about one round trip. It stays if its link is slow, or if it cannot reach the other member, unless its own member is demoted.

@@ -42,3 +42,10 @@ On five 8-core machines with the full-size store and reads through io_uring, abo
 
 - **The search sent the keys of paths that no write takes.** A run that takes a cold pallet for absent goes on to read its marker. A member got two records for each live write and used 0.9, and the rest stayed on the heap until they were evicted. Only the keys of a write's last run are sent now. Its gain was not measured.
 - **The group's id does not name a history** ([bug-values-of-lost-commits.md](bug-values-of-lost-commits.md)).
+
+## Validity and pacing of batches
+
+A batch names an interval of CSNs over which its records did not change. A member uses a record if it has reached that interval, and its cache shows no later change of the key.
+Otherwise, or if the batch is late, lost or damaged, it reads its own store. As the records arrive, it compares one in `pipeline.hint_audit_interval` with its store, and stops on a difference. With 1, it uses none of them.
+
+Batches leave at most every 3 ms. While they find fewer existing cold records than one, plus one for every ten writes, only every 32nd runs.

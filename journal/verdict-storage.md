@@ -66,3 +66,13 @@ On an overloaded machine, with a verdict p99 of 5 s, expiry fell behind, since a
 
 `replication.state.VerdictCompactor` passes over the sessions every 15 minutes, or every sixteenth of `retention.tombstone_millis` if that is less. It drops covered runs, and packs those that its previous pass found. A member pauses it during a drain.
 A digest leaves out a session whose floor has changed since the compared CSN.
+
+## References and expiry
+
+A run of verdicts from `write_log.min_run_bytes` is stored as a reference to the write log, so compaction does not rewrite it. A run that outlives its part of that log moves into the store.
+
+The leader finds expired verdicts in bounded steps and proposes their removal, so they expire at the same CSN everywhere. It raises one [floor](../docs/internals/storage.md#verdicts) for a session's oldest runs, once the first is overdue by a 64th of the retention.
+The last run stays as a stub. A session that a node assigned to one write leaves only two bits (`replication.OneWriteSessions`). Until the upgrade is finalized, each run is deleted by itself, and every session keeps its stub.
+
+Tombstones and logs age by the time for which their node has run, on the monotonic clock. A verdict expires only when that time and the wall clock both show its age.
+A wrong wall clock therefore deletes nothing early, and downtime keeps data longer.

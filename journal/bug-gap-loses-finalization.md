@@ -11,3 +11,5 @@ The failed `procedure register --freight` also left three procedures in their ne
 `procedure register` runs several definitions on a copy of the catalog before it sends any. Another admin's concurrent change or a lost connection can still interrupt it, and repeating it is safe.
 
 **Test.** `UpgradeCommandsTest`, `LostCatalogChangesTest.lostFinalizationPrecedesTheResubmission`.
+
+The first fix asked every group for its gap. One that had never been restored refused that, and `upgrade finalize` printed the refusal in place of the nodes that blocked it. `UpgradeCommandsTest.groupThatWasNeverRestoredNamesTheNodesToo` covers that.

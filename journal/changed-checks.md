@@ -285,3 +285,9 @@ A site now moves a slow link only to a member that has proved faster ([resumable
 ## Supplied values
 
 `anAuditFindsAWrongValue` expects the failure when the value arrives, where the audit now runs. The test of their eviction uses an audit interval of 2, since an interval of 1 now uses no supplied value. `CommitNodeSizingTest` has the new heap sizes.
+
+## Pacing and table files
+
+- `UploadBalancerTest` has new rows, since the balancer now weighs a member's pace of preparation. The fixture of `SlowMembersTest` has a lagging flush by default. No second model has reviewed either.
+- `ArchitectureTest` now lets no class use RocksDB's handles. `CompactionTest` uses the store's options, since the runs' own are deleted.
+- The simulator defers a power loss while its harness reads a node's readiness.

@@ -1,10 +1,12 @@
 package io.oxbow.cli.admin;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.cli.admin.UpgradeProgress.PendingNode;
 import io.oxbow.client.OxbowClient;
+import io.oxbow.client.RefusedException;
 import io.oxbow.engine.FeatureVersion;
 import io.oxbow.fleet.CatalogAdmin;
 import java.util.List;
@@ -80,11 +82,19 @@ final class UpgradeCommands {
 
     /** The nodes were checked for the lost one, and report nothing while they are forked. */
     private static boolean hasGapLostFinalization(OxbowClient client) {
-      return client
-          .runAdminCommand("gap-status", Map.of())
-          .path("catalog_changes")
-          .valueStream()
-          .anyMatch(change -> change.path("key").asText().equals(FeatureVersion.KEY));
+      try {
+        return client
+            .runAdminCommand("gap-status", Map.of())
+            .path("catalog_changes")
+            .valueStream()
+            .anyMatch(change -> change.path("key").asText().equals(FeatureVersion.KEY));
+      } catch (RefusedException e) {
+        if (e.hasCode(ErrorCode.FAILED_PRECONDITION)) {
+          // The group has never been restored.
+          return false;
+        }
+        throw e;
+      }
     }
   }
 }

@@ -42,6 +42,15 @@ class UpgradeCommandsTest {
   }
 
   @Test
+  void groupThatWasNeverRestoredNamesTheNodesToo() throws IOException {
+    lostCatalogKey = null;
+
+    assertThat(runCommand("admin upgrade finalize")).isOne();
+    assertThat(output.toString()).contains("have not reported this release");
+    assertThat(sentProcedures).isEmpty();
+  }
+
+  @Test
   void finalizationThatAGapLostDoesNotWaitForThem() throws IOException {
     lostCatalogKey = "feature_version";
 
@@ -82,6 +91,7 @@ class UpgradeCommandsTest {
     String path = exchange.getRequestURI().getPath();
     JsonNode request = ApiJson.MAPPER.readTree(exchange.getRequestBody());
     String reply;
+    int status = 200;
     if (path.startsWith("/v1/writes")) {
       sentProcedures.addAll(request.findValuesAsText("procedure"));
       reply =
@@ -89,6 +99,11 @@ class UpgradeCommandsTest {
           {"results": [{"session": %s, "sequence": 1, "status": "committed", "outcome": "applied", "csn": 2}]}
           """
               .formatted(request.findValue("session"));
+    } else if (path.endsWith("gap-status") && lostCatalogKey == null) {
+      status = 409;
+      exchange.getResponseHeaders().set("Content-Type", "application/problem+json");
+      reply =
+          "{\"title\": \"Conflict\", \"status\": 409, \"code\": \"failed_precondition\", \"detail\": \"no gap\"}";
     } else if (path.endsWith("gap-status")) {
       reply = "{\"catalog_changes\": [{\"key\": \"%s\"}]}".formatted(lostCatalogKey);
     } else if (path.equals("/v1/status")) {
@@ -97,7 +112,7 @@ class UpgradeCommandsTest {
       reply = CATALOG;
     }
     byte[] body = reply.getBytes(UTF_8);
-    exchange.sendResponseHeaders(200, body.length);
+    exchange.sendResponseHeaders(status, body.length);
     exchange.getResponseBody().write(body);
     exchange.close();
   }

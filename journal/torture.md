@@ -82,3 +82,7 @@ The fifth run counted one verdict more than acknowledgements. A roaming scanner'
 ## Release 0.4.0
 
 Seed 198933312807470 passed 30 minutes of the warehouse workload with 200,000 records at `56ff7c3d`, on five sites and at a machine load of 100 to 230. It had 2,542,867 writes, and a longest verdict gap of 8.8 s. It completed no prefetch.
+
+## On a machine of its own
+
+**Question.** Two runs with `--secure --sites 4` failed `AlwaysWritable` in their warm-up, on a machine that other jobs overloaded and without the ahead-of-time cache. Does that seed, 200623544001741, pass on 32 idle cores?

@@ -53,3 +53,63 @@ Its members still idled for 17 to 36% of the time, while the host took 49% of th
 Both had spilled hints to disk, and the other three had not.
 
 **What follows.** The members both waited and had too much to do. At 8.5 µs for a backlog write and 56 for a live one, fully busy members need 87 s. So the coordination and both costs must change, and the disk must get fewer reads.
+
+## The steps between
+
+Each row is one run with 14,000,000 writes, whose answers were not checked. The hosts' noise is as large as most steps, so only rows of one set of machines compare, and those only roughly.
+
+| Machines | New in the build | Heal, s | Live p99, ms | Taken by the hosts |
+| --- | --- | --- | --- | --- |
+| First | Nothing (checked) | 51 | 659 | 3 to 13% |
+| Second | Short scheduler slices, [cheaper live writes](live-write-cost.md) | 64 | 424 | 8 to 25% |
+| Second | Preparers in the idle class, and a budget of at least 6 MB | 35 | 609 | 3 to 14% |
+| Second | [An own table writer, and blocks of 384 KiB](backlog-cost.md) | 32 | 606 | 3 to 19% |
+| Third | [Sites move before they close their links](site-placement.md), without those blocks | 34 | 281 | 2 to 32% |
+| Third | [Backlog speculated before its commit](busy-members.md), without those moves or blocks | 28 | 565 | 2 to 8% |
+| Third | Live commands skip a round's wait. The leader lost 41% of its time | 55 | 579 | 0 to 41% |
+| Third | Those blocks again, one sort thread, and workers at nice 5 | 26 | 341 | 0 to 7% |
+| Third | The same, with eight busy loops on each of two members | 90 | 479 | 26% and 29% at two other members |
+
+Wrong guesses:
+
+- A larger heap for the driver removed its collector's 40%, and then stalled it for 13 s while the host backed the new pages. The stalls of earlier runs were probably that too. Its heap is now touched at the start.
+- A busy loop lost 1 to 5% to the host where a member lost 10 to 25%, so much of that may be the host's delay in waking an idle processor. A run with spinners that kept the processors awake proved nothing, because they shared the idle class with the preparers.
+- `-XX:MaxTenuringThreshold=0` did not shorten the young pauses.
+
+## After the redesign
+
+With the changes through 1fccc66b. Four runs with every answer checked healed in 93, 95, 95 and 133 s, with a live p99 of 389, 476, 287 and 356 ms. These are other machines than the first table's.
+The tables are of the 95 s run that had an outage of 120 s. That is **2.8 times the limit of 34 s**, and the slowest run is 3.9 times.
+
+| Phase, in seconds from the reconnection | Half of the sites | 90% | The last | Long tail |
+| --- | --- | --- | --- | --- |
+| First verdict | 2.6 | 3.4 | 3.7 | 0.3 |
+| Half of the verdicts | 49.2 | 51.2 | 53.4 | 2.2 |
+| Healed | 92.2 | 94.8 | 95.0 | 0.2 |
+
+A live verdict took 123 ms, and the slowest 1% took 476 ms or more. Before the storm they took 89 and 200 ms.
+
+| Share of the cores' time, up to the 90% | hq-1 | hq-2, the leader | hq-3 | hq-4 | hq-5 |
+| --- | --- | --- | --- | --- | --- |
+| Computing | 48% | 54% | 62% | 54% | 59% |
+| In the kernel: sending, receiving, and issuing disk requests | 13% | 17% | 18% | 15% | 20% |
+| Idle, with a thread waiting for the disk | 4% | 5% | 5% | 7% | 8% |
+| Idle otherwise | 19% | 22% | 15% | 17% | 13% |
+| Taken by the host | 15% | 1% | 1% | 7% | 1% |
+| Sent, in MB/s | 14 | 127 | 55 | 40 | 97 |
+| Disk reads a second, and the time of one | 15,000; 1.2 ms | 22,000; 1.3 ms | 36,000; 1.0 ms | 25,000; 1.4 ms | 45,000; 1.1 ms |
+
+**What they waited for.** In the 93 s run, the leader's budget was full for 47% of the time, against 83% at e2e4dc05. The executors waited for the speculation of a live command for 14 to 21% of their time, and for backlog for 2%.
+The preparers were runnable for 4 cores and got 1.3 to 1.7, so the members lack processors in bursts and idle between them.
+
+**Why the last were last.** The last sites were those of hq-5, which had the most feeds and the busiest disk. They ended 2 s after the others. In the 133 s run the host took 33% of one member and 17% of another.
+
+**What stands in the way.**
+
+- CPU time. A verdict costs 8 to 10 µs, so 555,000 a second take 5 cores, and the kernel and the tunnel one more. Sixty seconds need 840,000 a second, or 7.5 cores before the tunnel. Removing all idle time would give about 75 s.
+- The live load takes about 2 of those cores, at 45 to 55 µs a write, and its profile is flat.
+- The disk. The busiest member reads 45,000 blocks a second, and its disk is busy for 79% of the time. At 60 s it would need 71,000, which is the device's limit.
+- A member that loses a quarter of its time to its host falls behind, and its share of the preparation goes to the other four.
+- The p99. An idle group needs 80 ms, of which 50 are the uplink, so the storm may add 70. Its p50 already adds 45.
+
+The next steps are fewer reads (a site's heads in one sequential pass), procedures compiled to bytecode, and a lagging member that catches up from the others' bytes.

@@ -229,3 +229,14 @@ The commit group's hot path did not change between those builds. The run with 20
 | 98af2cd6 | 1,000 from each of 5080000, 5090000, 5100000, 5110000 and 5120000 | 4 failed: two by a hidden exception, one by a slow client and one by the simulated store. All 39 planted bugs were caught by seed 13 |
 | 0c94d0b9 | About 9,500 of 6000000 to 6009999 | 5 failed: two by repeated expiry, one each by a silent checkpoint sender, a missing mark and the order of a recovery. Repeated expiry also exhausted one process's heap |
 | e56eace3 | 8,234, from 6002600, 7200000, 7210000 and 7220000 | **Seed 7220989 failed, and is [not fixed](site-recovery.md#left-open)** |
+
+## Earlier comparisons with PostgreSQL
+
+These are from other days and builds than the reservations in performance.md, on 16 cores. The first row has those reservations.
+
+| Verdicts/s | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Release 0.1.0, with its smaller records and no write log | 878,000 | 1,006,000 | 1,121,000 |
+| 3,000,000 moves of 400,000 pallets of 1 KB: PostgreSQL with `--split-details` | 555,000 | 619,000 | 563,000 |
+| Oxbow | 627,000 | 557,000 | 716,000 |
+| Ratio | **1.13** | **0.90** | **1.27** |

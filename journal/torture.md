@@ -86,3 +86,5 @@ Seed 198933312807470 passed 30 minutes of the warehouse workload with 200,000 re
 ## On a machine of its own
 
 **Question.** Two runs with `--secure --sites 4` failed `AlwaysWritable` in their warm-up, on a machine that other jobs overloaded and without the ahead-of-time cache. Does that seed, 200623544001741, pass on 32 idle cores?
+
+It does, at 982da913 with that cache. So does `--workload warehouse --records 10000 --duration 4m`. The default number of records filled the machine's 24 GB of free disk while they loaded.

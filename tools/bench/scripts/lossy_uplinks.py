@@ -68,7 +68,7 @@ class Fleet:
         self.command, self.directory = options.command, directory
         self.sites = [f"site-{index + 1:03}" for index in range(len(options.profiles))]
         self.hosts = {
-            site: stack.enter_context(create_namespace(f"oxbow-{os.getpid()}-{site}", f"10.77.{index}.1"))
+            site: stack.enter_context(create_namespace(f"oxbow-{os.getpid()}-{site}", f"198.18.{index}.1"))
             for index, site in enumerate(["hq", *self.sites])
         }
         self.links = {}

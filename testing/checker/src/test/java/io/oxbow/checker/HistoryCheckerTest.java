@@ -378,20 +378,6 @@ final class HistoryCheckerTest {
     return new Read("node", true, "p", "stock/K", Extent.PREFIX, csn, records, context);
   }
 
-  @Test
-  void recordOfEarlierDeferredWritesChangesOnlyTheExactDigest() {
-    List<List<HistoryEvent>> events = new ArrayList<>();
-    for (long writeId = 1; writeId <= 2; writeId++) {
-      RecordDigest digest = new RecordDigest();
-      digest.addRecord("defer~A", Map.of("site-001", writeId));
-      events.add(digest.createEvents("node", "p", 25));
-    }
-
-    assertThat(events.getFirst().getFirst())
-        .isEqualTo(new RecordDigest().createEvents("node", "p", 25).getFirst());
-    assertThat(events.getFirst().getLast()).isNotEqualTo(events.getLast().getLast());
-  }
-
   private static List<HistoryEvent> createHoldingDigests(String node, long holdingId) {
     RecordDigest digest = new RecordDigest();
     digest.addRecord("stock/A", createStock(1L));

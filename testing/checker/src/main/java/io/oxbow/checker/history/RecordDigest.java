@@ -7,7 +7,13 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A 64-bit digest of a set of records. It ignores the order of records and of JSON fields. */
+/**
+ * A 64-bit digest of a set of records. It ignores the order of records and of JSON fields.
+ *
+ * <p>The model has no {@code defer~} records. Each must have the id that the entry {@code *} of its
+ * stock record has, and the two then cancel out in the digest. If one is absent, has another id or
+ * lacks sites, the digest differs from the model's.
+ */
 public final class RecordDigest {
   /**
    * A history does not determine these: hashes of write ids, a node's clock, and a roaming client's
@@ -25,6 +31,11 @@ public final class RecordDigest {
   /** The records with the entries that no longer fit into {@code deferred_writes}. */
   private static final String OPAQUE_KEY_PREFIX = "defer~";
 
+  private static final String STOCK_PREFIX = "stock/";
+
+  /** The entries move to a {@code defer~} record with the deferred write of a fifth site. */
+  private static final int MIN_MOVED_SITE_COUNT = 5;
+
   private long recordCount;
   private long digest;
   private long opaqueDigest;
@@ -32,7 +43,13 @@ public final class RecordDigest {
   public void addRecord(String key, Map<String, Object> value) {
     if (isOpaqueRecord(key)) {
       opaqueDigest += hashEntry(key, value);
+      boolean hasAllSites = value.size() - 1 >= MIN_MOVED_SITE_COUNT;
+      String stockKey = STOCK_PREFIX + key.substring(OPAQUE_KEY_PREFIX.length());
+      digest -= hashEntry(stockKey, hasAllSites ? value.get("*id") : null);
       return;
+    }
+    if (value.get("deferred_writes") instanceof Map<?, ?> writeIds && writeIds.containsKey("*")) {
+      digest += hashEntry(key, writeIds.get("*"));
     }
     recordCount++;
     digest += hashEntry(key, removeOpaqueFields(value));
@@ -43,7 +60,7 @@ public final class RecordDigest {
     }
   }
 
-  /** Returns whether the model lacks the record, which only replicas can be compared by. */
+  /** Returns whether the model lacks the record. */
   public static boolean isOpaqueRecord(String key) {
     return key.startsWith(OPAQUE_KEY_PREFIX);
   }

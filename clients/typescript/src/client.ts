@@ -255,13 +255,16 @@ export class OxbowClient {
     });
   }
 
-  /** Returns a page of the writes that changed a record. The client's nodes must be commit nodes. */
+  /**
+   * Returns a page of the writes that changed a record, from a commit node. `args: "record"` omits
+   * the other records of an import or a revert, and works at a connected site node too.
+   */
   async getHistory(
     partition: string,
     key: string,
-    { before, limit }: { before?: number; limit?: number } = {},
+    { before, limit, args }: { before?: number; limit?: number; args?: "all" | "record" } = {},
   ): Promise<HistoryReply> {
-    return this.#fetchReply(formatTarget(["history", partition, key], { before, limit }), {
+    return this.#fetchReply(formatTarget(["history", partition, key], { before, limit, args }), {
       serviceTimeMillis: LOG_SERVICE_TIME_MILLIS,
     });
   }

@@ -38,17 +38,22 @@ export async function startBrowser(extraArguments: string[] = []): Promise<Brows
   return browser;
 }
 
-export async function openDashboard(browser: BrowserContext, url: string, width: number) {
+export async function openDashboard(
+  browser: BrowserContext,
+  url: string,
+  width: number,
+  token?: string,
+) {
   const page = await browser.newPage();
   await page.setViewportSize({ width, height: 800 });
   await page.goto(url);
-  await signIn(page);
+  await signIn(page, token);
   return page;
 }
 
-export async function signIn(page: Page): Promise<void> {
+export async function signIn(page: Page, token = cluster.admin_token): Promise<void> {
   await page.getByText("oxbow admin issue-token").waitFor();
-  await page.locator("#token").fill(cluster.admin_token);
+  await page.locator("#token").fill(token);
   await page.locator("#token").press("Enter");
 }
 

@@ -263,10 +263,25 @@ public final class OxbowClient {
    */
   public HistoryReply getHistory(
       String partition, String key, @Nullable Long beforeCsn, int limit) {
+    return fetchHistory(partition, key, beforeCsn, limit, /* args= */ null);
+  }
+
+  /**
+   * Like {@link #getHistory}, but omits the other records from the arguments of an import or a
+   * revert. A connected site node answers too, if the token is also valid at headquarters.
+   */
+  public HistoryReply getRecordHistory(
+      String partition, String key, @Nullable Long beforeCsn, int limit) {
+    return fetchHistory(partition, key, beforeCsn, limit, "record");
+  }
+
+  private HistoryReply fetchHistory(
+      String partition, String key, @Nullable Long beforeCsn, int limit, @Nullable String args) {
     return fetchReply(
         HttpCall.create(HistoryReply.class, "GET", "/v1/history/%s/%s", partition, key)
             .withParameter("before", beforeCsn)
             .withParameter("limit", limit)
+            .withParameter("args", args)
             .withServiceTime(LOG_SERVICE_TIME));
   }
 

@@ -122,6 +122,19 @@ public interface NodeService extends ReadService, AutoCloseable {
   }
 
   /**
+   * Responds with one record's part of the writes that changed it. A site node asks the commit
+   * group. The caller must have passed {@link RecordHistory#checkCaller}.
+   */
+  default void readRecordHistory(
+      RequestContext context, HistoryRequest request, Responder<RecordHistory> responder) {
+    readHistory(
+        context,
+        request,
+        page -> RecordHistory.create(page, context.caller().role(), request.key()),
+        responder);
+  }
+
+  /**
    * Responds with each site's last change in each window, newest first, from the commit group's
    * write log. A window that the log does not cover has none. The response may cover only the first
    * windows, if the rest would take too long.

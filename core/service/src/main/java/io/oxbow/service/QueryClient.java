@@ -145,6 +145,16 @@ public final class QueryClient implements ReadService, FleetReadService {
     sendQuery(query, 0, QueryCodec::readSiteChanges, responder);
   }
 
+  /** Implements {@link NodeService#readRecordHistory}. */
+  public void readRecordHistory(
+      RequestContext context, HistoryRequest request, Responder<RecordHistory> responder) {
+    ByteWriter query = startQuery(QueryCodec.READ_RECORD_HISTORY, context);
+    query.writeBytes(request.key().getEncoded());
+    query.writeVarint(request.beforeCsn());
+    query.writeVarint(request.limit());
+    sendQuery(query, FLUSH_WAIT_MILLIS, QueryCodec::readHistory, responder);
+  }
+
   /** Lets a peer of this site accept {@code writes}. A refusal of them all had no effect. */
   public void submitWrites(WriteBatch writes, Responder<List<WriteResult>> responder) {
     ByteWriter query = startQuery(QueryCodec.SUBMIT_WRITES, writes.context());
@@ -158,12 +168,13 @@ public final class QueryClient implements ReadService, FleetReadService {
     query.writeByte(kind);
     query.writeString(context.caller().principal());
     // The site's own rights decide the other queries, so they need not carry the token's bytes.
-    boolean isSessionQuery =
+    boolean needsBearerToken =
         kind == QueryCodec.GET_WRITE
             || kind == QueryCodec.GET_SESSION
             || kind == QueryCodec.LIST_VERDICTS
+            || kind == QueryCodec.READ_RECORD_HISTORY
             || kind == QueryCodec.SUBMIT_WRITES;
-    query.writeString(isSessionQuery ? context.caller().bearerToken() : "");
+    query.writeString(needsBearerToken ? context.caller().bearerToken() : "");
     query.writeString(context.token().encode());
     return query;
   }

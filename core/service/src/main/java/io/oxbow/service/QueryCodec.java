@@ -4,6 +4,7 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.SessionKey;
 import io.oxbow.replication.ResultChange;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
@@ -36,6 +37,7 @@ final class QueryCodec {
   static final int LIST_PARTITIONS = 9;
   static final int READ_FLEET_RECORDS = 10;
   static final int LIST_FLEET_CHANGES = 11;
+  static final int READ_RECORD_HISTORY = 12;
 
   /** Only between the nodes of a site. Release 0.6.0 refuses it as unknown. */
   static final int SUBMIT_WRITES = 20;
@@ -259,6 +261,45 @@ final class QueryCodec {
             readList(
                 input,
                 _ -> new SiteChange(input.readString(), input.readString(), input.readVarint())));
+  }
+
+  static void writeHistory(ByteWriter output, RecordHistory history) {
+    writeList(output, history.writes(), QueryCodec::writeLogEntry);
+    writeFlag(output, history.hasMore());
+    output.writeVarint(history.logStartCsn());
+  }
+
+  static RecordHistory readHistory(ByteReader input) {
+    return new RecordHistory(
+        readList(input, QueryCodec::readLogEntry), readFlag(input), input.readVarint());
+  }
+
+  private static void writeLogEntry(ByteWriter output, LogEntry entry) {
+    output.writeVarint(entry.csn());
+    output.writeString(entry.session().getPrincipal());
+    output.writeString(entry.session().getSession());
+    output.writeVarint(entry.sequence());
+    output.writeString(entry.site());
+    output.writeSignedVarint(entry.acceptTimeMillis());
+    output.writeString(entry.procedure());
+    output.writeVarint(entry.procedureVersion());
+    writeOptional(output, entry.args(), ByteWriter::writeBytes);
+    output.writeByte(entry.outcome().getCode());
+    writeOptional(output, entry.detail(), ByteWriter::writeBytes);
+  }
+
+  private static LogEntry readLogEntry(ByteReader input) {
+    return new LogEntry(
+        input.readVarint(),
+        SessionKey.of(input.readString(), input.readString()),
+        input.readVarint(),
+        input.readString(),
+        input.readSignedVarint(),
+        input.readString(),
+        (int) input.readVarint(),
+        readOptional(input, ByteReader::readBytes),
+        Outcome.fromCode(input.readByte()),
+        readOptional(input, ByteReader::readBytes));
   }
 
   static <T> void writeList(ByteWriter output, List<T> elements, BiConsumer<ByteWriter, T> writer) {

@@ -132,11 +132,43 @@ public final class QueryServer {
         service.listSiteChanges(
             context, windows, createResponder(onReply, QueryCodec::writeSiteChanges));
       }
+      case QueryCodec.READ_RECORD_HISTORY -> {
+        HistoryRequest request =
+            new HistoryRequest(
+                RecordKey.wrap(input.readBytes()),
+                Math.max(1, input.readVarint()),
+                Math.clamp(input.readVarint(), 1, MAX_LIMIT));
+        answerHistory(site, context, request, createResponder(onReply, QueryCodec::writeHistory));
+      }
       case QueryCodec.RESOLVE_TOKEN ->
           service.resolveToken(context, createResponder(onReply, ByteWriter::writeVarint));
       default ->
           createResponder(onReply, (_, _) -> {})
               .refuse(new Refusal(ErrorCode.INVALID, "unknown query kind " + kind));
+    }
+  }
+
+  /** A site's own rights do not include the write log, so the forwarded token must. */
+  private void answerHistory(
+      String site,
+      RequestContext context,
+      HistoryRequest request,
+      Responder<RecordHistory> responder) {
+    RecordKey key = request.key();
+    if (key.isInternal()) {
+      responder.refuse(Refusal.createReadForbidden(site, key.getPartition()));
+    } else if (checkReadRight(site, key.getPartition(), responder)) {
+      runVerified(
+          context,
+          responder,
+          verified -> {
+            Refusal refusal = RecordHistory.checkCaller(verified.caller());
+            if (refusal == null) {
+              service.readRecordHistory(verified, request, responder);
+            } else {
+              responder.refuse(refusal);
+            }
+          });
     }
   }
 

@@ -81,6 +81,8 @@ final class PayloadFuzzTest {
         context,
         List.of(new ChangeWindow(RecordKey.of("global", "a"), 1, 9)),
         new IgnoringResponder<>());
+    client.readRecordHistory(
+        context, new HistoryRequest(RecordKey.of("global", "a"), 9, 5), new IgnoringResponder<>());
     client.getWrite(context, "scanner", 3, 10, new IgnoringResponder<>());
     client.getSession(context, "scanner", new IgnoringResponder<>());
     client.listVerdicts(context, "scanner", 3, 5, 10, new IgnoringResponder<>());

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.ApiJson;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.ExceptionsReply;
+import io.oxbow.api.HistoryReply;
 import io.oxbow.api.LogFilter;
 import io.oxbow.api.LogReply;
 import io.oxbow.api.WriteBody;
@@ -18,7 +19,9 @@ import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.client.View;
 import io.oxbow.cluster.ClusterOptions;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.server.config.Topology;
+import io.oxbow.service.RecordHistory;
 import io.oxbow.service.SessionStatus;
 import io.oxbow.systemtests.SecureFleet.Token;
 import io.oxbow.systemtests.conformance.DashboardChecks;
@@ -170,6 +173,34 @@ class AccessControlTest extends SecureScenarios {
         fleet.createClient(fleet.issueToken("site-erp", "reader", SECOND_SITE), "hq");
     assertRefused(
         () -> siteReader.getLog(0, LogFilter.ALL, 1, Duration.ZERO), "not valid at site hq");
+  }
+
+  @Test
+  void siteForwardsAHistoryOnlyForTokensThatMayReadItAtHeadquarters() {
+    fleet.runAdmin(
+        "write put_records partition=global records={\"note/a\":{\"n\":1},\"note/b\":{\"n\":2}}");
+    Token token = fleet.issueToken("auditor", "reader", "*");
+    OxbowClient atHeadquarters = fleet.createClient(token, "hq");
+    OxbowClient atSite = fleet.createClient(token, FIRST_SITE);
+    fleet.waitUntilCurrent(FIRST_SITE);
+
+    HistoryReply history = atSite.getRecordHistory("global", "note/a", null, 10);
+    assertThat(history.writes().getFirst().args().path("records"))
+        .hasToString("{\"note/a\":{\"n\":1}}");
+    assertThat(atHeadquarters.getRecordHistory("global", "note/a", null, 10)).isEqualTo(history);
+    assertThat(fleet.runAdmin("history global note/a --no-all-args").at("/args/records"))
+        .hasSize(1);
+    assertThat(fleet.runAdmin("history global note/a").at("/args/records")).hasSize(2);
+
+    OxbowClient siteSupervisor = fleet.createClient("local", "supervisor", FIRST_SITE);
+    assertRefused(
+        () -> siteSupervisor.getRecordHistory("global", "note/a", null, 1), "valid at site hq");
+    assertRefused(
+        () -> siteSupervisor.getHistory("global", "note/a", null, 1), "ask a commit node");
+    OxbowClient scanner =
+        fleet.createClient(fleet.issueToken("roaming", "scanner", "*"), FIRST_SITE);
+    assertRefused(() -> scanner.getRecordHistory("global", "note/a", null, 1), "the scanner role");
+    assertRefused(() -> atSite.getRecordHistory(SECOND_SITE, "note/a", null, 1), "may not read");
   }
 
   @Test
@@ -341,6 +372,24 @@ class AccessControlTest extends SecureScenarios {
           .isEqualTo(new SessionStatus(1, 0, 0, List.of()));
       assertThat(link.querySession("queried", secondSiteToken, "s"))
           .isEqualTo(new SessionStatus(2, 1, 0, List.of()));
+    }
+  }
+
+  @Test
+  void commitNodeChecksTheTokenOfAForwardedHistory() throws Exception {
+    String siteToken = fleet.issueToken("site-auditor", "supervisor", SECOND_SITE).readText();
+    String scannerToken = fleet.issueToken("fleet-scanner", "scanner", "*").readText();
+    String fleetToken = fleet.issueToken("fleet-auditor", "reader", "*").readText();
+    RecordKey key = RecordKey.of("global", "note/c");
+
+    try (SiteLink link =
+        new SiteLink(cluster, fleet.copyKeyDirectory(), "site-002-c", Duration.ofDays(1))) {
+      assertThat(link.queryHistory("", key)).isEqualTo(ErrorCode.UNAUTHORIZED);
+      assertThat(link.queryHistory(siteToken, key)).isEqualTo(ErrorCode.FORBIDDEN);
+      assertThat(link.queryHistory(scannerToken, key)).isEqualTo(ErrorCode.FORBIDDEN);
+      assertThat(link.queryHistory(fleetToken, RecordKey.of("_system", "a")))
+          .isEqualTo(ErrorCode.FORBIDDEN);
+      assertThat(link.queryHistory(fleetToken, key)).isInstanceOf(RecordHistory.class);
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.oxbow.client.http.CertificateTrust;
 import io.oxbow.cluster.LocalCluster;
 import io.oxbow.engine.Caller;
+import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Role;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.Query;
@@ -13,11 +14,11 @@ import io.oxbow.server.config.Topology;
 import io.oxbow.server.security.FleetAuthority;
 import io.oxbow.server.security.NodeIdentity;
 import io.oxbow.server.transport.Hello;
+import io.oxbow.service.HistoryRequest;
 import io.oxbow.service.QueryClient;
-import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responder;
-import io.oxbow.service.SessionStatus;
+import io.oxbow.service.Responders;
 import io.oxbow.service.SessionToken;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -72,23 +73,34 @@ final class SiteLink implements AutoCloseable {
   /** Returns the session's status, the code of a refusal, or null if the link is closed. */
   Object querySession(String principal, String bearerToken, String session) {
     AtomicReference<Object> answer = new AtomicReference<>();
-    Caller caller = new Caller(principal, "", Role.SCANNER, List.of(identity.site()), bearerToken);
-    new QueryClient((payload, _, onReply, _) -> fetchReply(payload).ifPresent(onReply))
-        .getSession(
-            new RequestContext(caller, SessionToken.EMPTY),
-            session,
-            new Responder<>() {
-              @Override
-              public void respond(SessionStatus status, SessionToken token) {
-                answer.set(status);
-              }
-
-              @Override
-              public void refuse(Refusal refusal) {
-                answer.set(refusal.code());
-              }
-            });
+    createClient()
+        .getSession(createRequestContext(principal, bearerToken), session, createResponder(answer));
     return answer.get();
+  }
+
+  /** Like {@link #querySession}, for the history of {@code key}. */
+  Object queryHistory(String bearerToken, RecordKey key) {
+    AtomicReference<Object> answer = new AtomicReference<>();
+    createClient()
+        .readRecordHistory(
+            createRequestContext("claimed", bearerToken),
+            new HistoryRequest(key, Long.MAX_VALUE, 1),
+            createResponder(answer));
+    return answer.get();
+  }
+
+  private QueryClient createClient() {
+    return new QueryClient((payload, _, onReply, _) -> fetchReply(payload).ifPresent(onReply));
+  }
+
+  private RequestContext createRequestContext(String principal, String bearerToken) {
+    Caller caller = new Caller(principal, "", Role.SCANNER, List.of(identity.site()), bearerToken);
+    return new RequestContext(caller, SessionToken.EMPTY);
+  }
+
+  private static <T> Responder<T> createResponder(AtomicReference<Object> answer) {
+    return Responders.create(
+        (value, _) -> answer.set(value), refusal -> answer.set(refusal.code()));
   }
 
   @Override

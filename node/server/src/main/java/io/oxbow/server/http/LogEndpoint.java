@@ -14,19 +14,17 @@ import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.RecordKey;
 import io.oxbow.engine.Role;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.value.ValueValidator;
-import io.oxbow.engine.value.Values;
 import io.oxbow.replication.LoggedWrite;
-import io.oxbow.replication.Verdict;
-import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.service.HistoryPage;
 import io.oxbow.service.HistoryRequest;
+import io.oxbow.service.LogEntry;
 import io.oxbow.service.LogPage;
 import io.oxbow.service.LogRequest;
+import io.oxbow.service.RecordHistory;
+import io.oxbow.service.Refusal;
 import java.io.IOException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /**
  * {@code GET /v1/log} and {@code GET /v1/history}. The node encodes its pages on the thread that
@@ -39,8 +37,10 @@ final class LogEndpoint {
 
   private final ApiContext api;
   private final Authenticator authenticator;
+  private final PageEncoder encoder;
 
-  LogEndpoint(ApiContext api, Authenticator authenticator) {
+  LogEndpoint(ApiContext api, Authenticator authenticator, PageEncoder encoder) {
+    this.encoder = encoder;
     this.api = api;
     this.authenticator = authenticator;
   }
@@ -75,12 +75,13 @@ final class LogEndpoint {
   }
 
   void readHistory(Exchange exchange) {
-    Role role = exchange.getCaller().role();
-    if (role == Role.SCANNER) {
-      throw new ProblemException(
-          ErrorCode.FORBIDDEN,
-          null,
-          "a history shows other principals' writes, which the scanner role may not read");
+    // Without args=record, a site node answers failed_precondition to any reader, as in 0.6.0.
+    Refusal refusal = RecordHistory.checkCaller(exchange.getCaller());
+    if (refusal != null
+        && (exchange.getCaller().role() == Role.SCANNER
+            || "record".equals(exchange.getQuery().getText("args")))) {
+      exchange.sendProblem(refusal);
+      return;
     }
     RecordKey key = RecordEndpoints.parseRecordKey(exchange);
     if (key.isInternal()) {
@@ -93,6 +94,29 @@ final class LogEndpoint {
             key,
             query.getLong("before", Long.MAX_VALUE, 1, Long.MAX_VALUE),
             (int) query.getLong("limit", DEFAULT_HISTORY_PAGE_SIZE, 1, Protocol.MAX_PAGE_SIZE));
+    switch (Objects.requireNonNullElse(query.getText("args"), "all")) {
+      case "all" -> sendHistory(exchange, request);
+      case "record" -> sendRecordHistory(exchange, request);
+      default -> throw ProblemException.createInvalid("args", "args must be all or record");
+    }
+  }
+
+  private void sendRecordHistory(Exchange exchange, HistoryRequest request) {
+    exchange.<RecordHistory>callService(
+        responder -> api.service().readRecordHistory(exchange.getContext(), request, responder),
+        history ->
+            encoder.sendPage(
+                exchange,
+                history.writes().stream()
+                    .mapToLong(entry -> EXPECTED_BYTES_PER_WRITE + entry.estimateBytes())
+                    .sum(),
+                json ->
+                    writeHistory(
+                        json, history.writes(), history.hasMore(), history.logStartCsn())));
+  }
+
+  private void sendHistory(Exchange exchange, HistoryRequest request) {
+    Role role = exchange.getCaller().role();
     exchange.<ByteBuf>callService(
         responder ->
             api.service()
@@ -148,43 +172,52 @@ final class LogEndpoint {
   }
 
   private static ByteBuf encodePage(LogPage page, Role role) {
-    return encodeWrites(
-        page.writes(),
-        role,
-        json -> {
-          json.writeNumberField("from_csn", page.fromCsn());
-          json.writeNumberField("next", page.toCsn());
-          json.writeNumberField("csn", page.nodeCsn());
-        });
-  }
-
-  private static ByteBuf encodeHistory(HistoryPage page, Role role) {
-    return encodeWrites(
-        page.writes(),
-        role,
-        json -> {
-          if (page.hasMore()) {
-            json.writeNumberField("next", page.writes().getLast().verdict().csn());
-          }
-          json.writeNumberField("log_start_csn", page.logStartCsn());
-        });
-  }
-
-  private static ByteBuf encodeWrites(List<LoggedWrite> writes, Role role, JsonBody otherFields) {
-    ByteBuf body = createBuffer(writes);
+    ByteBuf body = createBuffer(page.writes());
     Exchange.appendJson(
         body,
         json -> {
           json.writeStartObject();
-          json.writeArrayFieldStart("writes");
-          for (LoggedWrite logged : writes) {
-            writeLoggedWrite(json, logged, role);
-          }
-          json.writeEndArray();
-          otherFields.writeTo(json);
+          writeEntries(json, createEntries(page.writes(), role));
+          json.writeNumberField("from_csn", page.fromCsn());
+          json.writeNumberField("next", page.toCsn());
+          json.writeNumberField("csn", page.nodeCsn());
           json.writeEndObject();
         });
     return body;
+  }
+
+  private static ByteBuf encodeHistory(HistoryPage page, Role role) {
+    ByteBuf body = createBuffer(page.writes());
+    Exchange.appendJson(
+        body,
+        json ->
+            writeHistory(
+                json, createEntries(page.writes(), role), page.hasMore(), page.logStartCsn()));
+    return body;
+  }
+
+  private static List<LogEntry> createEntries(List<LoggedWrite> writes, Role role) {
+    return writes.stream().map(logged -> LogEntry.create(logged, role)).toList();
+  }
+
+  private static void writeHistory(
+      JsonGenerator json, List<LogEntry> entries, boolean hasMore, long logStartCsn)
+      throws IOException {
+    json.writeStartObject();
+    writeEntries(json, entries);
+    if (hasMore) {
+      json.writeNumberField("next", entries.getLast().csn());
+    }
+    json.writeNumberField("log_start_csn", logStartCsn);
+    json.writeEndObject();
+  }
+
+  private static void writeEntries(JsonGenerator json, List<LogEntry> entries) throws IOException {
+    json.writeArrayFieldStart("writes");
+    for (LogEntry entry : entries) {
+      writeEntry(json, entry);
+    }
+    json.writeEndArray();
   }
 
   /**
@@ -194,7 +227,8 @@ final class LogEndpoint {
     ByteBuf events = createBuffer(page.writes());
     for (LoggedWrite logged : page.writes()) {
       events.writeCharSequence("id: " + logged.verdict().csn() + "\n", US_ASCII);
-      EventStream.appendEvent(events, "write", json -> writeLoggedWrite(json, logged, role));
+      EventStream.appendEvent(
+          events, "write", json -> writeEntry(json, LogEntry.create(logged, role)));
     }
     events.writeCharSequence("id: " + page.toCsn() + "\n\n", US_ASCII);
     return events;
@@ -205,43 +239,21 @@ final class LogEndpoint {
     return Unpooled.buffer((writes.size() + 1) * EXPECTED_BYTES_PER_WRITE);
   }
 
-  private static void writeLoggedWrite(JsonGenerator json, LoggedWrite logged, Role role)
-      throws IOException {
-    Write write = logged.write();
-    boolean isReadable = isReadable(logged, role);
-    Verdict verdict = isReadable ? logged.verdict() : logged.verdict().withholdDetail();
+  private static void writeEntry(JsonGenerator json, LogEntry entry) throws IOException {
     json.writeStartObject();
-    ResponseJson.writeOriginFields(json, verdict.csn(), write);
-    if (!write.isInline()) {
-      json.writeStringField("procedure", write.getProcedure());
+    ResponseJson.writeOriginFields(
+        json,
+        entry.csn(),
+        entry.session(),
+        entry.sequence(),
+        entry.site(),
+        entry.acceptTimeMillis());
+    if (!entry.procedure().isEmpty()) {
+      json.writeStringField("procedure", entry.procedure());
     }
-    json.writeNumberField("version", write.getProcedureVersion());
-    ResponseJson.writeValueField(
-        json, "args", isReadable ? getValidArgs(write) : Verdict.encodeWithheld());
-    ResponseJson.writeVerdictFields(json, verdict.outcome(), verdict.detail());
+    json.writeNumberField("version", entry.procedureVersion());
+    ResponseJson.writeValueField(json, "args", entry.args());
+    ResponseJson.writeVerdictFields(json, entry.outcome(), entry.detail());
     json.writeEndObject();
-  }
-
-  /**
-   * A token for headquarters may read every partition. A write that used none concerns the catalog,
-   * devices or exceptions, which need its author's role.
-   */
-  private static boolean isReadable(LoggedWrite logged, Role role) {
-    List<String> partitions = logged.verdict().partitions();
-    Role authorRole = logged.write().getRole();
-    return authorRole == Role.SCANNER
-        || role.includes(authorRole)
-        || (partitions != null && !partitions.isEmpty());
-  }
-
-  /** Returns null for malformed arguments, which must not make the rest of the log unreadable. */
-  private static byte @Nullable [] getValidArgs(Write write) {
-    byte[] args = write.getArgs();
-    try {
-      ValueValidator.validate(args, 0, args.length, Values.MAX_DEPTH);
-      return args;
-    } catch (MalformedDataException _) {
-      return null;
-    }
   }
 }

@@ -49,7 +49,7 @@ final class RequestDispatcher {
     signedWrites = new SignedWriteEndpoints(api);
     sessions = new SessionEndpoints(api, authenticator);
     records = new RecordEndpoints(context, pages, encoder);
-    writeLog = new LogEndpoint(api, authenticator);
+    writeLog = new LogEndpoint(api, authenticator, encoder);
     watches = new WatchEndpoint(api, authenticator, encoder);
     copies = new CopyEndpoint(api, encoder);
     exceptions = new ExceptionEndpoints(api, encoder);

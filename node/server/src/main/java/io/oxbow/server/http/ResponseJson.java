@@ -119,7 +119,23 @@ final class ResponseJson {
 
   /** Writes the id of the write that ran at {@code csn}, and where and when it was accepted. */
   static void writeOriginFields(JsonGenerator json, long csn, Write write) throws IOException {
-    SessionKey session = write.getSessionKey();
+    writeOriginFields(
+        json,
+        csn,
+        write.getSessionKey(),
+        write.getSequence(),
+        write.getSite(),
+        write.getAcceptTimeMillis());
+  }
+
+  static void writeOriginFields(
+      JsonGenerator json,
+      long csn,
+      SessionKey session,
+      long sequence,
+      String site,
+      long acceptTimeMillis)
+      throws IOException {
     json.writeFieldName(CSN);
     json.writeNumber(csn);
     json.writeFieldName(PRINCIPAL);
@@ -127,11 +143,11 @@ final class ResponseJson {
     json.writeFieldName(SESSION);
     json.writeString(session.getSession());
     json.writeFieldName(SEQUENCE);
-    json.writeNumber(write.getSequence());
+    json.writeNumber(sequence);
     json.writeFieldName(SITE);
-    json.writeString(write.getSite());
+    json.writeString(site);
     json.writeFieldName(ACCEPTED_AT);
-    json.writeString(Instant.ofEpochMilli(write.getAcceptTimeMillis()).toString());
+    json.writeString(Instant.ofEpochMilli(acceptTimeMillis).toString());
   }
 
   /** Writes the status that a verdict's {@code outcome} means, the outcome and its detail. */

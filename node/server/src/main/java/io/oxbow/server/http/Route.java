@@ -44,7 +44,7 @@ enum Route {
       "partition",
       "site",
       "principal"),
-  READ_HISTORY("GET", "/v1/history/{partition}/{key}", Role.READER, "before", "limit"),
+  READ_HISTORY("GET", "/v1/history/{partition}/{key}", Role.READER, "before", "limit", "args"),
   LIST_EXCEPTIONS(
       "GET", "/v1/exceptions", Role.READER, addExceptionFilters("state", "after", "limit")),
   LIST_EXCEPTION_GROUPS(

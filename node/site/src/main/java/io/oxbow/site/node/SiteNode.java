@@ -19,11 +19,13 @@ import io.oxbow.service.CopyPage;
 import io.oxbow.service.CopyRequest;
 import io.oxbow.service.DryRun;
 import io.oxbow.service.FleetReadService;
+import io.oxbow.service.HistoryRequest;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.NodeStatus;
 import io.oxbow.service.QueryClient;
 import io.oxbow.service.QueryServer;
 import io.oxbow.service.ReadView;
+import io.oxbow.service.RecordHistory;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
@@ -311,6 +313,14 @@ public final class SiteNode implements NodeService {
       Responder<List<List<SiteChange>>> responder) {
     if (admitRequest(responder)) {
       new QueryClient(parts.queries).listSiteChanges(context, windows, responder);
+    }
+  }
+
+  @Override
+  public void readRecordHistory(
+      RequestContext context, HistoryRequest request, Responder<RecordHistory> responder) {
+    if (admitRequest(responder)) {
+      new QueryClient(parts.queries).readRecordHistory(context, request, responder);
     }
   }
 

@@ -318,6 +318,17 @@ class ClientConformanceTest extends ClientScenarios {
   }
 
   @Test
+  void pageFindsAMovedPalletAndItsHistory() throws Exception {
+    Path clusterDirectory = cluster.getDirectory();
+    Commands.runForJson(
+        "admin issue-token site-supervisor --role supervisor --site site-002 --keys %s --output %s",
+        clusterDirectory.resolve("keys"), clusterDirectory.resolve("site-supervisor.token"));
+    Files.writeString(clusterDirectory.resolve("ana.token"), cluster.issueToken("ana", "site-001"));
+    Files.writeString(clusterDirectory.resolve("ben.token"), cluster.issueToken("ben", "site-002"));
+    DashboardChecks.runScript("check-record-search.js", cluster);
+  }
+
+  @Test
   void fleetViewShowsEachFault() throws Exception {
     try {
       DashboardChecks.runScript("check-fleet-view.js", cluster);

@@ -4,8 +4,11 @@ import io.oxbow.api.HistoryReply;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.client.OxbowClient;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code oxbow history}. */
@@ -21,6 +24,12 @@ public final class HistoryCommand implements Runnable {
   @Parameters(index = "1", paramLabel = "KEY", description = "The record's key.")
   private String key;
 
+  @Option(
+      names = "--all-args",
+      negatable = true,
+      description = "Prints the other records of an import or a revert too. Default: with --json.")
+  private @Nullable Boolean printsAllArgs;
+
   @Mixin private WriteLimit limit;
 
   @Mixin private Connection connection;
@@ -31,9 +40,13 @@ public final class HistoryCommand implements Runnable {
     long remaining = limit.getCount();
     OxbowClient client = connection.createClient();
     Long beforeCsn = null;
+    boolean needsAllArgs = Objects.requireNonNullElse(printsAllArgs, output.isJson());
     do {
+      int pageSize = (int) Math.min(remaining, PAGE_SIZE);
       HistoryReply page =
-          client.getHistory(partition, key, beforeCsn, (int) Math.min(remaining, PAGE_SIZE));
+          needsAllArgs
+              ? client.getHistory(partition, key, beforeCsn, pageSize)
+              : client.getRecordHistory(partition, key, beforeCsn, pageSize);
       LogCommand.printWrites(output, page.writes());
       remaining -= page.writes().size();
       beforeCsn = page.next();

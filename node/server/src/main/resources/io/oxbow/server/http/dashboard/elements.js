@@ -32,6 +32,12 @@ export function createTiles(tiles) {
   return createElement("div", { className: "tiles" }, ...tiles.map(createTile));
 }
 
+/** `facts` is a list of [label, text]. One without text is left out. */
+export function createFactList(facts) {
+  const createFact = ([label, text]) => [createElement("dt", {}, label), createElement("dd", {}, text)];
+  return createElement("dl", {}, ...facts.filter(([, text]) => text).flatMap(createFact));
+}
+
 /** `columns` is a list of {title, renderCell(row), isNumber}. */
 export function createTable(columns, rows) {
   const createRow = (tag, getContent) =>
@@ -74,6 +80,11 @@ export function formatDuration(millis) {
   if (seconds < 120) return `${seconds} s`;
   const minutes = Math.floor(seconds / 60);
   return minutes < 120 ? `${minutes} min` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+}
+
+/** `time` is in RFC 3339 and UTC. */
+export function formatTime(time) {
+  return `${time.slice(0, 10)} ${time.slice(11, 19)} UTC`;
 }
 
 export function formatBytes(byteCount) {

@@ -1,15 +1,11 @@
 // One exception, or one group of them, in plain words. All times are in UTC, like those in verdicts.
-import { createBadge, createElement, formatCount, formatFieldName, formatValue } from "./elements.js";
+import { createBadge, createElement, createFactList, formatCount, formatFieldName, formatTime, formatValue } from "./elements.js";
 
 const OUTCOMES = {
   applied: { tone: "neutral", label: "Done" },
   merged: { tone: "warning", label: "Alternative" },
   conflict: { tone: "bad", label: "Rejected" },
 };
-
-function formatTime(time) {
-  return `${time.slice(0, 10)} ${time.slice(11, 19)} UTC`;
-}
 
 export function formatExceptionCount(count) {
   return `${formatCount(count)} ${count === 1 ? "exception" : "exceptions"}`;
@@ -32,11 +28,6 @@ function createFacts(entry, count) {
     ["Resolution", entry.resolution && describeResolution(entry)],
   ];
   return createFactList(facts);
-}
-
-function createFactList(facts) {
-  const createFact = ([label, text]) => [createElement("dt", {}, label), createElement("dd", {}, text)];
-  return createElement("dl", {}, ...facts.filter(([, text]) => text).flatMap(createFact));
 }
 
 function createArguments(entry) {

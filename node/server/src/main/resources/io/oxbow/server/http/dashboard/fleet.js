@@ -3,6 +3,7 @@ import { TimeChart } from "./chart.js";
 import { createElement, createNotice, createTiles, formatCount, formatDuration, updateChildren } from "./elements.js";
 import { ExceptionList } from "./exceptions.js";
 import { assessGroup, createGroupPanel, listGroupProblems, MemberPoller } from "./group.js";
+import { RecordSearch } from "./record-search.js";
 import { assessSites, listSiteProblems, SiteList } from "./site-list.js";
 import { listUpgradeProblems } from "./upgrade.js";
 import { createProtectionTile, createWitnessPanels, listProtectionProblems } from "./witnesses.js";
@@ -53,9 +54,11 @@ export class FleetView {
 
   constructor(container, callApi, status, canChange) {
     this.#poller = new MemberPoller(status, callApi);
-    this.#exceptions = new ExceptionList((path, ...request) => callApi(this.#sourceUrl + path, ...request), canChange);
+    const callSource = (path, ...request) => callApi(this.#sourceUrl + path, ...request);
+    this.#exceptions = new ExceptionList(callSource, canChange);
+    const search = new RecordSearch(callSource, null);
     const charts = createElement("div", { className: "charts" }, this.#backlogChart.element, this.#waitChart.element);
-    container.replaceChildren(this.#problems, this.#tiles, charts, this.#group, this.#witnesses, this.#siteList.element, this.#exceptions.element);
+    container.replaceChildren(search.element, this.#problems, this.#tiles, charts, this.#group, this.#witnesses, this.#siteList.element, this.#exceptions.element);
   }
 
   async refreshView() {

@@ -1,4 +1,4 @@
-// A site node's view: its uplink and backlog, and the supervisor's list of exceptions.
+// A site node's view: the record search, its uplink and backlog, and the list of exceptions.
 // It goes on through another node of the site when its own fails.
 import {
   createBadge,
@@ -11,6 +11,7 @@ import {
   updateChildren,
 } from "./elements.js";
 import { ExceptionList } from "./exceptions.js";
+import { RecordSearch } from "./record-search.js";
 import { MAX_VERDICT_WAIT_MILLIS } from "./site-list.js";
 
 /** How long the page's own node may stay silent before its peers are asked too. */
@@ -56,8 +57,10 @@ export class SiteView {
     this.#ownName = status.name;
     this.#status = status;
     this.#callApi = callApi;
-    this.#exceptions = new ExceptionList((path, ...request) => callApi(this.#getBaseUrl(this.#status.name) + path, ...request), canChange);
-    container.replaceChildren(this.#summary, this.#exceptions.element);
+    const callSource = (path, ...request) => callApi(this.#getBaseUrl(this.#status.name) + path, ...request);
+    this.#exceptions = new ExceptionList(callSource, canChange);
+    const search = new RecordSearch(callSource, () => this.#status.details.partitions);
+    container.replaceChildren(search.element, this.#summary, this.#exceptions.element);
   }
 
   async refreshView() {

@@ -31,12 +31,14 @@ The redirection of a shipment changes only `handover/ID`, so the page lists it o
 
 ## Measurements
 
-Chromium at 390 px, 300 partitions of 1,000 pallets, 40 searches each, from the submit event until the elements exist. Eleven nodes and the browser shared the CPUs. The first run was on a machine with a load average of 70.
+Chromium at 390 px, 300 partitions of 1,000 pallets, 40 searches each, from the submit event until the elements exist. Eleven nodes and the browser shared the CPUs. The first run was on a machine with a load average of 70, and the second had 8 CPUs of its own.
 
-| Search | First run: median, maximum |
-| --- | --- |
-| A pallet at headquarters | 51 ms, 231 ms |
-| With its history in two partitions | 72 ms, 262 ms |
-| A SKU in 300 partitions | 40 ms, 121 ms |
-| A pallet at a site | 94 ms, 146 ms |
-| With its history | 109 ms, 175 ms |
+| Search | First run: median, maximum | Second run |
+| --- | --- | --- |
+| A pallet at headquarters | 51 ms, 231 ms | 27 ms, 117 ms |
+| With its history in two partitions | 72 ms, 262 ms | 37 ms, 146 ms |
+| A SKU in 300 partitions | 40 ms, 121 ms | 29 ms, 47 ms |
+| A pallet at a site | 94 ms, 146 ms | 49 ms, 104 ms |
+| With its history | 109 ms, 175 ms | 57 ms, 123 ms |
+
+A search is seven requests at headquarters, and seven more for each local partition at a site. The site read three partitions, over loopback.

@@ -12,6 +12,7 @@ import io.oxbow.checker.history.HistoryEvent.Write;
 import io.oxbow.checker.history.RecordDigest;
 import io.oxbow.checker.history.RecordedOutcome;
 import io.oxbow.checker.model.FreightModel;
+import io.oxbow.checker.model.InitialRecords;
 import io.oxbow.checker.model.ModelResult;
 import io.oxbow.checker.model.ModelState;
 import io.oxbow.runtime.MalformedDataException;
@@ -42,8 +43,8 @@ final class CommitOrderCheck implements AutoCloseable {
   private final Map<String, SessionSite> sessionSites = new HashMap<>();
   private final Map<String, ExactDigest> lastDigestsByPartition = new HashMap<>();
   private final Set<WriteId> idsResentAfterConflict = new HashSet<>();
-  private final ModelState state = new ModelState();
-  private final FreightModel model = new FreightModel(state);
+  private final ModelState state;
+  private final FreightModel model;
   private @Nullable Write currentWrite;
   private @Nullable Verdict lastVerdict;
 
@@ -52,7 +53,10 @@ final class CommitOrderCheck implements AutoCloseable {
       EventSorter sorter,
       GoodsCheck goodsCheck,
       LinkCheck linkCheck,
-      RestoreCheck restoreCheck) {
+      RestoreCheck restoreCheck,
+      InitialRecords initialRecords) {
+    this.state = new ModelState(initialRecords);
+    this.model = new FreightModel(state);
     this.restoreCheck = restoreCheck;
     this.result = result;
     this.sorter = sorter;

@@ -4,6 +4,7 @@ import io.oxbow.checker.CheckResult.Counter;
 import io.oxbow.checker.history.HistoryEvent.Read;
 import io.oxbow.checker.history.HistoryEvent.Write;
 import io.oxbow.checker.model.FreightModel;
+import io.oxbow.checker.model.InitialRecords;
 import io.oxbow.checker.model.ModelState;
 import io.oxbow.checker.model.ModelState.Change;
 import java.util.ArrayDeque;
@@ -37,15 +38,17 @@ final class ExclusiveReadCheck {
   }
 
   private final CheckResult result;
-  private final ModelState state = new ModelState();
-  private final FreightModel model = new FreightModel(state);
+  private final ModelState state;
+  private final FreightModel model;
   private final Deque<List<Change>> undoLog = new ArrayDeque<>();
   private final List<OpenRead> openReads = new ArrayList<>();
 
   /** Reads that showed a write before its acknowledgement, which binds the following reads. */
   private final List<OpenRead> earlyReads = new ArrayList<>();
 
-  ExclusiveReadCheck(CheckResult result) {
+  ExclusiveReadCheck(CheckResult result, InitialRecords initialRecords) {
+    this.state = new ModelState(initialRecords);
+    this.model = new FreightModel(state);
     this.result = result;
   }
 

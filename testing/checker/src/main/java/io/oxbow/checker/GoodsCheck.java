@@ -7,6 +7,7 @@ import io.oxbow.checker.history.HistoryEvent.Resend;
 import io.oxbow.checker.history.HistoryEvent.Submission;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.HistoryEvent.Write;
+import io.oxbow.checker.model.InitialRecords;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -76,7 +77,10 @@ final class GoodsCheck {
 
   private final RestoreCheck restoreCheck;
 
-  GoodsCheck(CheckResult result, RestoreCheck restoreCheck) {
+  private final InitialRecords initialRecords;
+
+  GoodsCheck(CheckResult result, RestoreCheck restoreCheck, InitialRecords initialRecords) {
+    this.initialRecords = initialRecords;
     this.restoreCheck = restoreCheck;
     this.result = result;
   }
@@ -135,8 +139,8 @@ final class GoodsCheck {
           addGoods("pallet/" + arguments.get("pallet_id"), 1);
         }
       }
-      case "claim_pallet", "reserve_oldest_pallet" -> addHolders(verdict, 1);
-      case "release_pallet" -> addHolders(verdict, -1);
+      case "claim_pallet", "reserve_oldest_pallet" -> addHolders(partition.toString(), verdict, 1);
+      case "release_pallet" -> addHolders(partition.toString(), verdict, -1);
       default -> {}
     }
   }
@@ -202,10 +206,11 @@ final class GoodsCheck {
     }
   }
 
-  private void addHolders(Verdict verdict, long change) {
+  private void addHolders(String partition, Verdict verdict, long change) {
     String pallet = "pallet/" + verdict.detail().get("pallet_id");
     long holderCount = holderCounts.merge(pallet, change, Long::sum);
-    long palletCount = expectedGoods.getOrDefault(pallet, 0L);
+    long loadedCount = initialRecords.findValue(partition, pallet) == null ? 0 : 1;
+    long palletCount = loadedCount + expectedGoods.getOrDefault(pallet, 0L);
     if (holderCount < 0 || holderCount > palletCount) {
       addViolation(
           "%s, which %d partitions created, has %d holders after %s"

@@ -9,6 +9,7 @@ import io.oxbow.checker.history.HistoryEvent.ReplicaDigest;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.HistoryEvent.Write;
 import io.oxbow.checker.history.HistoryReader;
+import io.oxbow.checker.model.InitialRecords;
 import io.oxbow.runtime.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks a client history against the promises. Feed it events in any order, then call {@link
  * #finishCheck}. The history must contain every freight write that the store executed, from an
- * empty store onward, and end after every write has its verdict.
+ * empty store or from given {@link InitialRecords} onward, and end after every write has its
+ * verdict.
  *
  * <p>Events are sorted twice: by session and sequence for {@link SessionOrderCheck}, which joins
  * each write with its verdict, and then by CSN for {@link CommitOrderCheck}, which runs the model.
@@ -32,41 +34,52 @@ public final class HistoryChecker implements Consumer<HistoryEvent>, AutoCloseab
   private final FaultCheck faultCheck = new FaultCheck(result);
   private final LinkCheck linkCheck = new LinkCheck(result);
   private final RestoreCheck restoreCheck = new RestoreCheck(result);
-  private final GoodsCheck goodsCheck = new GoodsCheck(result, restoreCheck);
+  private final GoodsCheck goodsCheck;
   private final CommitOrderCheck commitOrderCheck;
   private final SessionOrderCheck sessionOrderCheck;
   private final ByteWriter encodingBuffer = new ByteWriter(256);
 
   /** Creates a checker that stays in memory and on the calling thread. */
   public HistoryChecker() {
-    this(null, SORT_BUFFER_BYTES);
+    this(null, SORT_BUFFER_BYTES, InitialRecords.NONE);
   }
 
   /** Creates a checker that sorts through temporary files in {@code spillDirectory}. */
   public HistoryChecker(Path spillDirectory) {
-    this(spillDirectory, SORT_BUFFER_BYTES);
+    this(spillDirectory, SORT_BUFFER_BYTES, InitialRecords.NONE);
   }
 
-  HistoryChecker(@Nullable Path spillDirectory, long sortBufferBytes) {
+  HistoryChecker(
+      @Nullable Path spillDirectory, long sortBufferBytes, InitialRecords initialRecords) {
+    goodsCheck = new GoodsCheck(result, restoreCheck, initialRecords);
     commitOrderCheck =
         new CommitOrderCheck(
             result,
             new EventSorter(spillDirectory, sortBufferBytes),
             goodsCheck,
             linkCheck,
-            restoreCheck);
+            restoreCheck,
+            initialRecords);
     sessionOrderCheck =
         new SessionOrderCheck(
             result,
             new EventSorter(spillDirectory, sortBufferBytes),
             commitOrderCheck,
             linkCheck,
-            restoreCheck);
+            restoreCheck,
+            initialRecords);
   }
 
   /** Checks the history that {@code files} hold together. */
   public static CheckResult checkFiles(List<Path> files, Path spillDirectory) throws IOException {
-    try (HistoryChecker checker = new HistoryChecker(spillDirectory)) {
+    return checkFiles(files, spillDirectory, InitialRecords.NONE);
+  }
+
+  /** Checks a history whose digests and final goods are relative to {@code initialRecords}. */
+  public static CheckResult checkFiles(
+      List<Path> files, Path spillDirectory, InitialRecords initialRecords) throws IOException {
+    try (HistoryChecker checker =
+        new HistoryChecker(spillDirectory, SORT_BUFFER_BYTES, initialRecords)) {
       for (Path file : files) {
         HistoryReader.readBlocks(
             file,

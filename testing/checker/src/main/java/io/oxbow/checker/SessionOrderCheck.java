@@ -9,6 +9,7 @@ import io.oxbow.checker.history.HistoryEvent.Submission;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.HistoryEvent.Write;
 import io.oxbow.checker.history.RecordedOutcome;
+import io.oxbow.checker.model.InitialRecords;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -49,6 +50,7 @@ final class SessionOrderCheck implements AutoCloseable {
   private final CommitOrderCheck commitOrderCheck;
   private final LinkCheck linkCheck;
   private final RestoreCheck restoreCheck;
+  private final InitialRecords initialRecords;
   private final Map<String, Session> sessionsByName = new HashMap<>();
   private final List<Session> sessions = new ArrayList<>();
   private @Nullable SessionCursor cursor;
@@ -58,7 +60,9 @@ final class SessionOrderCheck implements AutoCloseable {
       EventSorter sorter,
       CommitOrderCheck commitOrderCheck,
       LinkCheck linkCheck,
-      RestoreCheck restoreCheck) {
+      RestoreCheck restoreCheck,
+      InitialRecords initialRecords) {
+    this.initialRecords = initialRecords;
     this.restoreCheck = restoreCheck;
     this.result = result;
     this.sorter = sorter;
@@ -160,7 +164,8 @@ final class SessionOrderCheck implements AutoCloseable {
   /** The position within one session. A write stays open until its verdicts have been visited. */
   private final class SessionCursor {
     private final Session session;
-    private final ExclusiveReadCheck exclusiveReadCheck = new ExclusiveReadCheck(result);
+    private final ExclusiveReadCheck exclusiveReadCheck =
+        new ExclusiveReadCheck(result, initialRecords);
     private final PredictionCheck predictionCheck = new PredictionCheck(result);
     private final BitSet rejectedSequences = new BitSet();
     private @Nullable EncodedEvent openWrite;

@@ -11,6 +11,7 @@ import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.HistoryEvent.Write;
 import io.oxbow.checker.history.Operation;
 import io.oxbow.checker.history.RecordedOutcome;
+import io.oxbow.checker.model.InitialRecords;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,7 @@ final class GoodsCheckTest {
 
   private final CheckResult result = new CheckResult();
   private final RestoreCheck restoreCheck = new RestoreCheck(result);
-  private final GoodsCheck check = new GoodsCheck(result, restoreCheck);
+  private final GoodsCheck check = new GoodsCheck(result, restoreCheck, InitialRecords.NONE);
   private long sequence;
 
   @ParameterizedTest

@@ -24,6 +24,7 @@ import io.oxbow.checker.history.HistoryWriter;
 import io.oxbow.checker.history.Operation;
 import io.oxbow.checker.history.RecordDigest;
 import io.oxbow.checker.history.RecordedOutcome;
+import io.oxbow.checker.model.InitialRecords;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -272,7 +273,7 @@ final class HistoryCheckerTest {
       addReceipt("bulk", sequence, 100 + sequence * 3L, "S" + sequence % 7, 1);
     }
     Collections.shuffle(events, new Random(1));
-    try (HistoryChecker checker = new HistoryChecker(directory, 16 << 10)) {
+    try (HistoryChecker checker = new HistoryChecker(directory, 16 << 10, InitialRecords.NONE)) {
       events.forEach(checker);
       CheckResult result = checker.finishCheck();
       assertThat(result.getCount(Counter.VERDICTS)).isEqualTo(5_008);

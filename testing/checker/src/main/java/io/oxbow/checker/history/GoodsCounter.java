@@ -32,6 +32,16 @@ public final class GoodsCounter {
     }
   }
 
+  /** Counts relative to {@code initial}, the goods that the store was loaded with. */
+  public void subtractGoods(GoodsCounter initial) {
+    initial.counts.forEach(
+        (name, initialCount) ->
+            counts.merge(
+                name,
+                -initialCount,
+                (count, change) -> count + change == 0 ? null : count + change));
+  }
+
   public HistoryEvent.FinalGoods createEvent(String partition) {
     return new HistoryEvent.FinalGoods(partition, new HashMap<>(counts));
   }

@@ -36,6 +36,8 @@ public final class RecordDigest {
   /** The entries move to a {@code defer~} record with the deferred write of a fifth site. */
   private static final int MIN_MOVED_SITE_COUNT = 5;
 
+  private static final Map<String, Object> DELETION = Map.of("", "deleted");
+
   private long recordCount;
   private long digest;
   private long opaqueDigest;
@@ -48,11 +50,32 @@ public final class RecordDigest {
       digest -= hashEntry(stockKey, hasAllSites ? value.get("*id") : null);
       return;
     }
+    recordCount++;
+    digest += hashEntry(key, removeOpaqueFields(value));
+    addOpaqueFields(key, value);
+  }
+
+  /**
+   * Adds a record only if it differs from the one that the store was loaded with, so that the
+   * checker need not enumerate those. Null stands for an absent record.
+   */
+  public void addChange(
+      String key, @Nullable Map<String, Object> value, @Nullable Map<String, Object> initialValue) {
+    if (value == null) {
+      if (initialValue != null) {
+        addRecord(key, DELETION);
+      }
+    } else if (initialValue != null && removeOpaqueFields(value).equals(initialValue)) {
+      addOpaqueFields(key, value);
+    } else {
+      addRecord(key, value);
+    }
+  }
+
+  private void addOpaqueFields(String key, Map<String, Object> value) {
     if (value.get("deferred_writes") instanceof Map<?, ?> writeIds && writeIds.containsKey("*")) {
       digest += hashEntry(key, writeIds.get("*"));
     }
-    recordCount++;
-    digest += hashEntry(key, removeOpaqueFields(value));
     for (String field : OPAQUE_FIELDS) {
       if (value.containsKey(field)) {
         opaqueDigest += hashEntry(List.of(key, field), value.get(field));

@@ -39,8 +39,8 @@ public final class ModelState {
           : recordsByPrefix.computeIfAbsent(prefix, this::findRecords);
     }
 
-    /** Stores {@code version}, or deletes the record if it is null. Returns the previous one. */
-    @Nullable Version replaceRecord(String key, @Nullable Version version) {
+    /** Stores {@code version}, or deletes the record if it is null. */
+    void replaceRecord(String key, @Nullable Version version) {
       cachedDigest = null;
       recordsByPrefix.forEach(
           (prefix, index) -> {
@@ -48,7 +48,7 @@ public final class ModelState {
               index.compute(key, (_, _) -> version);
             }
           });
-      return version == null ? records.remove(key) : records.put(key, version);
+      records.compute(key, (_, _) -> version);
     }
 
     private Map<String, Version> findRecords(String prefix) {
@@ -72,8 +72,8 @@ public final class ModelState {
     this(InitialRecords.NONE);
   }
 
-  /** Only {@link #getValue} and {@link #visitWrittenRecords} account for {@code initialRecords}. */
-  ModelState(InitialRecords initialRecords) {
+  /** {@link #scanRecords} and {@link #getVersion} do not account for {@code initialRecords}. */
+  public ModelState(InitialRecords initialRecords) {
     this.initialRecords = initialRecords;
   }
 
@@ -89,7 +89,7 @@ public final class ModelState {
   }
 
   /** Visits the records that writes have stored, and with null the deleted initial ones. */
-  void visitWrittenRecords(
+  private void visitWrittenRecords(
       String partitionName, BiConsumer<String, @Nullable Map<String, Object>> visitor) {
     Partition partition = getPartition(partitionName);
     partition.records.forEach((key, version) -> visitor.accept(key, version.value()));
@@ -116,11 +116,16 @@ public final class ModelState {
         .forEach((key, version) -> consumer.accept(key, version.value()));
   }
 
+  /** Returns the digest of the records that differ from the initial ones. */
   public RecordDigest getDigest(String partitionName) {
     Partition partition = getPartition(partitionName);
     if (partition.cachedDigest == null) {
-      partition.cachedDigest = new RecordDigest();
-      scanRecords(partitionName, "", partition.cachedDigest::addRecord);
+      RecordDigest digest = new RecordDigest();
+      visitWrittenRecords(
+          partitionName,
+          (key, value) ->
+              digest.addChange(key, value, initialRecords.findValue(partitionName, key)));
+      partition.cachedDigest = digest;
     }
     return partition.cachedDigest;
   }
@@ -152,11 +157,11 @@ public final class ModelState {
   /** Stores {@code value}, or deletes the record if it is null. */
   void putValue(String partitionName, String key, @Nullable Map<String, Object> value) {
     Version version = value == null ? null : new Version(currentCsn, value);
-    Version previous = getPartition(partitionName).replaceRecord(key, version);
+    lastChanges.add(new Change(partitionName, key, getValue(partitionName, key)));
+    getPartition(partitionName).replaceRecord(key, version);
     if (value == null && initialRecords.findValue(partitionName, key) != null) {
       getPartition(partitionName).deletedInitialKeys.add(key);
     }
-    lastChanges.add(new Change(partitionName, key, previous == null ? null : previous.value()));
   }
 
   /** Stores one field of a record, which it creates if necessary, and keeps the other fields. */

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * pallet that changes its partition must be free, as in the warehouse workload.
  */
 public final class PartitionModel {
-  private static final Map<String, Object> DELETION = Map.of("", "deleted");
-
   private final String partition;
   private final InitialRecords initialRecords;
   private final ModelState state;
@@ -41,16 +38,12 @@ public final class PartitionModel {
 
   /** Returns the digest of the records that differ from the initial ones. */
   public RecordDigest getDigest() {
-    RecordDigest digest = new RecordDigest();
-    state.visitWrittenRecords(partition, (key, value) -> addIfChanged(digest, key, value));
-    return digest;
+    return state.getDigest(partition);
   }
 
   /** Adds a final record, or with a null {@code value} its absence, as {@link #getDigest} does. */
   public void addIfChanged(RecordDigest digest, String key, @Nullable Map<String, Object> value) {
-    if (!Objects.equals(value, initialRecords.findValue(partition, key))) {
-      digest.addRecord(key, value == null ? DELETION : value);
-    }
+    digest.addChange(key, value, initialRecords.findValue(partition, key));
   }
 
   /** Returns the partitions that {@code operation} uses if it runs next. */

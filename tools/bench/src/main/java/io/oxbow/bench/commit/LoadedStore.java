@@ -109,7 +109,7 @@ public final class LoadedStore implements InitialRecords {
   }
 
   /** Returns null if nothing is loaded into {@code partition}. */
-  @Nullable LoadedRecords findRecords(String partition) {
+  public @Nullable LoadedRecords findRecords(String partition) {
     return recordsBySite.get(partition);
   }
 

@@ -6,12 +6,15 @@ import io.oxbow.bench.measure.Measurements;
 import io.oxbow.bench.report.BenchmarkReport;
 import io.oxbow.bench.report.LoadFigures;
 import io.oxbow.bench.scenario.StormBenchmark;
+import io.oxbow.bench.scenario.StormSteps;
 import io.oxbow.checker.HistoryChecker;
 import io.oxbow.checker.history.HistoryReader;
+import io.oxbow.checker.model.InitialRecords;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * Merges the files of all processes of a fleet's storm into one checked report and one timeline.
@@ -19,7 +22,10 @@ import java.nio.file.Path;
 public final class FleetReport {
   private FleetReport() {}
 
-  public static BenchmarkReport mergeResults(Path directory, long seed) throws IOException {
+  /** The report has the latency of each of {@code detailedSites} separately too. */
+  public static BenchmarkReport mergeResults(
+      Path directory, long seed, InitialRecords initialRecords, List<String> detailedSites)
+      throws IOException {
     Measurements merged = Measurements.createEmpty();
     try (DirectoryStream<Path> files =
         Files.newDirectoryStream(directory, "*" + MeasurementFiles.FILE_SUFFIX)) {
@@ -37,10 +43,18 @@ public final class FleetReport {
     report.putField("seed", seed);
     report.putField("cut_sites", merged.recoveries().size());
     StormBenchmark.putFigures(report, merged);
+    for (String site : detailedSites) {
+      report.putField(
+          site,
+          LoadFigures.describePhase(
+              merged, Measurements.getSitePhase(StormSteps.HEAL_PHASE, site)));
+    }
     LoadFigures.putTotals(report, merged);
-    ProgressLog.printMessage("checking the history");
+    ProgressLog.printMessage(
+        "checking the history; the unchecked figures are " + report.formatFields());
     LoadFigures.putCheckResult(
-        report, HistoryChecker.checkFiles(HistoryReader.listFiles(directory), directory));
+        report,
+        HistoryChecker.checkFiles(HistoryReader.listFiles(directory), directory, initialRecords));
     return report;
   }
 }

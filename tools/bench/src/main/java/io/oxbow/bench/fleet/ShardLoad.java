@@ -1,5 +1,6 @@
 package io.oxbow.bench.fleet;
 
+import io.oxbow.bench.commit.LoadedStore;
 import io.oxbow.bench.load.BacklogSampler;
 import io.oxbow.bench.load.FinalAudit;
 import io.oxbow.bench.load.Fleet;
@@ -17,19 +18,29 @@ import io.oxbow.checker.history.HistoryWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** One load process of a fleet's storm. It drives every {@code shardCount}-th site. */
+/**
+ * One load process of a fleet's storm. It drives every {@code shardCount}-th site, and fails before
+ * the reconnection if the run can no longer give valid figures.
+ *
+ * @param store the records that the commit group was founded from, or null
+ * @param maxDriverLag see {@link ScheduleCheck}
+ */
 public record ShardLoad(
     Fleet fleet,
     LoadPlan load,
     StormPlan storm,
     FleetSchedule schedule,
     int shardIndex,
-    int shardCount) {
+    int shardCount,
+    @Nullable LoadedStore store,
+    Duration maxDriverLag) {
   /** Lets the machines' proxies cut before the backlog starts, despite clock offsets. */
   private static final double CUT_MARGIN_SECONDS = 1;
 
@@ -56,7 +67,8 @@ public record ShardLoad(
     try (LoadDriver driver =
         new LoadDriver(fleet, load.threadCount(), seed, load.getRoundTripMicros(), historyFile)) {
       followSchedule(driver, new StormSteps(driver, load, storm, siteIndexes), measurements);
-      new FinalAudit(driver).completeHistory(siteIndexes, StormSteps.REFETCHED_VERDICT_COUNT);
+      new FinalAudit(driver, partition -> store == null ? null : store.findRecords(partition))
+          .completeHistory(siteIndexes, StormSteps.REFETCHED_VERDICT_COUNT);
       measurements.mergeMeasurements(driver.collectMeasurements());
     }
     MeasurementFiles.writeMeasurements(measurementFile, measurements);
@@ -65,7 +77,11 @@ public record ShardLoad(
 
   private void followSchedule(LoadDriver driver, StormSteps steps, Measurements measurements) {
     FleetSchedule.awaitStep("the initial data", schedule.getLoadMicros(), measurements);
-    steps.loadInitialData();
+    if (store == null) {
+      steps.loadInitialData();
+    } else {
+      steps.completeLoadedStore();
+    }
     try (var _ = new BacklogSampler(driver, driver.getClients());
         ResourceSampler resources =
             new ResourceSampler(
@@ -73,10 +89,14 @@ public record ShardLoad(
       FleetSchedule.awaitStep("the warm-up", schedule.getWarmupMicros(), measurements);
       steps.startForeground();
       FleetSchedule.awaitStep("the cut", schedule.getCutMicros(), measurements);
+      ScheduleCheck.checkPunctuality(measurements);
+      ScheduleCheck.checkDriverLag(
+          driver.collectMeasurements(), schedule.getCutMicros(), maxDriverLag);
       steps.beginOutage();
       if (storm.backlog() > 0 && storm.cutSiteCount() > 0) {
         driver.sleepSeconds(CUT_MARGIN_SECONDS);
         steps.buildBacklog(schedule.getHealMicros());
+        ScheduleCheck.checkBacklog(steps.getSmallestBacklog(), storm.backlog());
         steps.resumeForeground();
       }
       FleetSchedule.awaitStep("the reconnection", schedule.getHealMicros(), measurements);

@@ -5,8 +5,8 @@ import io.oxbow.api.WriteReply;
 import io.oxbow.bench.http.HttpReply;
 import io.oxbow.bench.http.JsonObject;
 import io.oxbow.bench.measure.WallClock;
+import io.oxbow.bench.workload.LoadedRecords;
 import io.oxbow.bench.workload.WorkloadShape;
-import io.oxbow.checker.history.GoodsCounter;
 import io.oxbow.checker.history.HistoryEvent.Extent;
 import io.oxbow.checker.history.HistoryEvent.FailedRequest;
 import io.oxbow.checker.history.HistoryEvent.MissingVerdict;
@@ -24,7 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Completes a history after the faults have ended: the remaining verdicts, every node's status once
@@ -42,7 +44,15 @@ public final class FinalAudit {
   private final FleetObserver observer;
   private final Semaphore scanPermits = new Semaphore(MAX_CONCURRENT_SCANS);
 
+  private final Function<String, @Nullable LoadedRecords> loadedRecords;
+
   public FinalAudit(LoadDriver driver) {
+    this(driver, _ -> null);
+  }
+
+  /** {@code loadedRecords} returns those that a partition started with, or null. */
+  public FinalAudit(LoadDriver driver, Function<String, @Nullable LoadedRecords> loadedRecords) {
+    this.loadedRecords = loadedRecords;
     this.driver = driver;
     this.observer = driver.getObserver();
   }
@@ -92,14 +102,28 @@ public final class FinalAudit {
       List<Fleet.Node> holders = new ArrayList<>(observer.getFleet().getNodes(site));
       holders.addAll(observer.getFleet().getCommitNodes());
       for (Fleet.Node node : holders) {
-        partitionsByNode
-            .computeIfAbsent(node, _ -> new LinkedHashSet<>())
-            .addAll(
-                List.of(
-                    site, WorkloadShape.getRegionName(siteIndex), WorkloadShape.GLOBAL_PARTITION));
+        Set<String> partitions = partitionsByNode.computeIfAbsent(node, _ -> new LinkedHashSet<>());
+        partitions.addAll(
+            List.of(WorkloadShape.getRegionName(siteIndex), WorkloadShape.GLOBAL_PARTITION));
+        if (!observer.getFleet().getCommitNodes().contains(node)
+            || loadedRecords.apply(site) == null
+            || node.equals(chooseReferenceMember(site))) {
+          partitions.add(site);
+        }
       }
     }
     return partitionsByNode;
+  }
+
+  /**
+   * Returns the member whose scan gives the partition's goods. Only that member's copy of a loaded
+   * partition is scanned, since a scan of the whole store at each would outlast the run.
+   */
+  private Fleet.Node chooseReferenceMember(String partition) {
+    List<Fleet.Node> members = observer.getFleet().getCommitNodes();
+    return loadedRecords.apply(partition) == null
+        ? members.getFirst()
+        : members.get(Math.floorMod(partition.hashCode(), members.size()));
   }
 
   /**
@@ -195,13 +219,14 @@ public final class FinalAudit {
   }
 
   /**
-   * Returns false if a page fails, or if a record changed during the scan. One node's pages are
-   * recorded in full, so that a difference from the model is reported with its key.
+   * Returns false if a page fails, or if a record changed during the scan. One node's pages of a
+   * partition that started empty are recorded in full, so that a difference from the model is
+   * reported with its key.
    */
   private boolean tryRecordDigest(Fleet.Node node, String partition) {
-    boolean isRecordedInFull = node.equals(observer.getFleet().getCommitNodes().getFirst());
-    RecordDigest digest = new RecordDigest();
-    GoodsCounter goods = new GoodsCounter();
+    LoadedRecords loaded = loadedRecords.apply(partition);
+    boolean isReference = node.equals(chooseReferenceMember(partition));
+    ReplicaSummary summary = new ReplicaSummary(loaded, isReference);
     long firstCsn = -1;
     String after = "";
     do {
@@ -219,9 +244,8 @@ public final class FinalAudit {
           || records.stream().mapToLong(ReadRecord::version).max().orElse(0) > firstCsn) {
         return false;
       }
-      records.forEach(record -> digest.addRecord(record.key(), record.value()));
-      if (isRecordedInFull) {
-        records.forEach(record -> goods.addRecord(record.key(), record.value()));
+      records.forEach(record -> summary.addRecord(record.key(), record.value()));
+      if (isReference && loaded == null) {
         List<ReadRecord> modelled =
             records.stream().filter(record -> !RecordDigest.isOpaqueRecord(record.key())).toList();
         driver.recordEvent(
@@ -237,10 +261,7 @@ public final class FinalAudit {
       }
       after = page.getText("next");
     } while (!after.isEmpty());
-    if (isRecordedInFull) {
-      driver.recordEvent(goods.createEvent(partition));
-    }
-    digest.createEvents(node.name(), partition, firstCsn).forEach(driver::recordEvent);
+    summary.createEvents(node.name(), partition, firstCsn).forEach(driver::recordEvent);
     return true;
   }
 }

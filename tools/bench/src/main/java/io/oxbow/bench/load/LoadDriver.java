@@ -7,6 +7,7 @@ import io.oxbow.bench.measure.WallClock;
 import io.oxbow.bench.workload.HeadquartersWorkload;
 import io.oxbow.bench.workload.SiteWorkload;
 import io.oxbow.bench.workload.WorkloadShape;
+import io.oxbow.bench.workload.WorkloadWrite;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.HistoryWriter;
 import io.oxbow.cluster.ClusterNames;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -104,15 +106,20 @@ public final class LoadDriver implements AutoCloseable {
    * workload, the first call also starts headquarters' writes to the clients' sites.
    */
   public void loadInitialData(List<SiteClient> newClients) {
+    loadInitialData(newClients, SiteWorkload::createInitialWrites);
+  }
+
+  public void loadInitialData(
+      List<SiteClient> newClients, Function<SiteWorkload, Iterator<WorkloadWrite>> initialWrites) {
     WorkloadShape shape = newClients.getFirst().getShape();
     if (!shape.isWarehouse() || headquarters != null) {
-      createRecords(newClients);
+      createRecords(newClients, initialWrites);
       return;
     }
     HeadquartersLoad load = new HeadquartersLoad(fleet);
     headquarters = load;
     awaitCsn(newClients, observer.fetchCommitCsn());
-    createRecords(newClients);
+    createRecords(newClients, initialWrites);
     HeadquartersWorkload workload =
         new HeadquartersWorkload(shape, newClients.stream().map(SiteClient::getSiteName).toList());
     recordEvent(
@@ -145,10 +152,11 @@ public final class LoadDriver implements AutoCloseable {
     }
   }
 
-  private void createRecords(List<SiteClient> newClients) {
+  private void createRecords(
+      List<SiteClient> newClients, Function<SiteWorkload, Iterator<WorkloadWrite>> initialWrites) {
     for (SiteClient client : newClients) {
       client.setVerdictsFollowed(true);
-      client.startInitialLoad();
+      client.startInitialLoad(initialWrites);
     }
     if (!awaitAcknowledgements(newClients) || !awaitVerdicts(newClients)) {
       throw new LoadException("loading the initial data makes no progress");

@@ -55,8 +55,8 @@ public final class SiteClient {
     return site.name();
   }
 
-  public void startInitialLoad() {
-    worker.runTask(() -> startBulkLoad(workload.createInitialWrites(), MAX_BATCH_WRITES));
+  void startInitialLoad(Function<SiteWorkload, Iterator<WorkloadWrite>> initialWrites) {
+    worker.runTask(() -> startBulkLoad(initialWrites.apply(workload), MAX_BATCH_WRITES));
   }
 
   /**

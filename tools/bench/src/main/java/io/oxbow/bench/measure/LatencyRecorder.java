@@ -1,6 +1,7 @@
 package io.oxbow.bench.measure;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -57,10 +58,13 @@ public final class LatencyRecorder {
     windowsBySite.forEach(
         (site, windows) ->
             windows.forEach(
-                (kind, window) ->
+                (kind, window) -> {
+                  for (String name : List.of(phase, Measurements.getSitePhase(phase, site))) {
                     measurements
-                        .getLatency(phase, kind)
-                        .addWindow(site, window, getLimitMicros(kind))));
+                        .getLatency(name, kind)
+                        .addWindow(site, window, getLimitMicros(kind));
+                  }
+                }));
     windowsBySite.clear();
   }
 

@@ -61,6 +61,21 @@ public record Measurements(
     return getSummary(phases, phase, kind);
   }
 
+  /**
+   * Returns the samples of the Unix seconds from {@code firstSecond} to before {@code endSecond}.
+   */
+  public LatencySummary sumLatency(LatencyKind kind, long firstSecond, long endSecond) {
+    LatencySummary sum = new LatencySummary();
+    LongStream.range(firstSecond, endSecond)
+        .forEach(second -> sum.mergeSummary(getSummary(timeline, second, kind)));
+    return sum;
+  }
+
+  /** Returns the name under which {@link #phases} has one site's samples of {@code phase}. */
+  public static String getSitePhase(String phase, String site) {
+    return phase + "/" + site;
+  }
+
   /** Returns the mean samples per second over the seconds that the interval touches. */
   public double getMeanRate(LatencyKind kind, long startMicros, long endMicros) {
     long firstSecond = startMicros / WallClock.MICROS_PER_SECOND;

@@ -56,6 +56,11 @@ public final class BenchmarkReport {
     return violationCount;
   }
 
+  /** Returns the fields so far as one line of JSON, which says nothing about violations. */
+  public String formatFields() {
+    return MAPPER.valueToTree(fields).toString();
+  }
+
   /** Prints a field a line, or one line of JSON, and returns the command's exit code. */
   public int printResult(PrintWriter output, boolean isJson) {
     Map<String, Object> allFields = new LinkedHashMap<>(fields);

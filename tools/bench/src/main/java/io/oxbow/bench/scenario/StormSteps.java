@@ -71,6 +71,17 @@ public final class StormSteps {
     driver.loadInitialData(driver.getClients());
   }
 
+  /** Like {@link #loadInitialData}, for a group that was founded from the loaded store. */
+  public void completeLoadedStore() {
+    ProgressLog.printMessage("completing the loaded store of " + sites.size() + " sites");
+    driver.loadInitialData(driver.getClients(), SiteWorkload::createWritesAfterLoad);
+  }
+
+  /** Returns the fewest writes that a cut site has taken since the cut. */
+  public long getSmallestBacklog() {
+    return cutSites.stream().mapToLong(Site::countWritesSinceCut).min().orElse(storm.backlog());
+  }
+
   public void startForeground() {
     ProgressLog.printMessage("warming up");
     driver.beginPhase(WARMUP_PHASE);

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,13 @@ public final class LoadedRecords {
     for (int rank = 0; rank < inventory.getSkuCount(); rank++) {
       visitor.accept(STOCK_PREFIX + inventory.getSku(rank), ENCODED_STOCK);
     }
+  }
+
+  public Stream<String> streamKeys() {
+    return Stream.concat(
+        IntStream.range(0, inventory.getPalletCount()).mapToObj(this::getPalletKey),
+        IntStream.range(0, inventory.getSkuCount())
+            .mapToObj(rank -> STOCK_PREFIX + inventory.getSku(rank)));
   }
 
   public String getPalletKey(int rank) {

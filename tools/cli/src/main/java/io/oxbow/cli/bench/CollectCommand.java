@@ -3,12 +3,17 @@ package io.oxbow.cli.bench;
 import io.oxbow.bench.fleet.FleetReport;
 import io.oxbow.bench.fleet.ResultTransfer;
 import io.oxbow.bench.report.BenchmarkReport;
+import io.oxbow.checker.model.InitialRecords;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -41,13 +46,30 @@ final class CollectCommand extends ReportCommand {
   @Option(names = "--timeout", paramLabel = "DURATION", description = "For all parts. Default: 2h.")
   Duration timeout = Duration.ofHours(2);
 
+  @Option(
+      names = "--detail-site",
+      paramLabel = "SITE",
+      split = ",",
+      description = "Reports this site's latency separately too.")
+  List<String> detailedSites = new ArrayList<>();
+
+  @Option(
+      names = "--sites",
+      paramLabel = "N",
+      description = "The fleet's sites. Needed with --store-seed.")
+  int siteCount;
+
+  @Mixin FleetWorkloadOptions workloadOptions = new FleetWorkloadOptions();
+
   @Override
   BenchmarkReport createReport() throws IOException {
+    InitialRecords initialRecords =
+        Objects.requireNonNullElse(workloadOptions.createStore(siteCount), InitialRecords.NONE);
     if (partCount > 0) {
       Files.createDirectories(directory);
       ResultTransfer.receiveFiles(
           new InetSocketAddress(host, port), seed, partCount, timeout, directory);
     }
-    return FleetReport.mergeResults(directory, seed);
+    return FleetReport.mergeResults(directory, seed, initialRecords, detailedSites);
   }
 }

@@ -59,14 +59,15 @@ final class FleetOptions {
   @Nullable URI collector;
 
   @Mixin StormOptions stormOptions = new StormOptions();
-  @Mixin WorkloadOptions workloadOptions = new WorkloadOptions();
+  @Mixin FleetWorkloadOptions workloadOptions = new FleetWorkloadOptions();
   @Mixin LoadOptions loadOptions = new LoadOptions();
 
   LoadPlan createLoadPlan(Topology topology) {
     if (loadOptions.seed == null) {
       throw new CommandException("--seed is required, and must be the same on all machines");
     }
-    return loadOptions.createPlan(topology.sites().size(), workloadOptions);
+    return loadOptions.createPlan(
+        workloadOptions.createShape(loadOptions.seed, topology.sites().size()));
   }
 
   FleetSchedule createSchedule() {

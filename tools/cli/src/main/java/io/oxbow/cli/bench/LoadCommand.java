@@ -9,6 +9,7 @@ import io.oxbow.server.config.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -35,6 +36,13 @@ final class LoadCommand extends ReportCommand {
   @Option(names = "--ca-certificate", paramLabel = "FILE", description = "Turns on TLS.")
   @Nullable Path caCertificateFile;
 
+  @Option(
+      names = "--max-driver-lag",
+      paramLabel = "DURATION",
+      description =
+          "Aborts if the p99 of this process's own delay is longer after the warm-up. Default: 50ms.")
+  Duration maxDriverLag = Duration.ofMillis(50);
+
   @Mixin FleetOptions options = new FleetOptions();
 
   @Override
@@ -45,7 +53,15 @@ final class LoadCommand extends ReportCommand {
     Fleet fleet =
         Fleet.fromTopology(topology, Files.readString(tokenFile).strip(), caCertificateFile);
     List<Path> files =
-        new ShardLoad(fleet, load, storm, options.createSchedule(), shardIndex, shardCount)
+        new ShardLoad(
+                fleet,
+                load,
+                storm,
+                options.createSchedule(),
+                shardIndex,
+                shardCount,
+                options.workloadOptions.createStore(storm.siteCount()),
+                maxDriverLag)
             .runShard(options.directory);
     options.uploadFiles(load, files);
     BenchmarkReport report = new BenchmarkReport("load");

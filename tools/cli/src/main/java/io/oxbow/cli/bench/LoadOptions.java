@@ -41,7 +41,10 @@ final class LoadOptions {
 
   LoadPlan createPlan(int siteCount, WorkloadOptions workload) {
     long runSeed = seed != null ? seed : ThreadLocalRandom.current().nextLong(SEED_BOUND);
-    WorkloadShape shape = workload.createShape(runSeed, siteCount);
+    return createPlan(workload.createShape(runSeed, siteCount));
+  }
+
+  LoadPlan createPlan(WorkloadShape shape) {
     return new LoadPlan(
         shape,
         rate,

@@ -8,7 +8,7 @@ import picocli.CommandLine.Option;
 
 /** The options that describe the loaded store from which the warehouse workload starts. */
 final class LoadedStoreOptions {
-  private static final double DEFAULT_BODY_SHARE = 0.1;
+  static final double DEFAULT_BODY_SHARE = 0.1;
 
   @Mixin RecordOptions records = new RecordOptions();
 

@@ -24,7 +24,7 @@ public final class ArgumentKeys {
       return;
     }
     for (int index = 0; index < templates.size(); index++) {
-      byte[] encoded = templates.get(index).buildKey(write.getBuffer(), write.argsStart);
+      byte[] encoded = templates.get(index).buildKey(write.getBuffer(), write.getArgsStart());
       if (encoded != null && encoded[0] != RecordKey.INTERNAL_PREFIX) {
         consumer.accept(RecordKey.wrap(encoded));
       }
@@ -33,8 +33,9 @@ public final class ArgumentKeys {
 
   private static boolean hasValidArguments(Write write) {
     try {
-      ValueValidator.validate(write.getBuffer(), write.argsStart, write.argsEnd, Values.MAX_DEPTH);
-      return write.getBuffer()[write.argsStart] == Encoding.MAP;
+      ValueValidator.validate(
+          write.getBuffer(), write.getArgsStart(), write.getArgsEnd(), Values.MAX_DEPTH);
+      return write.getBuffer()[write.getArgsStart()] == Encoding.MAP;
     } catch (MalformedDataException _) {
       return false;
     }

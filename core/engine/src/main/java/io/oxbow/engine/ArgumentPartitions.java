@@ -31,10 +31,12 @@ public final class ArgumentPartitions implements RecordAccess {
     context.reset(catalog, write);
     ArgumentPartitions partitions = new ArgumentPartitions(context);
     try {
-      ValueValidator.validate(write.getBuffer(), write.argsStart, write.argsEnd, Values.MAX_DEPTH);
+      ValueValidator.validate(
+          write.getBuffer(), write.getArgsStart(), write.getArgsEnd(), Values.MAX_DEPTH);
       record
           .procedure()
-          .bindArguments(partitions.frame, write.getBuffer(), write.argsStart, write.argsEnd);
+          .bindArguments(
+              partitions.frame, write.getBuffer(), write.getArgsStart(), write.getArgsEnd());
     } catch (InvalidFieldException | AbortException | MalformedDataException e) {
       return null;
     }

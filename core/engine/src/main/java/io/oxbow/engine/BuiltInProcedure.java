@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A procedure written in Java. It has version 0 and keeps no state. */
-abstract class BuiltInProcedure {
+public abstract class BuiltInProcedure {
   static final String REGISTER_PROCEDURE = "register_procedure";
 
   private final String name;
@@ -24,11 +24,23 @@ abstract class BuiltInProcedure {
 
   /** Returns the built-in procedure that {@code write} names, if any. */
   static @Nullable BuiltInProcedure find(Write write) {
-    return Registry.BY_NAME.get(write.getBuffer(), write.procedureStart, write.procedureEnd);
+    return Registry.BY_NAME.get(
+        write.getBuffer(), write.getProcedureStart(), write.getProcedureEnd());
   }
 
   static @Nullable BuiltInProcedure find(String name) {
     return Registry.BY_NAME.get(name);
+  }
+
+  /**
+   * Returns whether a call of {@code procedure} may commit before the sites have resubmitted what a
+   * gap lost. A retirement may not, since it would reject the site's writes.
+   */
+  public static boolean mayPrecedeResubmission(@Nullable String procedure) {
+    BuiltInProcedure builtIn = procedure == null ? null : find(procedure);
+    return builtIn != null
+        && builtIn.changesCatalog()
+        && !(builtIn instanceof TopologyProcedures.RemoveSite);
   }
 
   final Role getRequiredRole() {
@@ -100,7 +112,7 @@ abstract class BuiltInProcedure {
               new RevertProcedures.Announce(),
               new RevertProcedures.Apply(),
               new RevertProcedures.Cancel(),
-              new ScheduledCalls.RunScheduled(),
+              new RunScheduled(),
               new DeviceBlocks.SetBlock("block_device", true),
               new DeviceBlocks.SetBlock("unblock_device", false),
               new ExceptionProcedures.Clear(),
@@ -118,8 +130,8 @@ abstract class BuiltInProcedure {
               new TopologyProcedures.ApplyTopology(),
               new TopologyProcedures.PutSite(),
               new TopologyProcedures.RemoveSite(),
-              new FeatureVersion.Finalize(),
-              new Seal.MarkApplied())) {
+              new FinalizeUpgrade(),
+              new MarkApplied())) {
         procedures.put(procedure.name, procedure);
       }
       return new NameIndex<>(procedures);

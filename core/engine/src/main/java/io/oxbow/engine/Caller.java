@@ -23,19 +23,6 @@ public record Caller(
     return sites.contains(nodeSite) || (sites.size() == 1 && sites.contains(ANY_SITE));
   }
 
-  /** Returns whether the credential is valid at a site of {@code replicaSet} or at headquarters. */
-  public boolean canReadReplicaSet(Catalog catalog, String replicaSet) {
-    return isValidAt(Catalog.HEADQUARTERS)
-        || catalog.getReplicaSetMembers(replicaSet).stream()
-            .anyMatch(site -> isValidAt(site.name()));
-  }
-
-  /** Returns whether one of the credential's sites may read {@code partition}. */
-  public boolean canReadPartition(Catalog catalog, String partition) {
-    return isValidAt(Catalog.HEADQUARTERS)
-        || sites.stream().anyMatch(site -> catalog.canRead(site, partition));
-  }
-
   public boolean isAdmin() {
     return role == Role.ADMIN;
   }

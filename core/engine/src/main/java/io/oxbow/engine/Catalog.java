@@ -246,6 +246,11 @@ public final class Catalog {
     return records.featureVersion >= FeatureVersion.CURRENT;
   }
 
+  /** Returns the newest format version of a {@link Write} that every node can read. */
+  public int getWriteFormatVersion() {
+    return isUpgradeFinalized() ? Write.FORMAT_VERSION : Write.PREVIOUS_FORMAT_VERSION;
+  }
+
   /**
    * Returns a secret for {@code purpose} that all nodes share, or null before the upgrade's end.
    */
@@ -338,6 +343,19 @@ public final class Catalog {
     return record != null && record.canRead(partition);
   }
 
+  /** Returns whether {@code caller} is valid at a site of {@code replicaSet} or at headquarters. */
+  public boolean canReadReplicaSet(Caller caller, String replicaSet) {
+    return caller.isValidAt(HEADQUARTERS)
+        || getReplicaSetMembers(replicaSet).stream()
+            .anyMatch(site -> caller.isValidAt(site.name()));
+  }
+
+  /** Returns whether one of the sites of {@code caller} may read {@code partition}. */
+  public boolean canReadPartition(Caller caller, String partition) {
+    return caller.isValidAt(HEADQUARTERS)
+        || caller.sites().stream().anyMatch(site -> canRead(site, partition));
+  }
+
   /** Returns one version, the latest for {@link WriteRequest#LATEST_VERSION}, or null. */
   public @Nullable ProcedureRecord getProcedure(String name, int version) {
     NavigableMap<Integer, ProcedureRecord> versions = procedureVersions.get(name);
@@ -349,7 +367,8 @@ public final class Catalog {
 
   @Nullable ProcedureRecord getProcedure(Write write) {
     NavigableMap<Integer, ProcedureRecord> versions =
-        procedureVersions.get(write.getBuffer(), write.procedureStart, write.procedureEnd);
+        procedureVersions.get(
+            write.getBuffer(), write.getProcedureStart(), write.getProcedureEnd());
     return versions == null ? null : versions.get(write.getProcedureVersion());
   }
 
@@ -388,7 +407,7 @@ public final class Catalog {
 
   VersionState getVersionState(Write write) {
     return selectState(
-        versionStates.get(write.getBuffer(), write.procedureStart, write.procedureEnd),
+        versionStates.get(write.getBuffer(), write.getProcedureStart(), write.getProcedureEnd()),
         write.getProcedureVersion());
   }
 
@@ -411,11 +430,13 @@ public final class Catalog {
   }
 
   @Nullable Revocation findCredentialRevocation(Write write) {
-    return revokedCredentials.get(write.getBuffer(), write.credentialStart, write.credentialEnd);
+    return revokedCredentials.get(
+        write.getBuffer(), write.getCredentialStart(), write.getCredentialEnd());
   }
 
   @Nullable Revocation findPrincipalRevocation(Write write) {
-    return revokedPrincipals.get(write.getBuffer(), write.principalStart, write.principalEnd);
+    return revokedPrincipals.get(
+        write.getBuffer(), write.getPrincipalStart(), write.getPrincipalEnd());
   }
 
   @Nullable Revocation findRevocation(String recordName) {
@@ -426,7 +447,7 @@ public final class Catalog {
 
   /** Returns the site that accepted {@code write}, like {@link #getSite} but with no allocation. */
   public @Nullable SiteRecord getAcceptingSite(Write write) {
-    return sitesByName.get(write.getBuffer(), write.siteStart, write.siteEnd);
+    return sitesByName.get(write.getBuffer(), write.getSiteStart(), write.getSiteEnd());
   }
 
   /** Like {@link #getAcceptingSite}, but also returns a site that was retired. */

@@ -58,7 +58,7 @@ final class CatalogProcedures {
 
     @Override
     void checkArguments(Catalog catalog, Write write) {
-      if (write.argsEnd - write.argsStart > MAX_DEFINITION_BYTES) {
+      if (write.getArgsEnd() - write.getArgsStart() > MAX_DEFINITION_BYTES) {
         throw new InvalidFieldException(
             "args.definition", "exceeds " + MAX_DEFINITION_BYTES + " bytes");
       }
@@ -151,7 +151,7 @@ final class CatalogProcedures {
       ProcedureRecord record = catalog.getProcedure(name, version);
       if (record == null) {
         return Execution.createConflict(
-            WriteValidator.UNKNOWN_PROCEDURE,
+            Execution.UNKNOWN_PROCEDURE,
             "procedure '" + name + "' has no version " + version,
             Map.of());
       }

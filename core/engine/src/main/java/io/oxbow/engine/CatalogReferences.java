@@ -33,7 +33,7 @@ final class CatalogReferences {
               : record.procedure().getRule() == null;
       if (!isCallable && !called.equals(name)) {
         return Execution.createConflict(
-            WriteValidator.UNKNOWN_PROCEDURE,
+            Execution.UNKNOWN_PROCEDURE,
             "procedure '%s' schedules '%s', which is not a registered procedure"
                 .formatted(name, called),
             Map.of("procedure", called));

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * inverses, and puts the before-images as an import, to which the record rules apply. As a reader
  * it is the state with its effects so far.
  */
-final class Compensation implements RecordReader {
+final class Compensation implements RecordRules.RevertReader {
   /** Keeps the reason within the limit of a result, at any length of keys. */
   private static final int MAX_LISTED_KEYS = 64;
 
@@ -59,7 +59,7 @@ final class Compensation implements RecordReader {
                 write,
                 records.getWriteId(),
                 caller,
-                "put_records",
+                Write.PUT_RECORDS,
                 Values.fromJava(
                     Map.of(
                         "partition", RevertRecords.PARTITION, "allow_unknown_partition", true))));
@@ -149,7 +149,7 @@ final class Compensation implements RecordReader {
     String name = call.getField("inverse").getString();
     ProcedureRecord inverse = catalog.getProcedure(name, WriteRequest.LATEST_VERSION);
     if (inverse == null) {
-      throw new AbortException(WriteValidator.UNKNOWN_PROCEDURE, "there is no inverse " + name);
+      throw new AbortException(Execution.UNKNOWN_PROCEDURE, "there is no inverse " + name);
     }
     byte[] arguments = Values.fromJava(call.getField("args").value());
     transaction.restart(this);

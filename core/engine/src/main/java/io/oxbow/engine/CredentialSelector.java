@@ -26,7 +26,7 @@ public record CredentialSelector(boolean isPrincipal, String name) {
     ValueNode arguments = BuiltInProcedure.decodeArguments(write);
     CredentialSelector selector = fromArguments(arguments);
     if (!arguments.getField(FORCE).withDefault(false).getBoolean() && !isKnown.test(selector)) {
-      throw WriteValidator.createRefusal(
+      throw WriteRefusedException.createFrom(
           new InvalidFieldException(
               selector.isPrincipal ? "args.principal" : "args.credential_id",
               "is '%s', which this node does not know; check its spelling, or set force to true"
@@ -36,7 +36,7 @@ public record CredentialSelector(boolean isPrincipal, String name) {
         && !(selector.isPrincipal && selector.name.startsWith(Catalog.NODE_PRINCIPAL_PREFIX))
         && !arguments.getField("since").isPresent()
         && !arguments.getField("all_pending_writes").isPresent()) {
-      throw WriteValidator.createRefusal(
+      throw WriteRefusedException.createFrom(
           new InvalidFieldException(
               "args.all_pending_writes",
               "is required without since: true rejects the writes that have no verdict yet, and false runs them"));

@@ -14,7 +14,7 @@ public final class DeferredObservations {
   /** Returns a deferral, with the observations of {@code write} if this is its first execution. */
   public static Execution observeView(
       WriteExecutor executor, Catalog catalog, Write write, RecordReader reader) {
-    return write.getPredictedOutcome() == null && isEnabled(catalog, write)
+    return write.getPredictedOutcome() == null && WriteContext.observesWhenDeferred(catalog, write)
         ? deferExecution(catalog, write, executor.execute(catalog, write, new PlainReader(reader)))
         : Execution.DEFERRED;
   }
@@ -22,14 +22,9 @@ public final class DeferredObservations {
   /** Returns the deferral that replaces {@code execution}, the first one of {@code write}. */
   public static Execution deferExecution(Catalog catalog, Write write, Execution execution) {
     byte[] observed = execution.getObserved();
-    return observed != null && isEnabled(catalog, write)
+    return observed != null && WriteContext.observesWhenDeferred(catalog, write)
         ? Execution.DEFERRED.withObserved(observed)
         : Execution.DEFERRED;
-  }
-
-  static boolean isEnabled(Catalog catalog, Write write) {
-    ProcedureRecord record = catalog.getProcedure(write);
-    return record != null && record.procedure().observesWhenDeferred();
   }
 
   /** Hides a {@link CounterReader}, which must not get the range of a discarded execution. */

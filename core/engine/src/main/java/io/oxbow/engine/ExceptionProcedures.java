@@ -17,11 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class ExceptionProcedures {
   public static final String RESOLVE = "resolve_exceptions";
   public static final String REOPEN = "reopen_exceptions";
-  public static final String CHECK_OPEN = "check_exception_open";
+  public static final String CHECK_OPEN = ExceptionRetry.CHECK_OPEN_PROCEDURE;
   public static final String END_RETRY = "end_exception_retry";
 
   public static final int MAX_CSN_COUNT = 500;
-  public static final int MAX_NOTE_BYTES = 500;
 
   /** The most bytes of exception records that one write resolves. */
   public static final int MAX_READ_BYTES = 8 << 20;
@@ -130,7 +129,7 @@ public final class ExceptionProcedures {
           "restore": {"type": "bool", "optional": true},
           "retry_session": {"type": "name", "optional": true}
           """
-              .formatted(CSNS_PARAMETER, IDS_PARAMETER, MAX_NOTE_BYTES));
+              .formatted(CSNS_PARAMETER, IDS_PARAMETER, ExceptionRetry.MAX_NOTE_BYTES));
     }
 
     @Override
@@ -219,7 +218,7 @@ public final class ExceptionProcedures {
       ExceptionLocation location = findLocation(replicaSet, arguments, reader);
       if (reader.read(location.createResolutionKey()) != null
           || reader.read(location.createExceptionKey()) == null) {
-        return ExceptionRetry.createNotOpenRejection(csn);
+        return RetryExecutor.createNotOpenRejection(csn);
       }
       ValueNode session = arguments.getField("retry_session");
       if (!session.isPresent()) {
@@ -228,8 +227,8 @@ public final class ExceptionProcedures {
       RecordKey lockKey = location.createRetryLockKey();
       byte[] lock = reader.read(lockKey);
       return lock == null
-          ? Execution.createApplied(null, lockKey, ExceptionRetry.encodeLock(session.getString()))
-          : ExceptionRetry.createLockedRejection(csn, lock);
+          ? Execution.createApplied(null, lockKey, RetryExecutor.encodeLock(session.getString()))
+          : RetryExecutor.createLockedRejection(csn, lock);
     }
   }
 
@@ -251,7 +250,7 @@ public final class ExceptionProcedures {
         return Execution.NO_CHANGE;
       }
       RecordKey lockKey = findLocation(replicaSet, arguments, reader).createRetryLockKey();
-      return Arrays.equals(reader.read(lockKey), ExceptionRetry.encodeLock(session))
+      return Arrays.equals(reader.read(lockKey), RetryExecutor.encodeLock(session))
           ? Execution.createApplied(null, lockKey, null)
           : Execution.NO_CHANGE;
     }

@@ -17,6 +17,12 @@ public final class Execution {
   /** The reason code of a write that exceeds the rights of its site or credential. */
   public static final String FORBIDDEN = "forbidden";
 
+  /** The reason code of a write with an invalid field. */
+  static final String INVALID_ARGUMENT = "invalid";
+
+  /** The reason code of a call of a procedure or version that is not registered. */
+  static final String UNKNOWN_PROCEDURE = "unknown_procedure";
+
   static final String UNKNOWN_INDEX = "unknown_index";
   static final String INDEX_NOT_READY = "index_not_ready";
 

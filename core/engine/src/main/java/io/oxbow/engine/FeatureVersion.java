@@ -3,10 +3,7 @@ package io.oxbow.engine;
 import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SequencedMap;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,62 +48,13 @@ public final class FeatureVersion {
     return Execution.createConflict(NOT_FINALIZED, feature + " " + REQUIREMENT, Map.of());
   }
 
-  /** Gives a call of {@link #FINALIZE_PROCEDURE} that a commit node has validated its secret. */
-  public static Write addSecret(Write write, RandomGenerator random) {
-    if (!(BuiltInProcedure.find(write) instanceof Finalize)) {
-      return write;
-    }
-    // No site gets a write of headquarters, so the fleet's feature version does not limit its
-    // format.
-    byte[] encoded = write.getEncoded().clone();
-    encoded[0] = (byte) Write.selectFormatVersion(createFinalizedCatalog());
-    return Write.wrap(encoded)
-        .withExtension(WriteExtension.SECRET, AcceptanceKey.generateSecret(random));
-  }
-
   static int decode(byte @Nullable [] value) {
     return value == null
         ? PREVIOUS
         : (int) ValueNode.decode(KEY, value).getField("version").getLong(1, Integer.MAX_VALUE);
   }
 
-  private static byte[] encode(int version) {
+  static byte[] encode(int version) {
     return Values.fromJava(Map.of("version", version));
-  }
-
-  /**
-   * Raises the feature version, and stores the {@link AcceptanceKey}. Its caller has checked the
-   * releases of the fleet's nodes.
-   */
-  static final class Finalize extends CatalogProcedures.CatalogProcedure {
-    Finalize() {
-      super(
-          FINALIZE_PROCEDURE,
-          """
-          {"feature_version": {"type": "int", "min": 1, "max": %d},
-           "rotate_acceptance_key": {"type": "bool", "optional": true}}
-          """
-              .formatted(CURRENT));
-    }
-
-    @Override
-    Execution execute(Catalog catalog, Write write, RecordReader reader) {
-      ValueNode arguments = decodeArguments(write);
-      int version = (int) arguments.getField("feature_version").getLong(1, CURRENT);
-      SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
-      if (version > catalog.getFeatureVersion()) {
-        effects.put(Catalog.createKey(KEY), encode(version));
-      }
-      byte[] secret = write.findExtension(WriteExtension.SECRET);
-      if (version == CURRENT
-          && secret != null
-          && secret.length > 0
-          && (catalog.getAcceptanceKey() == null
-              || arguments.getField("rotate_acceptance_key").withDefault(false).getBoolean())) {
-        effects.put(
-            Catalog.createKey(AcceptanceKey.RECORD_NAME), AcceptanceKey.encodeRecord(secret));
-      }
-      return Execution.createSuccess(Outcome.APPLIED, null, effects);
-    }
   }
 }

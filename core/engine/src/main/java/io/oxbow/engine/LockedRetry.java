@@ -56,11 +56,11 @@ public final class LockedRetry {
     ExceptionLocation location = ExceptionIndex.findLocation(reader, named, null);
     Map<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
     RecordKey lockKey = location.createRetryLockKey();
-    if (Arrays.equals(reader.read(lockKey), ExceptionRetry.encodeLock(session))) {
+    if (Arrays.equals(reader.read(lockKey), RetryExecutor.encodeLock(session))) {
       effects.put(lockKey, null);
     }
     if (hasCallCommitted) {
-      for (ExceptionLocation entry : ExceptionRetry.listEntries(catalog, reader, location, null)) {
+      for (ExceptionLocation entry : RetryExecutor.listEntries(catalog, reader, location, null)) {
         RecordKey key = entry.createResolutionKey();
         ExceptionResolution stored = ExceptionResolution.readFrom(reader, key);
         if (stored == null || stored.retrySession() == null) {

@@ -26,7 +26,7 @@ record NestedCall(
   static @Nullable Write createWrite(
       Catalog catalog, Write enclosing, WriteId id, Caller caller, String procedure, byte[] args) {
     ProcedureRecord record = catalog.getProcedure(procedure, WriteRequest.LATEST_VERSION);
-    if (record == null && !(BuiltInProcedure.find(procedure) instanceof PutRecords)) {
+    if (record == null && !procedure.equals(Write.PUT_RECORDS)) {
       return null;
     }
     WriteRequest request =

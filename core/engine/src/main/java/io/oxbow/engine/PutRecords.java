@@ -40,7 +40,7 @@ public final class PutRecords extends BuiltInProcedure {
 
   PutRecords() {
     super(
-        "put_records",
+        Write.PUT_RECORDS,
         Role.ADMIN,
         """
         {"partition": "partition", "records": "object",
@@ -49,10 +49,6 @@ public final class PutRecords extends BuiltInProcedure {
          "keep_other_fields": {"type": "bool", "optional": true},
          "create_only": {"type": "bool", "optional": true}}
         """);
-  }
-
-  static boolean allowsUnknownPartition(Write write) {
-    return Arguments.decode(write).allowUnknownPartition();
   }
 
   /** Returns what {@code expected_digests} must name for a record with this canonical value. */

@@ -38,7 +38,7 @@ record RangeChoice(SequencedSet<RecordKey> keys, boolean isExhaustive) {
       } while (input.hasRemaining());
       return new RangeChoice(keys, isExhaustive);
     } catch (MalformedDataException e) {
-      throw WriteExecutor.createMalformedError(e);
+      throw AbortException.createMalformedWrite(e);
     }
   }
 

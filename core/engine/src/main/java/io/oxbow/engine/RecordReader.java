@@ -24,7 +24,7 @@ public interface RecordReader {
    * its turn.
    */
   default List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
-    throw new Transaction.DeferredException();
+    throw new DeferredException();
   }
 
   /** Returns whether this node holds the partition of {@code key}. See {@link PartitionSet}. */

@@ -27,8 +27,11 @@ import org.jspecify.annotations.Nullable;
  * that write.
  */
 final class RecordRules implements RecordReader {
+  /** The reader of a revert. The rules that run on it get {@link RuleScope#IS_REVERT}. */
+  interface RevertReader extends RecordReader {}
+
   /** A rule sees an inline write as a call of this procedure. */
-  private static final String IMPORT_PROCEDURE = "put_records";
+  private static final String IMPORT_PROCEDURE = Write.PUT_RECORDS;
 
   private static final byte[] TRUE = {Encoding.TRUE};
   private static final byte[] FALSE = {Encoding.FALSE};
@@ -168,7 +171,7 @@ final class RecordRules implements RecordReader {
         case "observes" -> addArgument(name, hasObservations() ? TRUE : FALSE);
         case "is_inline" -> addArgument(name, write.isInline() ? TRUE : FALSE);
         case RuleScope.IS_REVERT ->
-            addArgument(name, reader instanceof Compensation ? TRUE : FALSE);
+            addArgument(name, reader instanceof RevertReader ? TRUE : FALSE);
         case "predicted" -> addArgument(name, encodePrediction());
         default -> addArgument(name, readPrevious(key));
       }

@@ -121,17 +121,6 @@ public final class Restores {
   }
 
   /**
-   * Returns whether a call of {@code procedure} may commit before the sites have resubmitted what a
-   * gap lost. A retirement may not, since it would reject the site's writes.
-   */
-  public static boolean mayPrecedeResubmission(@Nullable String procedure) {
-    BuiltInProcedure builtIn = procedure == null ? null : BuiltInProcedure.find(procedure);
-    return builtIn != null
-        && builtIn.changesCatalog()
-        && !(builtIn instanceof TopologyProcedures.RemoveSite);
-  }
-
-  /**
    * Returns these restores as they apply to a node whose generation {@code generation} has the id
    * {@code historyId}. If an earlier restore here used that number too, all of the node's CSNs in
    * it are lost. Returns null if no restore here is later than the node's.

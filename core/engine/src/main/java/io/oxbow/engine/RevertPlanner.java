@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * registration. Immutable.
  */
 public final class RevertPlanner {
-  private static final String IMPORT_PROCEDURE = "put_records";
+  private static final String IMPORT_PROCEDURE = Write.PUT_RECORDS;
   private static final String HOLDER_SITE_FIELD = "holder_site";
 
   /** Leaves room for the other arguments within {@link Write#MAX_ARGUMENT_BYTES}. */

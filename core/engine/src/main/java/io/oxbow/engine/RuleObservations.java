@@ -24,7 +24,9 @@ final class RuleObservations {
     byte[] buffer = write.getBuffer();
     int end = write.getObservedEnd();
     int id =
-        write.observedStart == end ? end : Encoding.getContentStart(buffer, write.observedStart);
+        write.getObservedStart() == end
+            ? end
+            : Encoding.getContentStart(buffer, write.getObservedStart());
     while (id < end && Encoding.isInt(buffer[id]) && Encoding.getEnd(buffer, id) < end) {
       int value = Encoding.getEnd(buffer, id);
       offsetsById.put(Encoding.readInt(buffer, id), value);

@@ -93,14 +93,14 @@ public record Seal(
   }
 
   /** Returns no node if a site was registered without its nodes, since then no round can end. */
-  private static List<String> listNodes(Catalog catalog, String replicaSet) {
+  static List<String> listNodes(Catalog catalog, String replicaSet) {
     List<SiteRecord> sites = catalog.getReplicaSetMembers(replicaSet);
     return sites.stream().anyMatch(site -> site.nodes().isEmpty())
         ? List.of()
         : sites.stream().flatMap(site -> site.nodes().stream()).toList();
   }
 
-  private Seal withMarker(List<String> nodes, String nodeName, long appliedCsn) {
+  Seal withMarker(List<String> nodes, String nodeName, long appliedCsn) {
     Map<String, Long> markers = new TreeMap<>(markerCsns);
     markers.put(nodeName, appliedCsn);
     markers.keySet().retainAll(nodes);
@@ -162,37 +162,5 @@ public record Seal(
         fields.getField("previous_round_csn").getLong(0, Long.MAX_VALUE),
         fields.getField("sealed_csn").getLong(0, Long.MAX_VALUE),
         fields.getField("requested_round").withDefault(0L).getLong(0, Long.MAX_VALUE));
-  }
-
-  /**
-   * Counts a marker, unless it is of another round or history, or of a node that its site does not
-   * have.
-   */
-  static final class MarkApplied extends BuiltInProcedure {
-    MarkApplied() {
-      super(MARKER_PROCEDURE, Role.SCANNER, "{\"node\": \"name\", \"round\": \"int\"}");
-    }
-
-    @Override
-    Execution execute(Catalog catalog, Write write, RecordReader reader) {
-      ValueNode arguments = decodeArguments(write);
-      String nodeName = arguments.getField("node").getString();
-      SiteRecord site = catalog.getAcceptingSite(write);
-      if (site == null || !site.nodes().contains(nodeName)) {
-        return Execution.NO_CHANGE;
-      }
-      List<String> nodes = listNodes(catalog, site.replicaSet());
-      Seal seal = readFrom(reader, site.replicaSet());
-      long round = arguments.getField("round").getLong(Long.MIN_VALUE, Long.MAX_VALUE);
-      // After a gap, the numbers of the lost rounds repeat, and their markers are resubmitted.
-      boolean precedesGap = !catalog.getRestores().isExactSince(write.getAcceptedCsn());
-      if (nodes.isEmpty() || round != seal.round() || precedesGap) {
-        return Execution.NO_CHANGE;
-      }
-      return Execution.createApplied(
-          null,
-          createKey(site.replicaSet()),
-          seal.withMarker(nodes, nodeName, write.getAcceptedCsn()).encode());
-    }
   }
 }

@@ -27,14 +27,6 @@ import org.jspecify.annotations.Nullable;
  * the next execution, and owned by the thread of its executor or validator.
  */
 final class Transaction implements RecordAccess {
-  /** Ends an execution that touches a partition that this node does not hold. */
-  static final class DeferredException extends RuntimeException {
-    private static final long serialVersionUID = 1L;
-
-    DeferredException() {
-      super(null, null, false, false);
-    }
-  }
 
   /** A write uses few records, so they are searched linearly and the objects are reused. */
   private static final class Entry {
@@ -174,7 +166,7 @@ final class Transaction implements RecordAccess {
       case REJECTED -> createConflict(procedure.getOutput(frame));
       case CONTINUE ->
           throw new AbortException(
-              WriteExecutor.MALFORMED_WRITE, "program ended without an outcome");
+              AbortException.MALFORMED_WRITE, "program ended without an outcome");
     };
   }
 

@@ -7,6 +7,7 @@ import io.oxbow.engine.expression.Expression;
 import io.oxbow.engine.expression.Frame;
 import io.oxbow.engine.expression.WriteAccess;
 import io.oxbow.engine.value.Encoding;
+import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.Timestamps;
 import io.oxbow.engine.value.ValueValidator;
 import io.oxbow.engine.value.Values;
@@ -59,11 +60,11 @@ final class WriteContext implements WriteAccess {
   void reset(Catalog currentCatalog, Write currentWrite) {
     catalog = currentCatalog;
     write = currentWrite;
-    nextObservation = currentWrite.observedStart;
+    nextObservation = currentWrite.getObservedStart();
     isObserved =
         !currentWrite.wasFirstCopyDeferred()
             && (currentWrite.getPredictedOutcome() != Outcome.DEFERRED
-                || !DeferredObservations.isEnabled(currentCatalog, currentWrite));
+                || !observesWhenDeferred(currentCatalog, currentWrite));
     ruleObservations = null;
     newChoice = null;
     isObserving = false;
@@ -115,8 +116,11 @@ final class WriteContext implements WriteAccess {
 
   /** Returns whether an admin has asked for the write to create the partitions that it names. */
   boolean allowsUnknownPartitions() {
-    return BuiltInProcedure.find(getWrite()) instanceof PutRecords
-        && PutRecords.allowsUnknownPartition(getWrite());
+    if (!getWrite().isPutRecords()) {
+      return false;
+    }
+    byte[] flag = MapValues.splitMap(getWrite().getArgs()).get("allow_unknown_partition");
+    return flag != null && flag[0] == Encoding.TRUE;
   }
 
   boolean hasFeature(WriteFeature feature) {
@@ -155,12 +159,13 @@ final class WriteContext implements WriteAccess {
   @Override
   public int appendPrincipal(Frame frame) {
     return frame.appendString(
-        getWrite().getBuffer(), getWrite().principalStart, getWrite().principalEnd);
+        getWrite().getBuffer(), getWrite().getPrincipalStart(), getWrite().getPrincipalEnd());
   }
 
   @Override
   public int appendSite(Frame frame) {
-    return frame.appendString(getWrite().getBuffer(), getWrite().siteStart, getWrite().siteEnd);
+    return frame.appendString(
+        getWrite().getBuffer(), getWrite().getSiteStart(), getWrite().getSiteEnd());
   }
 
   @Override
@@ -197,7 +202,8 @@ final class WriteContext implements WriteAccess {
     }
     Write current = getWrite();
     byte[] buffer = current.getBuffer();
-    if (nextObservation == current.observedStart && nextObservation < current.getObservedEnd()) {
+    if (nextObservation == current.getObservedStart()
+        && nextObservation < current.getObservedEnd()) {
       nextObservation = Encoding.getContentStart(buffer, nextObservation);
     }
     if (nextObservation < current.getObservedEnd()) {
@@ -273,7 +279,7 @@ final class WriteContext implements WriteAccess {
     try {
       ValueValidator.validate(choice, 0, choice.length, Values.MAX_DEPTH);
     } catch (MalformedDataException e) {
-      throw WriteExecutor.createMalformedError(e);
+      throw AbortException.createMalformedWrite(e);
     }
     return frame.appendEncoded(choice, 0, choice.length);
   }
@@ -373,13 +379,19 @@ final class WriteContext implements WriteAccess {
         || catalog.hasPartition(name);
   }
 
+  /** Returns whether the procedure of {@code write} has {@code observe_when_deferred}. */
+  static boolean observesWhenDeferred(Catalog catalog, Write write) {
+    ProcedureRecord record = catalog.getProcedure(write);
+    return record != null && record.procedure().observesWhenDeferred();
+  }
+
   /**
    * Only a write's first execution lacks a prediction. At a commit node, that is the verdict's. A
    * copy that has the observations of an earlier one makes no others.
    */
   private static boolean isFirstExecution(Write write) {
     return write.getPredictedOutcome() == null
-        && write.observedStart == write.getObservedEnd()
+        && write.getObservedStart() == write.getObservedEnd()
         && !write.wasFirstCopyDeferred();
   }
 

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * and again on whole records only if its result may depend on a body.
  */
 public final class WriteExecutor {
-  static final String MALFORMED_WRITE = "malformed_write";
   private static final byte[] NO_ARGUMENTS = {Encoding.MAP, 0};
   private static final byte[] HEADQUARTERS = Catalog.HEADQUARTERS.getBytes(StandardCharsets.UTF_8);
 
@@ -246,7 +245,7 @@ public final class WriteExecutor {
       rows.checkNoHeadReturned();
       readRightsAtSite(write, reader);
       return Execution.createConflict(
-          e.isForbidden() ? Execution.FORBIDDEN : WriteValidator.INVALID_ARGUMENT,
+          e.isForbidden() ? Execution.FORBIDDEN : Execution.INVALID_ARGUMENT,
           Objects.requireNonNull(e.getMessage()),
           Map.of("field", e.getPath()));
     } catch (AbortException e) {
@@ -254,7 +253,7 @@ public final class WriteExecutor {
       readRightsAtSite(write, reader);
       return Execution.createConflict(
           e.getCode(), Objects.requireNonNull(e.getMessage()), e.getDetails());
-    } catch (Transaction.DeferredException e) {
+    } catch (DeferredException e) {
       transaction.getFrame().checkColdCost();
       return Execution.DEFERRED;
     }
@@ -301,7 +300,8 @@ public final class WriteExecutor {
       return runStoredProcedure(catalog, write, record, reader);
     }
     checkRole(write, Role.SUPERVISOR);
-    return retry.runCall(catalog, write, reader, () -> runRetry(catalog, write, record, reader));
+    return RetryExecutor.runCall(
+        retry, catalog, write, reader, () -> runRetry(catalog, write, record, reader));
   }
 
   /**
@@ -407,8 +407,8 @@ public final class WriteExecutor {
       return Execution.DEFERRED;
     }
     NestedCall call =
-        provenPartitions != null && procedure instanceof ScheduledCalls.RunScheduled
-            ? ScheduledCalls.RunScheduled.findCall(catalog, write, provenPartitions, reader)
+        provenPartitions != null && procedure instanceof RunScheduled
+            ? RunScheduled.findCall(catalog, write, provenPartitions, reader)
             : procedure.findNestedCall(catalog, write, reader);
     if (call != null) {
       return runNestedCall(catalog, call, reader);
@@ -417,7 +417,7 @@ public final class WriteExecutor {
     try {
       execution = procedure.execute(catalog, write, reader);
     } catch (MalformedDataException e) {
-      throw procedure.changesCatalog() ? createMalformedError(e) : e;
+      throw procedure.changesCatalog() ? AbortException.createMalformedWrite(e) : e;
     }
     return procedure.isSubjectToRules()
         ? RecordRules.applyRules(catalog, write, execution, transaction, reader)
@@ -440,26 +440,28 @@ public final class WriteExecutor {
   // the reader it means damaged storage, which must stop the node and never become a verdict.
   private void bindArguments(Procedure procedure, Write write) {
     try {
-      ValueValidator.validate(write.getBuffer(), write.argsStart, write.argsEnd, Values.MAX_DEPTH);
+      ValueValidator.validate(
+          write.getBuffer(), write.getArgsStart(), write.getArgsEnd(), Values.MAX_DEPTH);
     } catch (MalformedDataException e) {
-      throw createMalformedError(e);
+      throw AbortException.createMalformedWrite(e);
     }
     procedure.bindArguments(
-        transaction.getFrame(), write.getBuffer(), write.argsStart, write.argsEnd);
+        transaction.getFrame(), write.getBuffer(), write.getArgsStart(), write.getArgsEnd());
   }
 
   private static void checkObserved(Write write) {
-    if (write.observedStart == write.getObservedEnd()) {
+    if (write.getObservedStart() == write.getObservedEnd()) {
       return;
     }
     try {
       ValueValidator.validate(
-          write.getBuffer(), write.observedStart, write.getObservedEnd(), Values.MAX_DEPTH);
+          write.getBuffer(), write.getObservedStart(), write.getObservedEnd(), Values.MAX_DEPTH);
     } catch (MalformedDataException e) {
-      throw createMalformedError(e);
+      throw AbortException.createMalformedWrite(e);
     }
-    if (write.getBuffer()[write.observedStart] != Encoding.LIST) {
-      throw new AbortException(MALFORMED_WRITE, "the write's observed values are not a list");
+    if (write.getBuffer()[write.getObservedStart()] != Encoding.LIST) {
+      throw new AbortException(
+          AbortException.MALFORMED_WRITE, "the write's observed values are not a list");
     }
   }
 
@@ -467,7 +469,7 @@ public final class WriteExecutor {
     try {
       return Procedure.link(write.getProgram());
     } catch (MalformedDataException e) {
-      throw createMalformedError(e);
+      throw AbortException.createMalformedWrite(e);
     }
   }
 
@@ -485,13 +487,18 @@ public final class WriteExecutor {
       fields.getField("details").getFields();
       return Execution.createConflict(reason);
     } catch (InvalidFieldException e) {
-      return createConflict(MALFORMED_WRITE, Objects.requireNonNull(e.getMessage()));
+      return createConflict(AbortException.MALFORMED_WRITE, Objects.requireNonNull(e.getMessage()));
     }
   }
 
   private static boolean isFromHeadquarters(Write write) {
     return Arrays.equals(
-        write.getBuffer(), write.siteStart, write.siteEnd, HEADQUARTERS, 0, HEADQUARTERS.length);
+        write.getBuffer(),
+        write.getSiteStart(),
+        write.getSiteEnd(),
+        HEADQUARTERS,
+        0,
+        HEADQUARTERS.length);
   }
 
   private static void checkRole(Write write, Role requiredRole) {
@@ -502,12 +509,8 @@ public final class WriteExecutor {
 
   private static Execution rejectUnknownProcedure(Write write) {
     return createConflict(
-        WriteValidator.UNKNOWN_PROCEDURE,
+        Execution.UNKNOWN_PROCEDURE,
         "procedure '" + write.getProcedure() + "' has no version " + write.getProcedureVersion());
-  }
-
-  static AbortException createMalformedError(MalformedDataException cause) {
-    return new AbortException(MALFORMED_WRITE, Objects.requireNonNull(cause.getMessage()));
   }
 
   private static Execution createConflict(String code, String message) {

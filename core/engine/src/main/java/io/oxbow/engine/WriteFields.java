@@ -28,7 +28,7 @@ public final class WriteFields {
 
   /** Returns the end of the write's first bytes, which all writes of its session share. */
   public static int getSenderEnd(Write write) {
-    return write.credentialEnd;
+    return write.getCredentialEnd();
   }
 
   /** Visits the fields after {@link #getSenderEnd}. */
@@ -38,8 +38,9 @@ public final class WriteFields {
     ByteReader input =
         new ByteReader(buffer, senderEnd, write.getOffset() + write.getLength() - senderEnd);
     visitCounter(input, Counter.ACKNOWLEDGED_SEQUENCE, visitor);
-    ValueFields.visitFields(buffer, write.argsStart, write.argsEnd, ARGUMENTS_NAME_HASH, visitor);
-    input.skip(write.argsEnd - input.getPosition());
+    ValueFields.visitFields(
+        buffer, write.getArgsStart(), write.getArgsEnd(), ARGUMENTS_NAME_HASH, visitor);
+    input.skip(write.getArgsEnd() - input.getPosition());
     var _ = input.readVarint();
     input.skip(input.readLength());
     visitCounter(input, Counter.SEQUENCE, visitor);
@@ -49,7 +50,8 @@ public final class WriteFields {
       visitCounter(input, Counter.ACCEPTED_CSN, visitor);
     }
     int observedEnd = write.getObservedEnd();
-    ValueFields.visitFields(buffer, write.observedStart, observedEnd, OBSERVED_NAME_HASH, visitor);
+    ValueFields.visitFields(
+        buffer, write.getObservedStart(), observedEnd, OBSERVED_NAME_HASH, visitor);
     input.skip(observedEnd - input.getPosition());
     // The prediction and each extension are one byte and then a value.
     while (input.hasRemaining()) {

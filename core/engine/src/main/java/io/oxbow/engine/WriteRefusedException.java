@@ -1,5 +1,7 @@
 package io.oxbow.engine;
 
+import io.oxbow.engine.value.InvalidFieldException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A request was not accepted and had no effect. The message is meant for the client. */
@@ -25,6 +27,14 @@ public final class WriteRefusedException extends Exception {
     this.kind = kind;
     this.code = code;
     this.field = field;
+  }
+
+  static WriteRefusedException createFrom(InvalidFieldException error) {
+    String message = Objects.requireNonNull(error.getMessage());
+    return error.isForbidden()
+        ? new WriteRefusedException(Kind.FORBIDDEN, Execution.FORBIDDEN, error.getPath(), message)
+        : new WriteRefusedException(
+            Kind.INVALID, Execution.INVALID_ARGUMENT, error.getPath(), message);
   }
 
   public Kind getKind() {

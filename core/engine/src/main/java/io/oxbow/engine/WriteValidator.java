@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * so the accepting node also refuses a write whose execution {@link Execution#isForbidden}.
  */
 public final class WriteValidator {
-  static final String INVALID_ARGUMENT = "invalid";
-  static final String UNKNOWN_PROCEDURE = "unknown_procedure";
 
   private final WriteContext context = new WriteContext(/* isValidation= */ true);
   private final Transaction transaction = new Transaction(context);
@@ -60,7 +58,7 @@ public final class WriteValidator {
                     ValueNode.decode("args", request.args()).getField("definition"));
           });
     } catch (InvalidFieldException e) {
-      throw createRefusal(e);
+      throw WriteRefusedException.createFrom(e);
     }
   }
 
@@ -231,7 +229,7 @@ public final class WriteValidator {
     try {
       record.checkCallable(/* isScheduled= */ false);
     } catch (InvalidFieldException e) {
-      throw createRefusal(e);
+      throw WriteRefusedException.createFrom(e);
     }
     checkRole(caller, record.getRequiredRole());
     Write write = createWrite.apply(request.withVersion(record.version()));
@@ -246,7 +244,8 @@ public final class WriteValidator {
     try {
       record
           .procedure()
-          .bindArguments(transaction.getFrame(), write.getBuffer(), write.argsStart, write.argsEnd);
+          .bindArguments(
+              transaction.getFrame(), write.getBuffer(), write.getArgsStart(), write.getArgsEnd());
       return false;
     } catch (InvalidFieldException e) {
       return e.isForbidden();
@@ -290,8 +289,7 @@ public final class WriteValidator {
 
   private static Write createWrite(
       Catalog catalog, WriteRequest request, Caller caller, String site, long acceptTimeMillis) {
-    return Write.create(
-        request, caller, site, acceptTimeMillis, Write.selectFormatVersion(catalog));
+    return Write.create(request, caller, site, acceptTimeMillis, catalog.getWriteFormatVersion());
   }
 
   private static boolean isReserved(String name) {
@@ -328,14 +326,14 @@ public final class WriteValidator {
     }
     try {
       procedure.bindArguments(
-          transaction.getFrame(), write.getBuffer(), write.argsStart, write.argsEnd);
+          transaction.getFrame(), write.getBuffer(), write.getArgsStart(), write.getArgsEnd());
       if (builtIn != null) {
         builtIn.checkWrite(catalog, write);
       }
     } catch (InvalidFieldException e) {
-      throw createRefusal(e);
+      throw WriteRefusedException.createFrom(e);
     } catch (AbortException e) {
-      throw createRefusal(
+      throw WriteRefusedException.createFrom(
           new InvalidFieldException("args", "cannot be checked: " + e.getMessage()));
     }
   }
@@ -350,13 +348,13 @@ public final class WriteValidator {
         && BuiltInProcedure.find(name) == null) {
       throw new WriteRefusedException(
           Kind.INVALID,
-          UNKNOWN_PROCEDURE,
+          Execution.UNKNOWN_PROCEDURE,
           "procedure",
           "procedure '%.64s' is not registered".formatted(name));
     }
     throw new WriteRefusedException(
         Kind.INVALID,
-        UNKNOWN_PROCEDURE,
+        Execution.UNKNOWN_PROCEDURE,
         "version",
         "procedure '" + name + "' has no version " + version);
   }
@@ -383,12 +381,13 @@ public final class WriteValidator {
 
   private static void checkSession(WriteRequest request) throws WriteRefusedException {
     if (!SessionKey.isValidSession(request.session())) {
-      throw createRefusal(
+      throw WriteRefusedException.createFrom(
           new InvalidFieldException("session", "must be " + SessionKey.SESSION_DESCRIPTION));
     }
     long sequence = request.sequence();
     if (sequence < 1) {
-      throw createRefusal(new InvalidFieldException("sequence", "must be at least 1"));
+      throw WriteRefusedException.createFrom(
+          new InvalidFieldException("sequence", "must be at least 1"));
     }
     checkReferences("requires", request.requiredIds(), sequence);
     WriteLink link = request.link();
@@ -401,7 +400,7 @@ public final class WriteValidator {
       if (required < 1
           || required >= sequence
           || sequence - required > Write.MAX_REQUIRES_DISTANCE) {
-        throw createRefusal(
+        throw WriteRefusedException.createFrom(
             new InvalidFieldException(
                 "requires",
                 "has "
@@ -418,7 +417,7 @@ public final class WriteValidator {
       throws WriteRefusedException {
     for (WriteId id : ids) {
       if (!id.isValidBefore(sequence)) {
-        throw createRefusal(
+        throw WriteRefusedException.createFrom(
             new InvalidFieldException(
                 field, "has " + id + ", which is not before sequence " + sequence));
       }
@@ -439,7 +438,8 @@ public final class WriteValidator {
     try {
       Values.validate(request.args());
     } catch (MalformedDataException e) {
-      throw createRefusal(new InvalidFieldException("args", "is malformed: " + e.getMessage()));
+      throw WriteRefusedException.createFrom(
+          new InvalidFieldException("args", "is malformed: " + e.getMessage()));
     }
   }
 
@@ -451,12 +451,5 @@ public final class WriteValidator {
 
   private static WriteRefusedException createForbidden(String message) {
     return new WriteRefusedException(Kind.FORBIDDEN, Execution.FORBIDDEN, null, message);
-  }
-
-  static WriteRefusedException createRefusal(InvalidFieldException error) {
-    String message = Objects.requireNonNull(error.getMessage());
-    return error.isForbidden()
-        ? new WriteRefusedException(Kind.FORBIDDEN, Execution.FORBIDDEN, error.getPath(), message)
-        : new WriteRefusedException(Kind.INVALID, INVALID_ARGUMENT, error.getPath(), message);
   }
 }

@@ -98,8 +98,8 @@ public record Verdict(
 
   /** Returns whether {@code caller} may see the detail of this verdict of {@code replicaSet}. */
   public boolean isReadableBy(Caller caller, Catalog catalog, String replicaSet) {
-    return caller.canReadReplicaSet(catalog, replicaSet)
-        || showsOnly(partition -> caller.canReadPartition(catalog, partition));
+    return catalog.canReadReplicaSet(caller, replicaSet)
+        || showsOnly(partition -> catalog.canReadPartition(caller, partition));
   }
 
   public Verdict withChange(@Nullable ResultChange newChange) {

@@ -3,6 +3,7 @@ package io.oxbow.commit.admission;
 import io.oxbow.engine.Caller;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.FeatureVersion;
+import io.oxbow.engine.FinalizeUpgrade;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteRefusedException;
@@ -36,7 +37,7 @@ final class FoundingWrite {
       Write write =
           new WriteValidator()
               .validate(Catalog.EMPTY, request, CALLER, Catalog.HEADQUARTERS, timeMillis);
-      payload.writeBytes(FeatureVersion.addSecret(write, random).getEncoded());
+      payload.writeBytes(FinalizeUpgrade.addSecret(write, random).getEncoded());
     } catch (WriteRefusedException e) {
       throw new IllegalStateException("the founding write is invalid", e);
     }

@@ -12,9 +12,9 @@ import io.oxbow.engine.ExceptionIndex;
 import io.oxbow.engine.ExceptionIndex.Listing;
 import io.oxbow.engine.ExceptionLocation;
 import io.oxbow.engine.ExceptionResolution;
-import io.oxbow.engine.ExceptionRetry;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.RetryExecutor;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.value.Values;
@@ -94,7 +94,7 @@ final class ExceptionWriter {
   /** Two supervisors retried one exception at once, and what both were told has happened. */
   private void resolveIfRedundant(Source source, PendingWrite retry, Verdict rejection) {
     Write write = retry.write;
-    if (ExceptionRetry.isRedundant(write, Objects.requireNonNull(rejection.detail()))) {
+    if (RetryExecutor.isRedundant(write, Objects.requireNonNull(rejection.detail()))) {
       ExceptionResolution resolution =
           ExceptionResolution.create(write, "Another retry had already done this.", null);
       RecordKey key = source.setRecords().createResolutionKey(rejection.csn());

@@ -2,11 +2,11 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.records.Slot;
 import io.oxbow.engine.Catalog;
-import io.oxbow.engine.ExceptionRetry;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.RecoveredExecutor;
+import io.oxbow.engine.RetryExecutor;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteExecutor;
 import io.oxbow.engine.WriteFeature;
@@ -167,7 +167,7 @@ final class PendingWrite {
                 RecoveredExecutor.resolveScheduledCall(write, reader),
                 usedPartitions,
                 result,
-                ExceptionRetry.createRecoveryReader(write, reader));
+                RetryExecutor.createRecoveryReader(write, reader));
     catalog = null;
   }
 

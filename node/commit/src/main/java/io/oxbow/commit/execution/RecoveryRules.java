@@ -4,13 +4,13 @@ import com.google.protobuf.ByteString;
 import io.oxbow.commit.execution.LegacyRecovery.RecoveredWrite;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.ExceptionCause;
-import io.oxbow.engine.ExceptionRetry;
 import io.oxbow.engine.Execution;
 import io.oxbow.engine.Histories;
 import io.oxbow.engine.Outcome;
 import io.oxbow.engine.RecordReader;
 import io.oxbow.engine.RecoveredExecutor;
 import io.oxbow.engine.RecoveredExecutor.CutoffOrder;
+import io.oxbow.engine.RetryExecutor;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ReportCodec;
@@ -79,7 +79,7 @@ final class RecoveryRules {
         previous == null ? estimatedCatalogs : isArchived ? archivedCatalogs : formerCatalogs;
     pending.rerun =
         (executor, catalog, storeReader) -> {
-          RecordReader reader = ExceptionRetry.createRecoveryReader(pending.write, storeReader);
+          RecordReader reader = RetryExecutor.createRecoveryReader(pending.write, storeReader);
           Write write = RecoveredExecutor.resolveScheduledCall(pending.write, reader);
           Execution execution =
               isArchived && !precededRestore

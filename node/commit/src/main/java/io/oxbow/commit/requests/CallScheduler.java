@@ -243,7 +243,7 @@ public final class CallScheduler {
     long acknowledgedSequence = lane.lastSequence;
     long csn = components.state().getApplied().csn();
     long nowMillis = environment.getClock().getWallClockMillis();
-    int formatVersion = Write.selectFormatVersion(components.state().getApplied().catalog());
+    int formatVersion = components.state().getApplied().catalog().getWriteFormatVersion();
     ByteWriter payload = new ByteWriter(192 * keys.size());
     for (RecordKey key : keys) {
       WriteRequest request =

@@ -313,7 +313,7 @@ public final class CommitReads implements ReadService {
       RequestContext context, StateView state, SessionRecord record, List<WriteStatus> verdicts) {
     List<WriteStatus> changed = verdicts;
     for (String replicaSet : record.getReplicaSets()) {
-      boolean isReadable = context.caller().canReadReplicaSet(reads.getCatalog(), replicaSet);
+      boolean isReadable = reads.getCatalog().canReadReplicaSet(context.caller(), replicaSet);
       changed =
           WriteStatus.addCopyPredictions(changed, WriteStatus.class, state, replicaSet, isReadable);
     }

@@ -6,10 +6,10 @@ import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.MemberReadiness;
 import io.oxbow.commit.state.StoredVerdicts;
+import io.oxbow.engine.BuiltInProcedure;
 import io.oxbow.engine.Catalog;
 import io.oxbow.engine.CredentialSelector;
-import io.oxbow.engine.FeatureVersion;
-import io.oxbow.engine.Restores;
+import io.oxbow.engine.FinalizeUpgrade;
 import io.oxbow.engine.SessionKey;
 import io.oxbow.engine.Write;
 import io.oxbow.engine.WriteId;
@@ -86,7 +86,8 @@ public final class CommitWrites {
     if (state.getApplied().catalog().getRestores().awaitsAuthorization()
         && !submissions.stream()
             .allMatch(
-                submission -> Restores.mayPrecedeResubmission(submission.request().procedure()))) {
+                submission ->
+                    BuiltInProcedure.mayPrecedeResubmission(submission.request().procedure()))) {
       // The refusal is temporary, since a site may yet resubmit a copy of the write.
       responder.refuse(
           new Refusal(
@@ -249,7 +250,7 @@ public final class CommitWrites {
           "the batch exceeds " + Admission.MAX_SECTION_BYTES + " bytes");
     }
     payload.writeBytes(
-        FeatureVersion.addSecret(submission.bindReportedConflict(write), random).getEncoded());
+        FinalizeUpgrade.addSecret(submission.bindReportedConflict(write), random).getEncoded());
     return null;
   }
 

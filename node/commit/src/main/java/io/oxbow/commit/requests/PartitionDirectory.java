@@ -40,7 +40,7 @@ public final class PartitionDirectory {
   /** Returns the test whether {@code caller} may read a partition now. */
   Predicate<String> createReadFilter(Caller caller) {
     Catalog catalog = state.getApplied().catalog();
-    return partition -> !partition.startsWith("_") && caller.canReadPartition(catalog, partition);
+    return partition -> !partition.startsWith("_") && catalog.canReadPartition(caller, partition);
   }
 
   /** Returns those of {@link #listAllPartitions} that {@code caller} may read. */

@@ -167,7 +167,7 @@ public record ExceptionEntry(
     String subject = code;
     if (fields.get("details") instanceof Map<?, ?> details
         && details.get("partition") instanceof String partition
-        && caller.canReadPartition(catalog, partition)) {
+        && catalog.canReadPartition(caller, partition)) {
       shown.put("partition", partition);
       if (details.get("key") instanceof String key) {
         shown.put("key", key);

@@ -5,7 +5,7 @@ import static io.oxbow.server.http.ProblemException.quoteText;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.Catalog;
-import io.oxbow.engine.ExceptionProcedures;
+import io.oxbow.engine.ExceptionRetry;
 import io.oxbow.engine.Role;
 import io.oxbow.engine.SiteRecord;
 import io.oxbow.engine.value.InvalidFieldException;
@@ -121,9 +121,9 @@ final class ExceptionRequests {
       body.checkFieldNames(fieldNames);
       ValueNode noteField = body.getField("note");
       String note = noteField.withDefault("").getString();
-      if (note.getBytes(StandardCharsets.UTF_8).length > ExceptionProcedures.MAX_NOTE_BYTES) {
+      if (note.getBytes(StandardCharsets.UTF_8).length > ExceptionRetry.MAX_NOTE_BYTES) {
         throw noteField.createError(
-            "must have at most " + ExceptionProcedures.MAX_NOTE_BYTES + " bytes");
+            "must have at most " + ExceptionRetry.MAX_NOTE_BYTES + " bytes");
       }
       boolean restore = body.getField("restore").withDefault(false).getBoolean();
       UUID requestId = parseId(body.getField("request_id"));

@@ -59,7 +59,7 @@ public final class SealMarkers {
               caller,
               site.name(),
               clock.getWallClockMillis(),
-              Write.selectFormatVersion(catalog));
+              catalog.getWriteFormatVersion());
       replica.acceptWrite(
           session, marker, replica.predictWrite(marker), /* followsInsertion= */ false);
       replica.closeEntry();

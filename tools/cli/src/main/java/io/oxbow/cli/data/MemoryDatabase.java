@@ -108,7 +108,7 @@ final class MemoryDatabase implements RecordReader {
         // A write from before the upgrade has no WriteFeature.CHECKED_REFERENCES.
         write =
             Write.create(
-                request, ADMIN, Catalog.HEADQUARTERS, 0, Write.selectFormatVersion(Catalog.EMPTY));
+                request, ADMIN, Catalog.HEADQUARTERS, 0, Catalog.EMPTY.getWriteFormatVersion());
       }
       byte[] reason = commitWrite(write).getReason();
       if (reason != null) {

@@ -2,13 +2,13 @@ package io.oxbow.freight;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.ArgumentKeys;
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.analysis.ArgumentKeys;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

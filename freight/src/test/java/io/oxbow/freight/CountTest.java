@@ -2,14 +2,14 @@ package io.oxbow.freight;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.PutRecords;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.builtin.PutRecords;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.procedure.Procedure;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.WriteRequest;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;

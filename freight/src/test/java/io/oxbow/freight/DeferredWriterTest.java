@@ -2,13 +2,13 @@ package io.oxbow.freight;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.PartitionSet;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.SiteRecord;
-import io.oxbow.engine.SplitRecords;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.SiteRecord;
+import io.oxbow.engine.record.PartitionSet;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Role;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package io.oxbow.freight;
 
-import static io.oxbow.engine.Outcome.APPLIED;
-import static io.oxbow.engine.Outcome.MERGED;
+import static io.oxbow.engine.record.Outcome.APPLIED;
+import static io.oxbow.engine.record.Outcome.MERGED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.Role;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.Role;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;

@@ -2,11 +2,11 @@ package io.oxbow.freight;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.PutRecords;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.builtin.PutRecords;
+import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.WriteRequest;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;

@@ -2,11 +2,11 @@ package io.oxbow.freight;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.ScheduledCalls;
-import io.oxbow.engine.WriteRefusedException;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.schedule.ScheduledCalls;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.WriteRefusedException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -3,9 +3,9 @@ package io.oxbow.freight;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.oxbow.engine.Role;
-import io.oxbow.engine.ScheduledCalls;
+import io.oxbow.engine.schedule.ScheduledCalls;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Role;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;

@@ -1,6 +1,6 @@
 package io.oxbow.freight;
 
-import io.oxbow.engine.Role;
+import io.oxbow.engine.write.Role;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -2,9 +2,9 @@ package io.oxbow.freight;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Role;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Role;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -2,9 +2,9 @@ package io.oxbow.freight;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Role;
-import io.oxbow.engine.SplitRecords;
-import io.oxbow.engine.WriteRefusedException;
+import io.oxbow.engine.row.SplitRecords;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.WriteRefusedException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,7 +1,7 @@
 package io.oxbow.freight;
 
-import static io.oxbow.engine.Outcome.APPLIED;
-import static io.oxbow.engine.Outcome.MERGED;
+import static io.oxbow.engine.record.Outcome.APPLIED;
+import static io.oxbow.engine.record.Outcome.MERGED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;

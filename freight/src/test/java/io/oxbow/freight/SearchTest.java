@@ -3,9 +3,9 @@ package io.oxbow.freight;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.WriteRefusedException;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.WriteRefusedException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

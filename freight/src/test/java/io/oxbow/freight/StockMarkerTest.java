@@ -3,7 +3,7 @@ package io.oxbow.freight;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Role;
+import io.oxbow.engine.write.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -2,15 +2,15 @@ package io.oxbow.freight;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.FeatureVersion;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.SiteRecord;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.FeatureVersion;
+import io.oxbow.engine.catalog.SiteRecord;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.WriteRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,2 +1,2 @@
-/** Values, expressions, procedures and the deterministic write executor. */
+/** Deterministic execution of writes. All classes are in the subpackages. */
 package io.oxbow.engine;

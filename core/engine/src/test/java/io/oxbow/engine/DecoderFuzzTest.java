@@ -6,7 +6,15 @@ import static io.oxbow.engine.TestStore.createInline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.executor.WriteExecutor;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteRefusedException;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,24 @@ package io.oxbow.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.engine.acceptance.WriteValidator;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.FeatureVersion;
+import io.oxbow.engine.catalog.IndexRecord;
+import io.oxbow.engine.executor.WriteExecutor;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.PartitionSet;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.row.IndexEntries;
+import io.oxbow.engine.transaction.IndexStep;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteRefusedException;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.runtime.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,57 +29,58 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** A commit group over a map. JSON in tests uses backticks in place of double quotes. */
-final class TestStore {
-  static final Caller ADMIN = new Caller("root", "root-1", Role.ADMIN, Caller.ANY_SITE);
-  static final Caller SCANNER = new Caller("scanner", "scanner-1", Role.SCANNER, "a");
-  static final long ACCEPT_TIME_MILLIS = 1_800_000_000_500L;
+public final class TestStore {
+  public static final Caller ADMIN = new Caller("root", "root-1", Role.ADMIN, Caller.ANY_SITE);
+  public static final Caller SCANNER = new Caller("scanner", "scanner-1", Role.SCANNER, "a");
+  public static final long ACCEPT_TIME_MILLIS = 1_800_000_000_500L;
 
-  final NavigableMap<RecordKey, byte[]> records = new TreeMap<>();
-  final List<String> readKeys = new ArrayList<>();
-  Catalog catalog = FeatureVersion.createFinalizedCatalog();
+  public final NavigableMap<RecordKey, byte[]> records = new TreeMap<>();
+  public final List<String> readKeys = new ArrayList<>();
+  public Catalog catalog = FeatureVersion.createFinalizedCatalog();
   private final WriteValidator validator = new WriteValidator();
   private final WriteExecutor executor = WriteExecutor.createForCommitGroup();
-  long csn;
+  public long csn;
 
-  static byte[] encodeJson(String json) {
+  public static byte[] encodeJson(String json) {
     return Values.fromJson(json.replace('`', '"'));
   }
 
-  static String formatJson(byte[] value) {
+  public static String formatJson(byte[] value) {
     return Values.toJson(value).replace('"', '`');
   }
 
-  static WriteRequest createCall(String procedure, String args) {
+  public static WriteRequest createCall(String procedure, String args) {
     return WriteRequest.createCall("session", 2000, procedure, encodeJson(args));
   }
 
-  static WriteRequest createInline(String body) {
+  public static WriteRequest createInline(String body) {
     return WriteRequest.createInline("session", 2000, encodeJson(body));
   }
 
   /** Version 1 lacks one of the three final zero bytes, that of the context. */
-  static Write createVersion1(WriteRequest request, Caller caller, String site) {
+  public static Write createVersion1(WriteRequest request, Caller caller, String site) {
     byte[] encoded = Write.create(request, caller, site, 0).getEncoded();
     encoded[0] = 1;
     return Write.wrap(Arrays.copyOf(encoded, encoded.length - 1));
   }
 
-  static void assertRejected(Execution execution, String code) {
+  public static void assertRejected(Execution execution, String code) {
     assertThat(execution.getOutcome()).as("%s", execution).isEqualTo(Outcome.CONFLICT);
     assertThat(execution.getEffectCount()).isZero();
     assertThat(Values.toJavaMap(execution.getReason())).containsEntry("code", code);
   }
 
-  Write accept(WriteRequest request, Caller caller, String site) throws WriteRefusedException {
+  public Write accept(WriteRequest request, Caller caller, String site)
+      throws WriteRefusedException {
     return validator.validate(catalog, request.withCsns(csn, 0), caller, site, ACCEPT_TIME_MILLIS);
   }
 
-  Execution commit(Write write) {
+  public Execution commit(Write write) {
     return applyEffects(executor.execute(catalog, write, createReader(_ -> true)));
   }
 
   /** Runs the next step of building or dropping {@code index} in partition {@code a}. */
-  IndexStep runIndexStep(IndexRecord index, int maxKeyCount) {
+  public IndexStep runIndexStep(IndexRecord index, int maxKeyCount) {
     boolean isDropping = index.state() == IndexRecord.State.DROPPING;
     RecordKey prefix =
         isDropping ? IndexEntries.createPrefix("a", index) : RecordKey.of("a", index.prefix());
@@ -89,27 +107,27 @@ final class TestStore {
     return execution;
   }
 
-  Execution commitCall(String procedure, String args) throws WriteRefusedException {
+  public Execution commitCall(String procedure, String args) throws WriteRefusedException {
     return commit(accept(createCall(procedure, args), ADMIN, Catalog.HEADQUARTERS));
   }
 
-  void createPartition(String name) throws WriteRefusedException {
+  public void createPartition(String name) throws WriteRefusedException {
     commitCall(
         "put_site",
         "{`site`:`" + name + "`,`subscriptions`:[`" + name + "`],`writable_partitions`:[]}");
     records.keySet().removeIf(RecordKey::isInternal);
   }
 
-  Execution commitInline(String body) throws WriteRefusedException {
+  public Execution commitInline(String body) throws WriteRefusedException {
     return commit(accept(createInline(body), ADMIN, Catalog.HEADQUARTERS));
   }
 
-  Execution register(String definition) throws WriteRefusedException {
+  public Execution register(String definition) throws WriteRefusedException {
     return commitCall("register_procedure", "{`definition`:" + definition + "}");
   }
 
   /** Runs {@code write} as its accepting site would, without changing any state. */
-  Execution predict(Write write) {
+  public Execution predict(Write write) {
     PartitionSet held = new PartitionSet(catalog.getHeldPartitions(write.getSite()));
     return WriteExecutor.createForSite()
         .execute(catalog, write, createReader(held::containsPartitionOf));
@@ -134,7 +152,7 @@ final class TestStore {
     };
   }
 
-  String getRecord(String partition, String key) {
+  public String getRecord(String partition, String key) {
     byte[] value = records.get(RecordKey.of(partition, key));
     return value == null ? null : formatJson(value);
   }

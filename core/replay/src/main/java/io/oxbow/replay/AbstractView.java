@@ -1,9 +1,9 @@
 package io.oxbow.replay;
 
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.RecordReader;
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replay.memory.Archive;
 import io.oxbow.runtime.Invariants;
 import org.jspecify.annotations.Nullable;

@@ -2,11 +2,11 @@ package io.oxbow.replay;
 
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
-import io.oxbow.engine.CounterRange;
-import io.oxbow.engine.CounterReader;
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RecordReader;
+import io.oxbow.engine.record.CounterRange;
+import io.oxbow.engine.record.CounterReader;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.record.RecordReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -3,9 +3,9 @@ package io.oxbow.replay;
 import static io.oxbow.replay.ValueTable.NONE;
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
-import io.oxbow.engine.CounterRange;
-import io.oxbow.engine.Stamp;
+import io.oxbow.engine.record.CounterRange;
 import io.oxbow.engine.value.CounterShift;
+import io.oxbow.engine.write.Stamp;
 import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.BumpAllocator;
 import io.oxbow.replay.memory.PagedHeap;

@@ -3,8 +3,8 @@ package io.oxbow.replay;
 import static io.oxbow.replay.ValueTable.NONE;
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replay.memory.PagedLongs;
 
 /**

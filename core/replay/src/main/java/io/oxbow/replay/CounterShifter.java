@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replays writes without executing them, if only a counter that they read and its total have
- * changed, and only within its {@link io.oxbow.engine.CounterRange}. Owned by the view's thread.
+ * changed, and only within its {@link io.oxbow.engine.record.CounterRange}. Owned by the view's
+ * thread.
  *
  * <p>A shift turns a write's recorded execution into the one for another input, so it keeps the
  * invariant of {@link ScopedPass} at any time. It therefore follows the key's chain ahead of the

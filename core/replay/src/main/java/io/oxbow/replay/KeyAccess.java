@@ -2,8 +2,8 @@ package io.oxbow.replay;
 
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
-import io.oxbow.engine.CounterRange;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.CounterRange;
+import io.oxbow.engine.record.RecordKey;
 import org.jspecify.annotations.Nullable;
 
 /** What one execution does to one key, before an {@link AccessTable} records it. */

@@ -4,7 +4,7 @@ import static io.oxbow.replay.ValueTable.NONE;
 import static io.oxbow.replay.memory.OrderedIndex.NO_ENTRY;
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.BumpAllocator;
 import io.oxbow.replay.memory.HashIndex;

@@ -1,7 +1,7 @@
 package io.oxbow.replay;
 
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.Outcome;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.oxbow.replay;
 
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.Write;
 
 /** Learns which predictions a published rebase changed. */
 @FunctionalInterface

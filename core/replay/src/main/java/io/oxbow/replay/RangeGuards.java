@@ -2,7 +2,7 @@ package io.oxbow.replay;
 
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replay.memory.Archive;
 import java.util.ArrayList;
 import java.util.Arrays;

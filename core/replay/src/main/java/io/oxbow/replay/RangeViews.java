@@ -2,10 +2,10 @@ package io.oxbow.replay;
 
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
-import io.oxbow.engine.LiveKeyCache;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RecordReader;
-import io.oxbow.engine.Stamp;
+import io.oxbow.engine.record.LiveKeyCache;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.write.Stamp;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,11 +1,11 @@
 package io.oxbow.replay;
 
-import io.oxbow.engine.Promotion;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RecordReader;
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.VersionVector;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.write.Promotion;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.VersionVector;
+import io.oxbow.engine.write.Write;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

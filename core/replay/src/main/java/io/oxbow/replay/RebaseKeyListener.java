@@ -1,6 +1,6 @@
 package io.oxbow.replay;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 
 /** Learns which keys a running rebase may give another tentative value, or none. */
 public interface RebaseKeyListener {

@@ -6,10 +6,10 @@ import static io.oxbow.replay.WriteTable.REMOVED;
 import static io.oxbow.replay.WriteTable.UNEXECUTED;
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RecordReader;
-import io.oxbow.engine.Stamp;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.write.Stamp;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;

@@ -4,12 +4,12 @@ import static io.oxbow.replay.WriteTable.INSERTED;
 import static io.oxbow.replay.WriteTable.REMOVED;
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.Promotion;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RecordReader;
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.write.Promotion;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.OrderedIndex;
 import io.oxbow.replay.memory.PageCache;

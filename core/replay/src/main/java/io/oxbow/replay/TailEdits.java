@@ -1,6 +1,6 @@
 package io.oxbow.replay;
 
-import io.oxbow.engine.Stamp;
+import io.oxbow.engine.write.Stamp;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.oxbow.replay;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package io.oxbow.replay;
 
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.Promotion;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.Promotion;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.Write;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package io.oxbow.replay;
 
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.Promotion;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RecordReader;
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.write.Promotion;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.Write;
 import io.oxbow.runtime.Invariants;
 import java.util.ArrayDeque;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package io.oxbow.replay;
 
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
-import io.oxbow.engine.Stamp;
+import io.oxbow.engine.write.Stamp;
 import io.oxbow.replay.memory.PageCache;
 import io.oxbow.replay.memory.PagedLongs;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.oxbow.replay;
 
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.RecordReader;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.write.Write;
 
 /** Executes tentative writes for a {@link TentativeView}. */
 @FunctionalInterface

@@ -2,10 +2,10 @@ package io.oxbow.replay;
 
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.Promotion;
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.Promotion;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.Blobs;
 import io.oxbow.replay.memory.BumpAllocator;

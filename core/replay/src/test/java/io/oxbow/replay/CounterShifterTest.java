@@ -2,17 +2,17 @@ package io.oxbow.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.CounterRange;
-import io.oxbow.engine.CounterReader;
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RecordReader;
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.VersionVector;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.record.CounterRange;
+import io.oxbow.engine.record.CounterReader;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.record.RecordReader;
 import io.oxbow.engine.value.CounterShift;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.VersionVector;
+import io.oxbow.engine.write.Write;
 import io.oxbow.testkit.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -2,12 +2,12 @@ package io.oxbow.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RecordReader;
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.VersionVector;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.VersionVector;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.PageCacheLimits;
 import io.oxbow.replay.memory.PageCheckpoints;

@@ -1,14 +1,14 @@
 package io.oxbow.replay;
 
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RecordReader;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.record.RecordReader;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteRequest;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;

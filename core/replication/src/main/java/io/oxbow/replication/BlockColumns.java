@@ -1,9 +1,9 @@
 package io.oxbow.replication;
 
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteFields;
-import io.oxbow.engine.WriteFields.Counter;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteFields;
+import io.oxbow.engine.write.WriteFields.Counter;
 import io.oxbow.replication.compression.ColumnReader;
 import io.oxbow.replication.compression.ColumnWriter;
 import io.oxbow.runtime.ByteReader;

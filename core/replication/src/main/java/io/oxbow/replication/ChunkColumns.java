@@ -1,9 +1,9 @@
 package io.oxbow.replication;
 
-import io.oxbow.engine.ByteHashing;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SplitRecords;
-import io.oxbow.engine.ValueFields;
+import io.oxbow.engine.record.ByteHashing;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.record.ValueFields;
+import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.replication.compression.ColumnWriter;
 import io.oxbow.replication.state.EffectChunks;
 import io.oxbow.runtime.ByteReader;

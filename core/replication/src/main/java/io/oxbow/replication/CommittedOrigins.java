@@ -1,6 +1,6 @@
 package io.oxbow.replication;
 
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.state.Effect;
 import java.util.stream.IntStream;
 

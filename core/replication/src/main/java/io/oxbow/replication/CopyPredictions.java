@@ -1,7 +1,7 @@
 package io.oxbow.replication;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.ByteReader;

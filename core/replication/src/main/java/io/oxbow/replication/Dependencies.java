@@ -1,6 +1,6 @@
 package io.oxbow.replication;
 
-import io.oxbow.engine.Execution;
+import io.oxbow.engine.record.Execution;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.oxbow.replication;
 
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.Write;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;

@@ -1,7 +1,7 @@
 package io.oxbow.replication;
 
-import io.oxbow.engine.ExceptionResolution;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.exception.ExceptionResolution;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;

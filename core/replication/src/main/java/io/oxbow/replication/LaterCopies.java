@@ -1,9 +1,9 @@
 package io.oxbow.replication;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RecoveredExecutor;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.executor.RecoveredExecutor;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;

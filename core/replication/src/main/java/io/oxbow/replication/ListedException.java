@@ -1,7 +1,7 @@
 package io.oxbow.replication;
 
-import io.oxbow.engine.ExceptionLocation;
-import io.oxbow.engine.ExceptionResolution;
+import io.oxbow.engine.exception.ExceptionLocation;
+import io.oxbow.engine.exception.ExceptionResolution;
 import io.oxbow.replication.state.Effect;
 import org.jspecify.annotations.Nullable;
 

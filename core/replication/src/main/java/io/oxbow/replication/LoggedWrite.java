@@ -1,6 +1,6 @@
 package io.oxbow.replication;
 
-import io.oxbow.engine.Write;
+import io.oxbow.engine.write.Write;
 
 /**
  * A write that the commit group has executed, with its verdict and the replica set that sent it.

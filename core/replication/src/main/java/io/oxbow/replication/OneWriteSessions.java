@@ -1,7 +1,7 @@
 package io.oxbow.replication;
 
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.runtime.ByteWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.oxbow.replication;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.oxbow.replication;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.wire.RecoveryNote;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.UUID;

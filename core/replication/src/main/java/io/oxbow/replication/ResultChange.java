@@ -1,8 +1,8 @@
 package io.oxbow.replication;
 
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteFeature;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteFeature;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import org.jspecify.annotations.Nullable;

@@ -2,12 +2,12 @@ package io.oxbow.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.ScheduledCalls;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.schedule.ScheduledCalls;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;

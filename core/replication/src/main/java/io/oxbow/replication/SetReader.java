@@ -1,10 +1,10 @@
 package io.oxbow.replication;
 
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RestoreRecord;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.catalog.RestoreRecord;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;

@@ -1,10 +1,10 @@
 package io.oxbow.replication;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.ExceptionLocation;
-import io.oxbow.engine.ExceptionResolution;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.exception.ExceptionLocation;
+import io.oxbow.engine.exception.ExceptionResolution;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.replication.state.VerdictKeys;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
@@ -16,9 +16,9 @@ import java.util.Arrays;
  * frames and snapshots carry it atomically with the data.
  *
  * <ul>
- *   <li>{@code "announced_reverts/" hash}: the {@link io.oxbow.engine.RevertMarks} of owned
+ *   <li>{@code "announced_reverts/" hash}: the {@link io.oxbow.engine.builtin.RevertMarks} of owned
  *       records.
- *   <li>{@code "blocks/" site}: the site's {@link io.oxbow.engine.DeviceBlocks}.
+ *   <li>{@code "blocks/" site}: the site's {@link io.oxbow.engine.builtin.DeviceBlocks}.
  *   <li>{@code 'c'}: a marker that a command of version 2 rewrites when it lists under an earlier
  *       CSN.
  *   <li>{@code 'd' csn hash}: one of the {@link LaterCopies}.
@@ -31,7 +31,7 @@ import java.util.Arrays;
  *   <li>{@code 'i' csn}: one of the {@link CopyPredictions}.
  *   <li>{@code 'k' csn}, {@code 'n' csn} and {@code 'q' hash}: the {@link RecoveryNotes}.
  *   <li>{@code 'l' csn}: the session of the retry that has locked that exception.
- *   <li>{@code "marker"}: the set's {@link io.oxbow.engine.Seal}.
+ *   <li>{@code "marker"}: the set's {@link io.oxbow.engine.schedule.Seal}.
  *   <li>{@code 'o' originId}: the origin's last committed timestamp, as a varint.
  *   <li>{@code 'p' csn}: the resolution that the exception had when it was last reopened.
  *   <li>{@code 'r' csn}: that exception's {@link ExceptionResolution}.

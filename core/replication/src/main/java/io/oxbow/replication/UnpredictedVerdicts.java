@@ -1,11 +1,11 @@
 package io.oxbow.replication;
 
 import com.google.protobuf.ByteString;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RecoveredExecutor;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.executor.RecoveredExecutor;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.Write;
 import io.oxbow.runtime.ByteWriter;
 import org.jspecify.annotations.Nullable;
 

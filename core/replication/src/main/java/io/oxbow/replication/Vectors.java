@@ -1,6 +1,6 @@
 package io.oxbow.replication;
 
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.wire.Vector;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;

@@ -1,10 +1,10 @@
 package io.oxbow.replication;
 
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Caller;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.oxbow.replication;
 
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.Write;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.ArrayList;

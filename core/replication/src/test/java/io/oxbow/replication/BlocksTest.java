@@ -3,11 +3,11 @@ package io.oxbow.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.VersionVector;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.VersionVector;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.wire.Block;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.List;

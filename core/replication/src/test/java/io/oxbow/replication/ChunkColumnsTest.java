@@ -3,11 +3,11 @@ package io.oxbow.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.SplitRecords;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;
 import java.util.ArrayList;

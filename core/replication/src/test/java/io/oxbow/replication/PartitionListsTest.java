@@ -2,7 +2,7 @@ package io.oxbow.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Outcome;
+import io.oxbow.engine.record.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

@@ -1,8 +1,8 @@
 package io.oxbow.service;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Role;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
 import java.util.function.Consumer;
 
 /** Checks the bearer token that a site forwards with a query about a principal's sessions. */

@@ -1,7 +1,7 @@
 package io.oxbow.service;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.RestoreRecord;
+import io.oxbow.engine.catalog.RestoreRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

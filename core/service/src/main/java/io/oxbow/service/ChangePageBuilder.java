@@ -1,7 +1,7 @@
 package io.oxbow.service;
 
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SplitRecords;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.engine.value.RecordHead;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;

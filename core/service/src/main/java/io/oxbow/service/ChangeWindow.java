@@ -1,6 +1,6 @@
 package io.oxbow.service;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 
 /**
  * The changes of one record at the CSNs between {@code afterCsn} and {@code beforeCsn}, exclusive.

@@ -1,12 +1,12 @@
 package io.oxbow.service;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.IndexEntries;
-import io.oxbow.engine.IndexRecord;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RecordReader;
-import io.oxbow.engine.SplitRecords;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.IndexRecord;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.row.IndexEntries;
+import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;

@@ -2,7 +2,7 @@ package io.oxbow.service;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;

@@ -1,9 +1,9 @@
 package io.oxbow.service;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.Histories;
-import io.oxbow.engine.RestoreRecord;
-import io.oxbow.engine.Restores;
+import io.oxbow.engine.catalog.Histories;
+import io.oxbow.engine.catalog.RestoreRecord;
+import io.oxbow.engine.catalog.Restores;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateCursor;
 import io.oxbow.replication.state.StateView;

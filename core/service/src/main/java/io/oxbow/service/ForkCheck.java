@@ -1,7 +1,7 @@
 package io.oxbow.service;
 
-import io.oxbow.engine.RestoreRecord;
-import io.oxbow.engine.Restores;
+import io.oxbow.engine.catalog.RestoreRecord;
+import io.oxbow.engine.catalog.Restores;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the restore, if any, that lost what a cursor or a session token names. */

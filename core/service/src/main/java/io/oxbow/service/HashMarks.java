@@ -1,6 +1,6 @@
 package io.oxbow.service;
 
-import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;

@@ -1,6 +1,6 @@
 package io.oxbow.service;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 
 /**
  * A request for up to {@code limit} writes that changed {@code key} at CSNs below {@code

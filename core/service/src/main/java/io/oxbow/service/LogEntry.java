@@ -1,12 +1,12 @@
 package io.oxbow.service;
 
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.ValueValidator;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replication.LoggedWrite;
 import io.oxbow.replication.Verdict;
 import io.oxbow.runtime.MalformedDataException;

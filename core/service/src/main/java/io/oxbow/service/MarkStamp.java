@@ -1,7 +1,7 @@
 package io.oxbow.service;
 
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.service.SessionToken.Mark;

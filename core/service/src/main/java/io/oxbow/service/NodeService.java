@@ -1,9 +1,9 @@
 package io.oxbow.service;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.DeviceBlocks;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.builtin.DeviceBlocks;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.ExceptionScan;
 import java.util.ArrayList;

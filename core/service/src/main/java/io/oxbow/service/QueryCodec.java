@@ -2,9 +2,9 @@ package io.oxbow.service;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.replication.ResultChange;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;

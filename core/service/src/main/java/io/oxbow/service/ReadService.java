@@ -1,6 +1,6 @@
 package io.oxbow.service;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import java.util.List;
 
 /**

@@ -1,8 +1,8 @@
 package io.oxbow.service;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.WriteId;
-import io.oxbow.engine.WriteRefusedException;
+import io.oxbow.engine.write.WriteId;
+import io.oxbow.engine.write.WriteRefusedException;
 import org.jspecify.annotations.Nullable;
 
 /**

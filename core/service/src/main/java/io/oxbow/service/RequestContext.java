@@ -1,10 +1,10 @@
 package io.oxbow.service;
 
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.CredentialSelector;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.WriteId;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.builtin.CredentialSelector;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.WriteId;
+import io.oxbow.engine.write.WriteRequest;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;

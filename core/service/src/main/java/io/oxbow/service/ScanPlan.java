@@ -1,10 +1,10 @@
 package io.oxbow.service;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.IndexEntries;
-import io.oxbow.engine.IndexRecord;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SplitRecords;
+import io.oxbow.engine.catalog.IndexRecord;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.row.IndexEntries;
+import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.state.Effect;

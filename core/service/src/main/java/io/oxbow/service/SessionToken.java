@@ -1,7 +1,7 @@
 package io.oxbow.service;
 
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.Vectors;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;

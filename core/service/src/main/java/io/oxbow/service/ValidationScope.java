@@ -2,8 +2,8 @@ package io.oxbow.service;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.write.Caller;
 import org.jspecify.annotations.Nullable;
 
 /**

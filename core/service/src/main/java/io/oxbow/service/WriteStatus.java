@@ -1,10 +1,10 @@
 package io.oxbow.service;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.FirstAcceptance;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.acceptance.FirstAcceptance;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replication.CopyPredictions;
 import io.oxbow.replication.ResultChange;
 import io.oxbow.replication.Verdict;

@@ -2,12 +2,12 @@ package io.oxbow.service;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.FirstAcceptance;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteRequest;
-import io.oxbow.engine.WriteValidator;
+import io.oxbow.engine.acceptance.FirstAcceptance;
+import io.oxbow.engine.acceptance.WriteValidator;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteRequest;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package io.oxbow.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.service.SessionToken.Mark;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,7 +2,7 @@ package io.oxbow.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
 import org.junit.jupiter.api.Test;
 

@@ -3,8 +3,8 @@ package io.oxbow.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.service.SessionToken.Mark;
 import java.util.Base64;

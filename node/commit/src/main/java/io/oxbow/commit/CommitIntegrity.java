@@ -5,7 +5,7 @@ import io.oxbow.commit.requests.PartitionDirectory;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.MemberReadiness;
 import io.oxbow.commit.state.SessionRecord;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.replication.digest.DigestAuditor;
 import io.oxbow.replication.digest.DigestServer;
 import io.oxbow.replication.digest.DigestSettings;

@@ -4,7 +4,7 @@ import io.oxbow.commit.feed.FeedLog;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.MemberReadiness;
 import io.oxbow.consensus.RaftGroup;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.storage.DamageMarker;

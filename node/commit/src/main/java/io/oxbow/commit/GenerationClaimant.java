@@ -1,8 +1,8 @@
 package io.oxbow.commit;
 
 import io.oxbow.commit.state.StoredPosition;
-import io.oxbow.engine.Histories;
-import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.catalog.Histories;
+import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.GenerationClaim;

@@ -4,7 +4,7 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.consensus.Protection;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.consensus.WitnessContext;
-import io.oxbow.engine.RestoreRecord;
+import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.witness.WitnessProgress;
 import java.util.LinkedHashMap;

@@ -4,7 +4,7 @@ import io.oxbow.commit.execution.replay.CommandReplayer;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.StoredPosition;
 import io.oxbow.consensus.RaftGroup;
-import io.oxbow.engine.StartRecord;
+import io.oxbow.engine.catalog.StartRecord;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.storage.DamagedDataException;

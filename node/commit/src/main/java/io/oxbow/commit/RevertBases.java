@@ -4,7 +4,7 @@ import io.oxbow.commit.revert.RevertCommands;
 import io.oxbow.commit.revert.RevertException;
 import io.oxbow.commit.revert.ScratchSpace;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.engine.Histories;
+import io.oxbow.engine.catalog.Histories;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.storage.Disk;
 import java.io.IOException;

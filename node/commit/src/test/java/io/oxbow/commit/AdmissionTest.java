@@ -3,7 +3,7 @@ package io.oxbow.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.settings.AdmissionSettings;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.Entry;
 import java.util.ArrayList;

@@ -7,12 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.TestGroup.Reply;
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.VersionVector;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.VersionVector;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.runtime.Channel;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.ReadView;

@@ -2,9 +2,9 @@ package io.oxbow.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.VersionVector;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.VersionVector;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.SessionToken.Mark;

@@ -3,9 +3,9 @@ package io.oxbow.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.state.SessionRecord;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Write;
 import io.oxbow.runtime.Channel;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.settings.AdmissionSettings;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.Verdict;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.WriteResult;

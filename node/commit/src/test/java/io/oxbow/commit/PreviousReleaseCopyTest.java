@@ -2,11 +2,11 @@ package io.oxbow.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteFeature;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteFeature;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.CopyPredictions;
 import io.oxbow.replication.ResultChange;
 import io.oxbow.replication.Verdict;

@@ -3,12 +3,12 @@ package io.oxbow.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.SiteRecord;
-import io.oxbow.engine.VersionVector;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.catalog.SiteRecord;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.VersionVector;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.Entry;
 import io.oxbow.replication.ExceptionRecord;

@@ -2,11 +2,11 @@ package io.oxbow.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.GapConfirmation;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.builtin.GapConfirmation;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.freight.FreightPack;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.write.Write;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.testkit.SimulatedDisk;
 import java.util.stream.LongStream;

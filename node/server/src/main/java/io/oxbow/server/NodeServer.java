@@ -1,8 +1,8 @@
 package io.oxbow.server;
 
 import io.netty.channel.Channel;
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.write.Caller;
 import io.oxbow.runtime.Environment;
 import io.oxbow.server.config.AddressCache;
 import io.oxbow.server.config.ConfigurationException;

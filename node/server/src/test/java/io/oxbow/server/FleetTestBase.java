@@ -1,6 +1,6 @@
 package io.oxbow.server;
 
-import io.oxbow.engine.Role;
+import io.oxbow.engine.write.Role;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;

@@ -4,9 +4,9 @@ import static io.oxbow.api.Protocol.SESSION_TOKEN_HEADER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.RestoreRecord;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.catalog.RestoreRecord;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.service.SessionToken;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;

@@ -3,8 +3,8 @@ package io.oxbow.server;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Role;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Role;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.oxbow.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.Role;
+import io.oxbow.engine.write.Role;
 import java.io.ByteArrayInputStream;
 import java.net.Socket;
 import java.net.http.HttpRequest;

@@ -2,7 +2,7 @@ package io.oxbow.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Role;
+import io.oxbow.engine.write.Role;
 import io.oxbow.server.config.NodeConfiguration;
 import io.oxbow.server.config.ServerSettings;
 import io.oxbow.server.config.SettingsBinder;

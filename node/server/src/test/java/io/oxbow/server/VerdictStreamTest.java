@@ -2,7 +2,7 @@ package io.oxbow.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Outcome;
+import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteStatus;

@@ -1,10 +1,10 @@
 package io.oxbow.simulator;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.freight.FreightPack;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;

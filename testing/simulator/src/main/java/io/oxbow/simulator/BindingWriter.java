@@ -1,11 +1,11 @@
 package io.oxbow.simulator;
 
 import io.oxbow.checker.Check;
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.RequestContext;

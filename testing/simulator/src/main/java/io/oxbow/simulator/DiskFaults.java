@@ -1,7 +1,7 @@
 package io.oxbow.simulator;
 
 import io.oxbow.commit.CommitNode;
-import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.replication.snapshot.SiteCopy;
 import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.DamagedDataException;

@@ -2,11 +2,11 @@ package io.oxbow.simulator;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.checker.Check;
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.ExceptionProcedures;
-import io.oxbow.engine.ExceptionResolution;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.builtin.ExceptionProcedures;
+import io.oxbow.engine.exception.ExceptionResolution;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.ExceptionScan;
 import io.oxbow.replication.ListedException;
 import io.oxbow.service.Refusal;

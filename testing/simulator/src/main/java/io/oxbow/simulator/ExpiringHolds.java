@@ -1,8 +1,8 @@
 package io.oxbow.simulator;
 
 import io.oxbow.checker.Check;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RequestContext;

@@ -1,7 +1,7 @@
 package io.oxbow.simulator;
 
 import io.oxbow.commit.CommitNode;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.testkit.SimulatedNetwork;
 import io.oxbow.testkit.SimulatedNode;
 import java.util.ArrayList;

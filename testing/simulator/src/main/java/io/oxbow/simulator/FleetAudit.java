@@ -3,7 +3,7 @@ package io.oxbow.simulator;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
 import io.oxbow.checker.Check;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.FleetChangePage;
 import io.oxbow.service.FleetChangeRequest;

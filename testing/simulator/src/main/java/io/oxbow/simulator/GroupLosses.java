@@ -7,7 +7,7 @@ import io.oxbow.commit.Backups;
 import io.oxbow.commit.restore.GroupRestore;
 import io.oxbow.commit.restore.RestoreReport;
 import io.oxbow.consensus.RaftGroup;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.runtime.Environment;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.NodeStatus;

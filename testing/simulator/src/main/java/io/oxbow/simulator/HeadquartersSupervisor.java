@@ -2,11 +2,11 @@ package io.oxbow.simulator;
 
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.Operation;
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.WriteId;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.WriteId;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;

@@ -2,7 +2,7 @@ package io.oxbow.simulator;
 
 import io.oxbow.checker.Check;
 import io.oxbow.checker.history.HistoryEvent;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;

@@ -2,8 +2,8 @@ package io.oxbow.simulator;
 
 import io.oxbow.checker.Check;
 import io.oxbow.commit.CommitNode;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SplitRecords;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;

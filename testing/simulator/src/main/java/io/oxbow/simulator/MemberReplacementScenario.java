@@ -2,7 +2,7 @@ package io.oxbow.simulator;
 
 import io.oxbow.checker.Check;
 import io.oxbow.commit.CommitNode;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.service.NodeService;
 import java.util.List;
 import java.util.Map;

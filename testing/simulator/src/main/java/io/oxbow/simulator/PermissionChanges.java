@@ -1,9 +1,9 @@
 package io.oxbow.simulator;
 
 import io.oxbow.checker.Check;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.ReadView;

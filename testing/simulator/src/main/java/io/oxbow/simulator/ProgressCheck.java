@@ -1,6 +1,6 @@
 package io.oxbow.simulator;
 
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;

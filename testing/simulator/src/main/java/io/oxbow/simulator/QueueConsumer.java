@@ -1,7 +1,7 @@
 package io.oxbow.simulator;
 
 import io.oxbow.checker.Check;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.ReadView;

@@ -6,7 +6,7 @@ import io.oxbow.checker.HistoryChecker;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.RecordDigest;
 import io.oxbow.checker.history.RecordedOutcome;
-import io.oxbow.engine.Outcome;
+import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ResultChange;
 import io.oxbow.service.RecordPage;

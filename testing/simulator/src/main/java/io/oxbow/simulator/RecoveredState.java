@@ -1,9 +1,9 @@
 package io.oxbow.simulator;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.ExceptionResolution;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.ScheduledCalls;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.exception.ExceptionResolution;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.schedule.ScheduledCalls;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.SetRecords;

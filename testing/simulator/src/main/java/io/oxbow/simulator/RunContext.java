@@ -1,7 +1,7 @@
 package io.oxbow.simulator;
 
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Role;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;

@@ -1,7 +1,7 @@
 package io.oxbow.simulator;
 
 import io.oxbow.client.core.SessionCore;
-import io.oxbow.engine.WriteId;
+import io.oxbow.engine.write.WriteId;
 import io.oxbow.simulator.SimulatedScanner.Launch;
 import io.oxbow.simulator.SimulatedScanner.Storage;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.oxbow.simulator;
 
 import io.oxbow.checker.history.Operation;
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.WriteId;
-import io.oxbow.engine.WriteLink;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.WriteId;
+import io.oxbow.engine.write.WriteLink;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.WriteStatus;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.oxbow.simulator;
 
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.Operation;
-import io.oxbow.engine.WriteId;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.WriteId;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;

@@ -4,7 +4,7 @@ import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.restore.GapStart;
 import io.oxbow.commit.restore.RestoreFleet;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.runtime.Environment;
 import io.oxbow.service.CallerVerifier;
 import io.oxbow.service.NodeService;

@@ -2,9 +2,9 @@ package io.oxbow.simulator;
 
 import io.oxbow.checker.Check;
 import io.oxbow.checker.history.Operation;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replay.TentativeValue;
 import io.oxbow.replay.TentativeView;
 import io.oxbow.replication.state.Effect;

@@ -7,7 +7,7 @@ import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.RequestSettings;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.consensus.GateSettings;
-import io.oxbow.engine.IndexRecord;
+import io.oxbow.engine.catalog.IndexRecord;
 import io.oxbow.freight.FreightPack;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.service.NodeService;

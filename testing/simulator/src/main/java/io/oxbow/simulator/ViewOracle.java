@@ -1,12 +1,12 @@
 package io.oxbow.simulator;
 
 import io.oxbow.checker.Check;
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.Promotion;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteId;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.Promotion;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteId;
 import io.oxbow.replay.Prediction;
 import io.oxbow.replay.TentativeValue;
 import io.oxbow.replay.TentativeView;

@@ -2,9 +2,9 @@ package io.oxbow.simulator;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.checker.Check;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.WriteId;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.WriteId;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.LogSettings;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.testkit.SimulatedNetwork;
 import java.util.Base64;

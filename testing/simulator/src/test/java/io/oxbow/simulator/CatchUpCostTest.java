@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.LogSettings;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.snapshot.SnapshotSettings;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.site.SiteSettings;

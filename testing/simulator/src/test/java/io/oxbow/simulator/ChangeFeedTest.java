@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.RecordResult;

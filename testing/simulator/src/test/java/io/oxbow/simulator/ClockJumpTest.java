@@ -6,7 +6,7 @@ import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitNode;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.service.WriteStatus;
 import java.time.Duration;

@@ -4,9 +4,9 @@ import static io.oxbow.simulator.RecoveryCluster.NODE_A;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.ExceptionRecord;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

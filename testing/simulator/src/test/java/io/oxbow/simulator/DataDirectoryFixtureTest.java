@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.oxbow.commit.CommitSettings;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.ReadView;

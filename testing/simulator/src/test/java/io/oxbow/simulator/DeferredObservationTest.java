@@ -2,8 +2,8 @@ package io.oxbow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.testkit.SimulatedProcess;
 import java.time.Instant;

@@ -9,12 +9,12 @@ import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static io.oxbow.simulator.RestoreRunbook.THIRD_SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.ExceptionProcedures;
-import io.oxbow.engine.ExceptionResolution;
-import io.oxbow.engine.ExceptionRetry;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.builtin.ExceptionProcedures;
+import io.oxbow.engine.exception.ExceptionResolution;
+import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.ExceptionRetry;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.ExceptionScan;
 import io.oxbow.replication.ListedException;

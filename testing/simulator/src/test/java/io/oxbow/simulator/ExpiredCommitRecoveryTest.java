@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.RetentionSettings;
-import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;

@@ -12,7 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.RetentionSettings;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.runtime.Channel;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.WriteResult;

@@ -4,8 +4,8 @@ import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static io.oxbow.simulator.SimulatedCluster.COMMIT_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replay.ReplaySettings;
 import io.oxbow.runtime.Channel;
 import io.oxbow.service.ReadView;

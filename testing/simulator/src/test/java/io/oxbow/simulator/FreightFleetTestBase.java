@@ -3,9 +3,9 @@ package io.oxbow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;

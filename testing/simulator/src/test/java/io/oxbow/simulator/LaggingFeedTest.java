@@ -5,7 +5,7 @@ import static io.oxbow.simulator.RecoveryCluster.NODE_B;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.service.ChangePage;
 import java.util.HashMap;
 import java.util.HexFormat;

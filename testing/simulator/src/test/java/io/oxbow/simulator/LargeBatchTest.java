@@ -3,7 +3,7 @@ package io.oxbow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitSettings;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.Responder;
 import io.oxbow.service.SessionToken;

@@ -4,9 +4,9 @@ import static io.oxbow.simulator.RecoveryCluster.NODE_A;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteId;
-import io.oxbow.engine.WriteLink;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteId;
+import io.oxbow.engine.write.WriteLink;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replay.ReplaySettings;
 import io.oxbow.replay.ScopedView;
 import io.oxbow.replay.SpaceUsage;

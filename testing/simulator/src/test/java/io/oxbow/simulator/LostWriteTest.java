@@ -9,8 +9,8 @@ import static io.oxbow.simulator.RestoreRunbook.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitNode;
-import io.oxbow.engine.Seal;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.schedule.Seal;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.runtime.Channel;
 import io.oxbow.service.ReadView;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.oxbow.simulator;
 import static io.oxbow.simulator.SimulatedCluster.COMMIT_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.testkit.SimulatedDisk;
 import io.oxbow.testkit.SimulatedNetwork;

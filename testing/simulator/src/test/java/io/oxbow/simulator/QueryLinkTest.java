@@ -3,7 +3,7 @@ package io.oxbow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitSettings;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.testkit.Simulation;

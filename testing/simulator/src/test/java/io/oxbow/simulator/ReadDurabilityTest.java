@@ -6,9 +6,9 @@ import static io.oxbow.simulator.RecoveryCluster.NODE_C;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.RequestContext;

@@ -9,8 +9,8 @@ import static io.oxbow.simulator.RestoreRunbook.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RequestContext;

@@ -9,7 +9,7 @@ import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static io.oxbow.simulator.RestoreRunbook.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.ReadView;
 import java.util.List;
 import java.util.Map;

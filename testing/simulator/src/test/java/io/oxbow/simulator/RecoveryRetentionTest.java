@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.RetentionSettings;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteSubmission;
 import java.util.ArrayList;

@@ -7,7 +7,7 @@ import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.PendingRestore;
 import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.commit.settings.WriteLogSettings;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.site.SiteSettings;

@@ -9,12 +9,12 @@ import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.FirstAcceptance;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.acceptance.FirstAcceptance;
+import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.freight.FreightPack;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;

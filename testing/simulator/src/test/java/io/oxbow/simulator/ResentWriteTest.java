@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.runtime.Channel;
 import io.oxbow.service.ReadView;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.RetentionSettings;
-import io.oxbow.engine.ExceptionProcedures;
-import io.oxbow.engine.ExceptionResolution;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.builtin.ExceptionProcedures;
+import io.oxbow.engine.exception.ExceptionResolution;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.ExceptionScan;
 import io.oxbow.runtime.Channel;
 import io.oxbow.service.SessionToken;

@@ -6,7 +6,7 @@ import static io.oxbow.simulator.RestoreRunbook.MEMBERS;
 import static io.oxbow.simulator.RestoreRunbook.SITE_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Histories;
+import io.oxbow.engine.catalog.Histories;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -3,11 +3,11 @@ package io.oxbow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitSettings;
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.ResultChange;
 import io.oxbow.replication.Verdict;
 import io.oxbow.service.WriteStatus;

@@ -7,7 +7,7 @@ import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static io.oxbow.simulator.RestoreRunbook.THIRD_SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.ReadView;
 import java.time.Instant;
 import java.util.List;

@@ -4,7 +4,7 @@ import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
 import static io.oxbow.simulator.RestoreRunbook.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.ReadView;
 import java.nio.file.Path;
 import java.time.Instant;

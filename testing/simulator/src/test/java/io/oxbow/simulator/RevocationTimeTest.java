@@ -5,8 +5,8 @@ import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.FirstAcceptance;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.acceptance.FirstAcceptance;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;

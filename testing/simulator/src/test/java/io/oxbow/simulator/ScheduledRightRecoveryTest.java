@@ -5,8 +5,8 @@ import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.WriteRequest;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;

@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.commit.CommitNode;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.snapshot.SiteCopy;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
 import io.oxbow.replication.state.CommittedStore;

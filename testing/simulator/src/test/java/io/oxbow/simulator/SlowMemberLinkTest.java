@@ -5,7 +5,7 @@ import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.SimulatedCluster.COMMIT_NODES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.testkit.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.Base64;

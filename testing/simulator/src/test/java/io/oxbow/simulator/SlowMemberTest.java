@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.oxbow.commit.CommitSettings;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.runtime.Channel;
 import io.oxbow.service.NodeStatus;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.LinkProtocol;

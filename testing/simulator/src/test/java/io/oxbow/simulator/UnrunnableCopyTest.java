@@ -3,9 +3,9 @@ package io.oxbow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitSettings;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteSubmission;

@@ -8,7 +8,7 @@ import static io.oxbow.simulator.SimulatedCluster.WITNESSES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.restore.RestoreReport;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;

@@ -3,8 +3,8 @@ package io.oxbow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.WriteRequest;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteSubmission;

@@ -12,7 +12,7 @@ import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.commit.restore.BackupDrill;
 import io.oxbow.commit.restore.GroupRestore;
 import io.oxbow.commit.restore.RestoreReport;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.site.SiteSettings;

@@ -5,7 +5,7 @@ import static io.oxbow.simulator.SimulatedCluster.WITNESSES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitSettings;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;

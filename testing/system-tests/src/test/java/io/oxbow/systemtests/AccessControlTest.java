@@ -19,7 +19,7 @@ import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.client.View;
 import io.oxbow.cluster.ClusterOptions;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.server.config.Topology;
 import io.oxbow.service.RecordHistory;
 import io.oxbow.service.SessionStatus;

@@ -11,7 +11,7 @@ import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.client.View;
 import io.oxbow.cluster.LocalCluster;
-import io.oxbow.engine.Role;
+import io.oxbow.engine.write.Role;
 import io.oxbow.server.security.TokenIssuer;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;

@@ -3,7 +3,7 @@ package io.oxbow.cli;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.client.RefusedException;
-import io.oxbow.engine.CredentialSelector;
+import io.oxbow.engine.builtin.CredentialSelector;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -3,7 +3,7 @@ package io.oxbow.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.oxbow.cluster.ClusterManifest.Phase;
-import io.oxbow.engine.Role;
+import io.oxbow.engine.write.Role;
 import io.oxbow.fleet.ClusterException;
 import io.oxbow.fleet.GroupFounder;
 import io.oxbow.fleet.KeyDirectory;

@@ -5,7 +5,7 @@ import io.oxbow.client.OxbowClient;
 import io.oxbow.client.http.CertificateTrust;
 import io.oxbow.cluster.proxy.ConditionChange;
 import io.oxbow.cluster.proxy.UplinkTraffic;
-import io.oxbow.engine.Role;
+import io.oxbow.engine.write.Role;
 import io.oxbow.fleet.ClusterException;
 import io.oxbow.fleet.KeyDirectory;
 import io.oxbow.fleet.NodeDirectory;

@@ -1,7 +1,7 @@
 package io.oxbow.fleet;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.server.security.FleetAuthority;
 import java.io.IOException;
 import java.nio.file.Files;

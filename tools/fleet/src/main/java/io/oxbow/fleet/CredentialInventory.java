@@ -1,6 +1,6 @@
 package io.oxbow.fleet;
 
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.server.config.ConfigurationFiles;
 import io.oxbow.server.security.Credential;
 import io.oxbow.server.security.NodeIdentity;

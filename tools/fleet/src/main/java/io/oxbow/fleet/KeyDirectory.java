@@ -1,6 +1,6 @@
 package io.oxbow.fleet;
 
-import io.oxbow.engine.Role;
+import io.oxbow.engine.write.Role;
 import io.oxbow.server.config.TlsFiles;
 import io.oxbow.server.config.Topology;
 import io.oxbow.server.security.FleetAuthority;

@@ -1,15 +1,15 @@
 package io.oxbow.fleet;
 
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.RecordReader;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteExecutor;
-import io.oxbow.engine.WriteRefusedException;
-import io.oxbow.engine.WriteRequest;
-import io.oxbow.engine.WriteValidator;
+import io.oxbow.engine.acceptance.WriteValidator;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.executor.WriteExecutor;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.RecordReader;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteRefusedException;
+import io.oxbow.engine.write.WriteRequest;
 
 /** Validates and executes an admin's call in this process, as the commit group would. */
 public final class OfflineCalls {

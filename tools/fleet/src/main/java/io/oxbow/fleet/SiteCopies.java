@@ -1,7 +1,7 @@
 package io.oxbow.fleet;
 
 import io.oxbow.commit.Backups;
-import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.replication.snapshot.SiteCopy;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.KeyRange;

@@ -1,6 +1,6 @@
 package io.oxbow.replay.memory;
 
-import io.oxbow.engine.Stamp;
+import io.oxbow.engine.write.Stamp;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.BitSet;

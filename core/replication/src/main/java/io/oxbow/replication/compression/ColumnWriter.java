@@ -9,8 +9,8 @@ import static io.oxbow.replication.compression.ColumnReader.MAX_COLUMN_COUNT;
 import static io.oxbow.replication.compression.ColumnReader.SHAPES;
 
 import com.github.luben.zstd.Zstd;
-import io.oxbow.engine.ByteHashing;
-import io.oxbow.engine.ValueFields;
+import io.oxbow.engine.record.ByteHashing;
+import io.oxbow.engine.record.ValueFields;
 import io.oxbow.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;

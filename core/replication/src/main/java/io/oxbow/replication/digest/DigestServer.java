@@ -1,7 +1,7 @@
 package io.oxbow.replication.digest;
 
 import com.google.protobuf.ByteString;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateView;

@@ -1,6 +1,6 @@
 package io.oxbow.replication.digest;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.Sha256;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;

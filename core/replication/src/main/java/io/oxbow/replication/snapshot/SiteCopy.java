@@ -1,6 +1,6 @@
 package io.oxbow.replication.snapshot;
 
-import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
 import io.oxbow.replication.state.StateView;

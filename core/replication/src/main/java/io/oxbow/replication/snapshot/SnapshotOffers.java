@@ -1,7 +1,7 @@
 package io.oxbow.replication.snapshot;
 
 import com.google.protobuf.ByteString;
-import io.oxbow.engine.Restores;
+import io.oxbow.engine.catalog.Restores;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.SnapshotRequired;
 

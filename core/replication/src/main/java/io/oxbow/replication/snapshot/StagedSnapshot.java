@@ -1,6 +1,6 @@
 package io.oxbow.replication.snapshot;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;

@@ -1,7 +1,7 @@
 package io.oxbow.replication.state;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.Invariants;
 import io.oxbow.storage.KeyValueStore;

@@ -1,7 +1,7 @@
 package io.oxbow.replication.state;
 
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SplitRecords;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.storage.StoreBatch;
 import java.util.ArrayList;
 import java.util.Arrays;

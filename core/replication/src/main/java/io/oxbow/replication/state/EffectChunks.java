@@ -2,7 +2,7 @@ package io.oxbow.replication.state;
 
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.compression.ColumnReader;
 import io.oxbow.replication.compression.ColumnWriter;
 import io.oxbow.replication.compression.ZstdCodec;

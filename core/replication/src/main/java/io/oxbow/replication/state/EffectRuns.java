@@ -1,6 +1,6 @@
 package io.oxbow.replication.state;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.storage.KeyValueStore;
 import io.oxbow.storage.StoreBatch;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.oxbow.replication.state;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.storage.KeyValueReader;
 import io.oxbow.storage.StoreIterator;
 import java.util.Arrays;

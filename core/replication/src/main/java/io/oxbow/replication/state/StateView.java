@@ -1,7 +1,7 @@
 package io.oxbow.replication.state;
 
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SplitRecords;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.replication.state.StateCursor.Direction;
 import io.oxbow.replication.wire.Position;
 import java.util.ArrayList;

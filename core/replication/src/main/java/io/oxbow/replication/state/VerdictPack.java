@@ -1,8 +1,8 @@
 package io.oxbow.replication.state;
 
 import com.github.luben.zstd.Zstd;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.compression.ZstdCodec;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;

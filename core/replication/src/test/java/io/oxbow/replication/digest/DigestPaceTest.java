@@ -2,7 +2,7 @@ package io.oxbow.replication.digest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;

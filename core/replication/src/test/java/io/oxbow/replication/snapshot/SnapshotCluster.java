@@ -2,7 +2,7 @@ package io.oxbow.replication.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;

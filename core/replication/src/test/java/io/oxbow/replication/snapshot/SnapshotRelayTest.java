@@ -4,7 +4,7 @@ import static io.oxbow.replication.snapshot.SnapshotCluster.HISTORY_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.wire.SnapshotChunk;
 import io.oxbow.replication.wire.SnapshotChunk.Refusal;

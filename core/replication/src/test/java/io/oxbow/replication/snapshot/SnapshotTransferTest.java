@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.snapshot.SnapshotCluster.Receiver;
 import io.oxbow.replication.snapshot.SnapshotCluster.Sender;
 import io.oxbow.replication.state.Effect;

@@ -3,8 +3,8 @@ package io.oxbow.replication.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SplitRecords;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.replication.digest.RangeScan;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.storage.Disk;

@@ -2,10 +2,10 @@ package io.oxbow.replication.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.replication.ResultChange;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;

@@ -8,7 +8,7 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.FeedPlacement;
 import io.oxbow.commit.state.MemberReadiness;
 import io.oxbow.consensus.ReplicatedLog;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.FeedReport;

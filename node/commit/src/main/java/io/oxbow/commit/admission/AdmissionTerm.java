@@ -5,7 +5,7 @@ import io.oxbow.commit.execution.CommandResult;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.consensus.ReplicatedLog;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.UploadPacing;
 import io.oxbow.runtime.Environment;

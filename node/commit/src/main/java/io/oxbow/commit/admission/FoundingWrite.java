@@ -1,14 +1,14 @@
 package io.oxbow.commit.admission;
 
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.FeatureVersion;
-import io.oxbow.engine.FinalizeUpgrade;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteRefusedException;
-import io.oxbow.engine.WriteRequest;
-import io.oxbow.engine.WriteValidator;
+import io.oxbow.engine.acceptance.WriteValidator;
+import io.oxbow.engine.builtin.FinalizeUpgrade;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.FeatureVersion;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteRefusedException;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.runtime.ByteWriter;
 import java.util.Map;
 import java.util.random.RandomGenerator;

@@ -1,9 +1,9 @@
 package io.oxbow.commit.admission;
 
 import io.oxbow.commit.state.SessionRecord;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Seal;
-import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.SiteRecord;
+import io.oxbow.engine.schedule.Seal;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.ByteWriter;
 import java.util.HashMap;

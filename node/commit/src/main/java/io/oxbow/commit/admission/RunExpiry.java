@@ -2,9 +2,9 @@ package io.oxbow.commit.admission;
 
 import io.oxbow.commit.log.RunReference;
 import io.oxbow.commit.state.StoredVerdicts;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.replication.OneWriteSessions;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.VerdictRun;

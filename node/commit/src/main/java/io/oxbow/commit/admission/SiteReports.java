@@ -1,7 +1,7 @@
 package io.oxbow.commit.admission;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.replication.wire.FeedReport;
 import io.oxbow.replication.wire.SiteReport;
 import io.oxbow.replication.wire.SiteSummary;

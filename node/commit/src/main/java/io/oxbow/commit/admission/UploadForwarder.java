@@ -1,8 +1,8 @@
 package io.oxbow.commit.admission;
 
 import io.oxbow.commit.settings.AdmissionSettings;
-import io.oxbow.engine.SiteRecord;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.catalog.SiteRecord;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;

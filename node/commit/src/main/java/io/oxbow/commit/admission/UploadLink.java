@@ -3,7 +3,7 @@ package io.oxbow.commit.admission;
 import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.commit.execution.prepare.BlockPreparer;
 import io.oxbow.commit.settings.AdmissionSettings;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.Blocks;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.Vectors;

@@ -1,7 +1,7 @@
 package io.oxbow.commit.cache;
 
-import io.oxbow.engine.KeySlice;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.KeySlice;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectSink;
 import java.lang.invoke.MethodHandles;

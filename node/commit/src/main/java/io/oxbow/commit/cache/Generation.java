@@ -1,8 +1,8 @@
 package io.oxbow.commit.cache;
 
-import io.oxbow.engine.KeySlice;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.ScheduledCalls;
+import io.oxbow.engine.record.KeySlice;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.schedule.ScheduledCalls;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

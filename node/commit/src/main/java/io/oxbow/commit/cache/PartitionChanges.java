@@ -1,6 +1,6 @@
 package io.oxbow.commit.cache;
 
-import io.oxbow.engine.KeySlice;
+import io.oxbow.engine.record.KeySlice;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.charset.StandardCharsets;

@@ -1,8 +1,8 @@
 package io.oxbow.commit.cache;
 
-import io.oxbow.engine.KeySlice;
-import io.oxbow.engine.LiveKeyCache;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.KeySlice;
+import io.oxbow.engine.record.LiveKeyCache;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.Effect;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

@@ -2,7 +2,7 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.CommandResult.DirectResult;
 import io.oxbow.commit.execution.CommandResult.SectionResult;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import java.util.Collection;
 import java.util.List;
 

@@ -1,11 +1,11 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.records.Slot;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.ExceptionResolution;
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.WriteFeature;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.exception.ExceptionResolution;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.WriteFeature;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

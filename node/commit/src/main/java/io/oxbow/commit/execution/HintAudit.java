@@ -2,7 +2,7 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.records.Slot;
 import io.oxbow.commit.execution.records.WorkingSet;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.Invariants;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package io.oxbow.commit.execution;
 
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.runtime.ByteReader;
 import org.jspecify.annotations.Nullable;
 

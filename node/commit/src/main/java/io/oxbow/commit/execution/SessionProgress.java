@@ -2,7 +2,7 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.records.Slot;
 import io.oxbow.commit.state.SessionRecord;
-import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.replication.VerdictRun;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.LegacyRecovery.RecoveredWrite;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Outcome;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.Outcome;
 import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.wire.RecoveryTotals;

@@ -1,6 +1,6 @@
 package io.oxbow.commit.execution;
 
-import io.oxbow.engine.Write;
+import io.oxbow.engine.write.Write;
 import java.util.HashMap;
 import java.util.Map;
 

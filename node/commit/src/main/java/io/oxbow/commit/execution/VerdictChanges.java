@@ -1,7 +1,7 @@
 package io.oxbow.commit.execution;
 
-import io.oxbow.engine.ExceptionCause;
-import io.oxbow.engine.Outcome;
+import io.oxbow.engine.record.ExceptionCause;
+import io.oxbow.engine.record.Outcome;
 import io.oxbow.replication.GapListings;
 import io.oxbow.replication.Verdict;
 import java.util.Arrays;

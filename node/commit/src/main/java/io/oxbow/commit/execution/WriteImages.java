@@ -1,12 +1,12 @@
 package io.oxbow.commit.execution;
 
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordChange;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RecordReader;
-import io.oxbow.engine.SplitRecords;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordChange;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.row.SplitRecords;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.state.StateView;
 import java.util.ArrayList;

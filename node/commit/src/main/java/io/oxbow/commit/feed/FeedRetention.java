@@ -2,7 +2,7 @@ package io.oxbow.commit.feed;
 
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.MemberLinks;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Envelope;

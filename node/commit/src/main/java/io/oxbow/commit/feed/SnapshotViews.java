@@ -1,7 +1,7 @@
 package io.oxbow.commit.feed;
 
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;

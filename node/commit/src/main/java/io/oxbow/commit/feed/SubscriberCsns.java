@@ -1,7 +1,7 @@
 package io.oxbow.commit.feed;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.SiteRecord;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;

@@ -3,7 +3,7 @@ package io.oxbow.commit.feed;
 import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.commit.settings.FeedSettings;
 import io.oxbow.commit.state.UnprotectedCsns;
-import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.snapshot.SnapshotOffers;
 import io.oxbow.replication.snapshot.SnapshotReceiver;

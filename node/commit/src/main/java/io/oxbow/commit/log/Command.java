@@ -1,9 +1,9 @@
 package io.oxbow.commit.log;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.StartRecord;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.StartRecord;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replication.Blocks;
 import io.oxbow.replication.Entry;
 import io.oxbow.replication.ResubmissionCodec;
@@ -58,7 +58,7 @@ public record Command(
     EXPIRY,
     /** A {@code RecoveryStep} of release 0.6.0 or earlier. Its writes name their replica sets. */
     RECOVERY,
-    /** An {@link io.oxbow.engine.IndexStep}. */
+    /** An {@link io.oxbow.engine.transaction.IndexStep}. */
     INDEX,
     /** A {@link StartRecord}, which is its command's only section. */
     START,

@@ -1,7 +1,7 @@
 package io.oxbow.commit.log;
 
 import io.oxbow.commit.log.IndexedLog.Batch;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.oxbow.commit.log;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.replication.LoggedWrite;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.VerdictRun;

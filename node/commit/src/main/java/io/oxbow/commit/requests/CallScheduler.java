@@ -1,14 +1,14 @@
 package io.oxbow.commit.requests;
 
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.ScheduledCalls;
-import io.oxbow.engine.ScheduledCalls.Deadline;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.schedule.ScheduledCalls;
+import io.oxbow.engine.schedule.ScheduledCalls.Deadline;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;

@@ -2,7 +2,7 @@ package io.oxbow.commit.requests;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.requests.ViewReads.Answer;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.CommittedReads;
 import io.oxbow.service.CopyCursor;

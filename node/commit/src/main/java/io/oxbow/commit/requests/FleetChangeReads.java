@@ -5,7 +5,7 @@ import io.oxbow.api.Protocol;
 import io.oxbow.commit.feed.FeedLog;
 import io.oxbow.commit.settings.RequestSettings;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.engine.Caller;
+import io.oxbow.engine.write.Caller;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;

@@ -9,7 +9,7 @@ import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.feed.FeedLog;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.engine.SplitRecords;
+import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.engine.value.RecordHead;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;

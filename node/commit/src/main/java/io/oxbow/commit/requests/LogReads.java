@@ -7,7 +7,7 @@ import io.oxbow.commit.log.WriteLog;
 import io.oxbow.commit.log.WriteLogReader;
 import io.oxbow.commit.requests.ViewReads.Answer;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.replication.LoggedWrite;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.state.StateView;

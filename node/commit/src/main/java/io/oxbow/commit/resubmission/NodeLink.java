@@ -2,12 +2,12 @@ package io.oxbow.commit.resubmission;
 
 import com.google.protobuf.ByteString;
 import io.oxbow.commit.admission.Admission;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Histories;
-import io.oxbow.engine.RecoveredExecutor;
-import io.oxbow.engine.RestoreRecord;
-import io.oxbow.engine.Restores;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.Histories;
+import io.oxbow.engine.catalog.RestoreRecord;
+import io.oxbow.engine.catalog.Restores;
+import io.oxbow.engine.executor.RecoveredExecutor;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.ResubmissionCodec;
 import io.oxbow.replication.wire.CatalogDigest;

@@ -1,10 +1,10 @@
 package io.oxbow.commit.revert;
 
-import io.oxbow.engine.RevertPlanner;
-import io.oxbow.engine.RevertProcedures;
-import io.oxbow.engine.RevertStep;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.analysis.RevertPlanner;
+import io.oxbow.engine.builtin.RevertProcedures;
+import io.oxbow.engine.builtin.RevertStep;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Write;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;

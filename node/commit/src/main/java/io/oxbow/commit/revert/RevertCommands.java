@@ -6,7 +6,7 @@ import io.oxbow.commit.requests.WriteForwarder;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.RequestSettings;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.engine.Caller;
+import io.oxbow.engine.write.Caller;
 import io.oxbow.runtime.Environment;
 import io.oxbow.service.Responders;
 import io.oxbow.storage.Disk;

@@ -2,7 +2,7 @@ package io.oxbow.commit.state;
 
 import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.cache.RecordCache;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import java.util.List;
 
 /**

@@ -1,7 +1,7 @@
 package io.oxbow.commit.state;
 
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.ScheduledCalls.Deadline;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.schedule.ScheduledCalls.Deadline;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BinaryOperator;

@@ -1,9 +1,9 @@
 package io.oxbow.commit.state;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.GapConfirmation;
-import io.oxbow.engine.LostCatalogChanges;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.builtin.GapConfirmation;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.LostCatalogChanges;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.CatalogDigest;

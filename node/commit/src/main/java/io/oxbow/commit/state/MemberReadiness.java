@@ -3,7 +3,7 @@ package io.oxbow.commit.state;
 import io.oxbow.consensus.LogStatus;
 import io.oxbow.consensus.MemberHealth;
 import io.oxbow.consensus.ReplicatedLog;
-import io.oxbow.engine.Histories;
+import io.oxbow.engine.catalog.Histories;
 
 /**
  * A member serves nothing until it has executed what had committed before it started, because its

@@ -1,6 +1,6 @@
 package io.oxbow.commit.state;
 
-import io.oxbow.engine.Write;
+import io.oxbow.engine.write.Write;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.Map;

@@ -5,7 +5,7 @@ import io.oxbow.commit.cache.EntrySorter;
 import io.oxbow.commit.cache.Generation;
 import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.cache.RecordCache;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;

@@ -1,10 +1,10 @@
 package io.oxbow.commit.state;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RecordReader;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replication.OneWriteSessions;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;

@@ -1,8 +1,8 @@
 package io.oxbow.commit.state;
 
 import io.oxbow.commit.settings.PipelineSettings;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Histories;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.Histories;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.EffectBatch;
 import io.oxbow.replication.state.StateView;

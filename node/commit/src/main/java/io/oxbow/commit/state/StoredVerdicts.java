@@ -1,7 +1,7 @@
 package io.oxbow.commit.state;
 
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictRun;

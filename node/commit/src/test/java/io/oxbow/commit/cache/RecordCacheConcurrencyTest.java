@@ -1,6 +1,6 @@
 package io.oxbow.commit.cache;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jetbrains.lincheck.datastructures.IntGen;
 import org.jetbrains.lincheck.datastructures.Operation;

@@ -9,7 +9,7 @@ import io.oxbow.commit.execution.supply.ColdKeySearch;
 import io.oxbow.commit.execution.supply.UnpredictedReads;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.AppliedState;
-import io.oxbow.engine.WriteExecutor;
+import io.oxbow.engine.executor.WriteExecutor;
 import io.oxbow.testkit.SimulatedDisk;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;

@@ -4,7 +4,7 @@ import static java.util.stream.IntStream.range;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.log.Command;
-import io.oxbow.engine.SessionMarks;
+import io.oxbow.engine.row.SessionMarks;
 import io.oxbow.replication.LaterCopies;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;

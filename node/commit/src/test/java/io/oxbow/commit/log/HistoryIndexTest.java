@@ -3,7 +3,7 @@ package io.oxbow.commit.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.settings.WriteLogSettings;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.testkit.SimulatedDisk;
 import java.util.ArrayList;

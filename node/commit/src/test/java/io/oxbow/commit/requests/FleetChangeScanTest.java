@@ -6,7 +6,7 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.feed.FeedLog;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.WriteLogSettings;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.RestoreRecord;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.Metrics;

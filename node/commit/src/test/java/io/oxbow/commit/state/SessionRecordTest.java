@@ -2,7 +2,7 @@ package io.oxbow.commit.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Write;
+import io.oxbow.engine.write.Write;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.oxbow.server.exceptions;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.service.SiteChange;
 
 /** Another site's last change of a record between a write's prediction and its verdict. */

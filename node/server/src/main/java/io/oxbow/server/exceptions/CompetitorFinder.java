@@ -1,11 +1,11 @@
 package io.oxbow.server.exceptions;
 
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.ContestedRecords;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.analysis.ContestedRecords;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replication.Verdict;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.service.ChangeWindow;

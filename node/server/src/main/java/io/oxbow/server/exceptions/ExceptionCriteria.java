@@ -1,6 +1,6 @@
 package io.oxbow.server.exceptions;
 
-import io.oxbow.engine.ExceptionResolution;
+import io.oxbow.engine.exception.ExceptionResolution;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ListedException;
 import java.util.Collection;

@@ -1,7 +1,7 @@
 package io.oxbow.server.exceptions;
 
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.write.Caller;
 import io.oxbow.replication.ExceptionScan;
 import java.util.List;
 import java.util.function.Predicate;

@@ -1,8 +1,8 @@
 package io.oxbow.server.exceptions;
 
-import io.oxbow.engine.ExceptionLocation;
-import io.oxbow.engine.ExceptionProcedures;
-import io.oxbow.engine.ExceptionResolution;
+import io.oxbow.engine.builtin.ExceptionProcedures;
+import io.oxbow.engine.exception.ExceptionLocation;
+import io.oxbow.engine.exception.ExceptionResolution;
 import io.oxbow.replication.ListedException;
 import java.util.ArrayList;
 import java.util.HashMap;

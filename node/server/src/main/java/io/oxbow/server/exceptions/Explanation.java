@@ -1,8 +1,8 @@
 package io.oxbow.server.exceptions;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.ScheduledCalls;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.schedule.ScheduledCalls;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.SiteChange;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.oxbow.server.exceptions;
 
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteId;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteId;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;

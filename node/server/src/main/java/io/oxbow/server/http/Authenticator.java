@@ -3,7 +3,7 @@ package io.oxbow.server.http;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.Caller;
+import io.oxbow.engine.write.Caller;
 import io.oxbow.server.security.Credential;
 import io.oxbow.server.security.TokenVerifier;
 import io.oxbow.server.security.VerifiedToken;

@@ -1,7 +1,7 @@
 package io.oxbow.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.service.CopyCursor;
 import io.oxbow.service.CopyPage;

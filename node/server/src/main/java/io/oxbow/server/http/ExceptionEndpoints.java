@@ -2,11 +2,11 @@ package io.oxbow.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.ExceptionProcedures;
-import io.oxbow.engine.ExceptionResolution;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.builtin.ExceptionProcedures;
+import io.oxbow.engine.exception.ExceptionResolution;
+import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.ExceptionScan;
 import io.oxbow.server.exceptions.CompetitorFinder;
 import io.oxbow.server.exceptions.ExceptionCriteria;

@@ -1,7 +1,7 @@
 package io.oxbow.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.oxbow.engine.ExceptionResolution;
+import io.oxbow.engine.exception.ExceptionResolution;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ListedException;
 import io.oxbow.server.exceptions.CompetingWrite;

@@ -4,13 +4,13 @@ import static io.oxbow.server.http.ProblemException.createInvalid;
 import static io.oxbow.server.http.ProblemException.quoteText;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.ExceptionRetry;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.ExceptionRetry;
+import io.oxbow.engine.write.Role;
 import io.oxbow.server.exceptions.ExceptionCriteria;
 import io.oxbow.server.exceptions.ExceptionQuery;
 import java.nio.charset.StandardCharsets;

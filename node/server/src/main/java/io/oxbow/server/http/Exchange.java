@@ -23,7 +23,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
-import io.oxbow.engine.Caller;
+import io.oxbow.engine.write.Caller;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.service.NodeService;

@@ -1,6 +1,6 @@
 package io.oxbow.server.http;
 
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.service.MarkStamp;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.SessionToken.Mark;

@@ -2,9 +2,9 @@ package io.oxbow.server.http;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
-import io.oxbow.engine.Histories;
-import io.oxbow.engine.RestoreRecord;
-import io.oxbow.engine.Restores;
+import io.oxbow.engine.catalog.Histories;
+import io.oxbow.engine.catalog.RestoreRecord;
+import io.oxbow.engine.catalog.Restores;
 import io.oxbow.service.ForkCheck;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.SessionToken;

@@ -1,7 +1,7 @@
 package io.oxbow.server.http;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.CredentialSelector;
+import io.oxbow.engine.builtin.CredentialSelector;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.server.security.CredentialIds;
 
 /** Tells a credential's name from a mistyped one, without an inventory. Owned by the main loop. */

@@ -1,6 +1,6 @@
 package io.oxbow.server.http;
 
-import io.oxbow.engine.ExceptionResolution;
+import io.oxbow.engine.exception.ExceptionResolution;
 import io.oxbow.server.exceptions.ExceptionCriteria;
 import io.oxbow.server.exceptions.ExceptionSelection;
 import io.oxbow.service.WriteSubmission;

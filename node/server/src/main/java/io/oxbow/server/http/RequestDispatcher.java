@@ -7,7 +7,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
-import io.oxbow.engine.Role;
+import io.oxbow.engine.write.Role;
 import io.oxbow.server.witness.WitnessService;
 import io.oxbow.service.CommittedReads;
 import io.oxbow.service.Refusal;

@@ -1,7 +1,7 @@
 package io.oxbow.server.http;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.Role;
+import io.oxbow.engine.write.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

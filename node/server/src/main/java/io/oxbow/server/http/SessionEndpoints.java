@@ -1,7 +1,7 @@
 package io.oxbow.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.SessionStatus;
 import io.oxbow.service.WriteStatus;

@@ -1,7 +1,7 @@
 package io.oxbow.server.security;
 
 import com.nimbusds.jwt.JWTClaimsSet;
-import io.oxbow.engine.Role;
+import io.oxbow.engine.write.Role;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;

@@ -1,9 +1,9 @@
 package io.oxbow.server.transport;
 
 import io.netty.handler.ssl.SslHandler;
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Role;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.LinkProtocol;
 import io.oxbow.server.config.Topology;

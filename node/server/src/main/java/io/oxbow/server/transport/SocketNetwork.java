@@ -9,7 +9,7 @@ import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Link;

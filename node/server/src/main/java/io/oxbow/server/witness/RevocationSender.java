@@ -2,7 +2,7 @@ package io.oxbow.server.witness;
 
 import com.google.protobuf.ByteString;
 import io.oxbow.commit.CommitNode;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.runtime.Channel;

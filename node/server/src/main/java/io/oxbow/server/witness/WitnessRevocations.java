@@ -1,8 +1,8 @@
 package io.oxbow.server.witness;
 
 import com.google.protobuf.ByteString;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.state.Effect;

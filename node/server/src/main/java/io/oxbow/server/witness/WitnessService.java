@@ -1,9 +1,9 @@
 package io.oxbow.server.witness;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.ExceptionScan;
 import io.oxbow.runtime.Environment;
 import io.oxbow.service.ChangePage;

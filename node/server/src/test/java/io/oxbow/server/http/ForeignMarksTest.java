@@ -2,8 +2,8 @@ package io.oxbow.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.service.MarkStamp;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.SessionToken.Mark;

@@ -3,8 +3,8 @@ package io.oxbow.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.Channel;
 import io.oxbow.server.config.Topology;

@@ -1,6 +1,6 @@
 package io.oxbow.site.log;
 
-import io.oxbow.engine.Histories;
+import io.oxbow.engine.catalog.Histories;
 import io.oxbow.replication.wire.GenerationClaim;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.ByteReader;

@@ -1,8 +1,8 @@
 package io.oxbow.site.log;
 
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.VersionVector;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.VersionVector;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replay.memory.PageCache;
 import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.Entry;

@@ -1,14 +1,14 @@
 package io.oxbow.site.node;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.DeviceBlocks;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.WriteRequest;
-import io.oxbow.engine.WriteValidator;
+import io.oxbow.engine.acceptance.WriteValidator;
+import io.oxbow.engine.builtin.DeviceBlocks;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.ExceptionScan;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.Metrics;

@@ -1,7 +1,7 @@
 package io.oxbow.site.peer;
 
-import io.oxbow.engine.FeatureVersion;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.catalog.FeatureVersion;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.Blocks;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.Vectors;

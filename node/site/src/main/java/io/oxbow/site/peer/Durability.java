@@ -1,7 +1,7 @@
 package io.oxbow.site.peer;
 
-import io.oxbow.engine.Histories;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.catalog.Histories;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.runtime.Clock;
 import io.oxbow.site.replica.Replica;
 import java.util.ArrayDeque;

@@ -1,9 +1,9 @@
 package io.oxbow.site.peer;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.SiteRecord;
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.SiteRecord;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.site.replica.Replica;
 import java.util.List;
 

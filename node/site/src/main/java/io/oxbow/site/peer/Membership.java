@@ -1,7 +1,7 @@
 package io.oxbow.site.peer;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.SiteIdentity.Peer;
 import io.oxbow.site.replica.CommittedPrefix;

@@ -1,6 +1,6 @@
 package io.oxbow.site.peer;
 
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.Vectors;

@@ -1,6 +1,6 @@
 package io.oxbow.site.peer;
 
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.Vectors;
 import io.oxbow.replication.wire.PeerStatus;
 import io.oxbow.replication.wire.Position;

@@ -1,9 +1,9 @@
 package io.oxbow.site.peer;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RestoreRecord;
-import io.oxbow.engine.Restores;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.RestoreRecord;
+import io.oxbow.engine.catalog.Restores;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.snapshot.SnapshotOffers;
 import io.oxbow.replication.snapshot.SnapshotReceiver;

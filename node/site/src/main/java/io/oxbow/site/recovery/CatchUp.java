@@ -1,6 +1,6 @@
 package io.oxbow.site.recovery;
 
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.peer.Durability;
 import io.oxbow.site.peer.PeerLinks;

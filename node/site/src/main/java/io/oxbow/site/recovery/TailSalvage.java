@@ -1,10 +1,10 @@
 package io.oxbow.site.recovery;
 
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.Entry;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;

@@ -1,14 +1,14 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.DeviceBlocks;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.PartitionSet;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RecordReader;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.SessionMarks;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.builtin.DeviceBlocks;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.PartitionSet;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.row.SessionMarks;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.CommittedOrigins;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;

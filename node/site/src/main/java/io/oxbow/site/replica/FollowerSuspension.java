@@ -1,12 +1,12 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.RecordReader;
-import io.oxbow.engine.SiteRecord;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteExtension;
-import io.oxbow.engine.WriteId;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.SiteRecord;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteExtension;
+import io.oxbow.engine.write.WriteId;
 
 /**
  * Hides the writes that may follow a suspended one, after their site has lost a subscription.

@@ -1,13 +1,13 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.DeviceBlocks;
-import io.oxbow.engine.ExceptionResolution;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.SessionMarks;
-import io.oxbow.engine.SplitRecords;
+import io.oxbow.engine.builtin.DeviceBlocks;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.exception.ExceptionResolution;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.row.SessionMarks;
+import io.oxbow.engine.row.SplitRecords;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.replay.Rebase;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;

@@ -1,6 +1,6 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.Entry;
 import io.oxbow.site.log.TentativeLog;
 import java.util.Iterator;

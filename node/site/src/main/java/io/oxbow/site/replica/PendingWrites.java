@@ -2,8 +2,8 @@ package io.oxbow.site.replica;
 
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.Stamp;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.Stamp;
 import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.BumpAllocator;
 import io.oxbow.replay.memory.HashIndex;

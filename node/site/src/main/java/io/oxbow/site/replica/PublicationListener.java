@@ -1,6 +1,6 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.write.SessionKey;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.VersionVector;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.VersionVector;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replay.Prediction;
 import io.oxbow.replay.TentativeValue;
 import io.oxbow.replay.TentativeView;

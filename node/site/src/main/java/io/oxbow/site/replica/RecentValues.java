@@ -1,6 +1,6 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;

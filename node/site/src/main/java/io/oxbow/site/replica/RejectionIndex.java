@@ -1,7 +1,7 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictRun;
 import java.util.Arrays;

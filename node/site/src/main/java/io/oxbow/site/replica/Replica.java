@@ -1,10 +1,10 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.VersionVector;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.VersionVector;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replay.Rebase;
 import io.oxbow.replay.TentativeView;
 import io.oxbow.replay.WriteRunner;

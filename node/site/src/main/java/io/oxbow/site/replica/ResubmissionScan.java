@@ -1,17 +1,17 @@
 package io.oxbow.site.replica;
 
 import com.google.protobuf.ByteString;
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RecoveredExecutor;
-import io.oxbow.engine.Restores;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.SiteRecord;
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.VersionVector;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.catalog.Restores;
+import io.oxbow.engine.catalog.SiteRecord;
+import io.oxbow.engine.executor.RecoveredExecutor;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.ValueNode;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.VersionVector;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replication.Entry;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.GapListings;

@@ -1,13 +1,13 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.Seal;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.SiteRecord;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.SiteRecord;
+import io.oxbow.engine.schedule.Seal;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.runtime.Clock;
 import io.oxbow.site.SiteIdentity;
 

@@ -2,9 +2,9 @@ package io.oxbow.site.replica;
 
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.VersionVector;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

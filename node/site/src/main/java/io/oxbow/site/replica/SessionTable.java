@@ -2,9 +2,9 @@ package io.oxbow.site.replica;
 
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.Stamp;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.Stamp;
 import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.PageCache;
 import io.oxbow.replication.OneWriteSessions;

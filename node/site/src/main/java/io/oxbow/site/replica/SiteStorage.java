@@ -1,11 +1,11 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.LostCatalogChanges;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RestoreRecord;
-import io.oxbow.engine.Restores;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.LostCatalogChanges;
+import io.oxbow.engine.catalog.RestoreRecord;
+import io.oxbow.engine.catalog.Restores;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.OpenStamps;
 import io.oxbow.replication.ResubmissionCodec;
 import io.oxbow.replication.Vectors;

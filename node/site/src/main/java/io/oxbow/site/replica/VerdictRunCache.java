@@ -1,6 +1,6 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.VerdictRun;
 import io.oxbow.replication.state.Effect;

@@ -1,8 +1,8 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SplitRecords;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.replay.Rebase;
 import io.oxbow.replay.RebaseKeyListener;
 import java.util.ArrayDeque;

@@ -1,6 +1,6 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replay.ScopedView;
 import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.PageCheckpoints;

@@ -1,7 +1,7 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.RecordReader;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replay.TentativeView;
 import io.oxbow.replay.WriteRunner;
 import io.oxbow.replication.Entry;

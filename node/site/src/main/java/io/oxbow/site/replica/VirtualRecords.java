@@ -1,11 +1,11 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RecordReader;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replay.Prediction;
 import io.oxbow.replay.Rebase;
 import io.oxbow.replay.TentativeValue;

@@ -1,7 +1,7 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.write.Write;
 
 /** The only changes that a request may make to a replica. Main loop only. */
 public interface WriteAcceptor {

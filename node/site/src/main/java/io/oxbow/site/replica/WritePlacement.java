@@ -1,11 +1,11 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.Promotion;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteId;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.Promotion;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteId;
 import io.oxbow.replay.Rebase;
 import io.oxbow.replay.TentativeView;
 import io.oxbow.site.log.TentativeLog;

@@ -1,12 +1,12 @@
 package io.oxbow.site.request;
 
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.VersionVector;
-import io.oxbow.engine.Write;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.VersionVector;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replay.WriteRunner;
 import io.oxbow.replication.Sha256;
 import io.oxbow.runtime.EventLoop;

@@ -1,7 +1,7 @@
 package io.oxbow.site.request;
 
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Stamp;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Stamp;
 import io.oxbow.site.peer.EntryStability;
 import io.oxbow.site.replica.SessionState;
 import java.util.List;

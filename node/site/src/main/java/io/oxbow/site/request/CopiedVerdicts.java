@@ -1,10 +1,10 @@
 package io.oxbow.site.request;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteId;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteId;
 import io.oxbow.replication.Verdict;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;

@@ -1,8 +1,8 @@
 package io.oxbow.site.request;
 
-import io.oxbow.engine.DeviceBlocks;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SiteRecord;
+import io.oxbow.engine.builtin.DeviceBlocks;
+import io.oxbow.engine.catalog.SiteRecord;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replay.TentativeValue;
 import io.oxbow.site.replica.CommittedPrefix;
 import io.oxbow.site.replica.PublishedView;

@@ -1,7 +1,7 @@
 package io.oxbow.site.request;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replay.TentativeValue;
 import io.oxbow.replication.ExceptionScan;
 import io.oxbow.replication.state.Effect;

@@ -1,8 +1,8 @@
 package io.oxbow.site.request;
 
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteExtension;
-import io.oxbow.engine.WriteFeature;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteExtension;
+import io.oxbow.engine.write.WriteFeature;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteSubmission;

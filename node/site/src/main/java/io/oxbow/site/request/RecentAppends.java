@@ -1,9 +1,9 @@
 package io.oxbow.site.request;
 
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.VersionVector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;

@@ -1,10 +1,10 @@
 package io.oxbow.site.request;
 
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.VersionVector;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.VersionVector;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replay.TentativeValue;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.Metrics;

@@ -1,7 +1,7 @@
 package io.oxbow.site.request;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.WriteId;
+import io.oxbow.engine.write.WriteId;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responders;

@@ -1,6 +1,6 @@
 package io.oxbow.site.request;
 
-import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.service.Waiters;
 import io.oxbow.site.replica.PublicationListener;

@@ -1,9 +1,9 @@
 package io.oxbow.site.request;
 
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replay.Prediction;
 import io.oxbow.service.MarkStamp;
 import io.oxbow.service.SessionToken;

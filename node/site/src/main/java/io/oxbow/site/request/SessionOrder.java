@@ -1,10 +1,10 @@
 package io.oxbow.site.request;
 
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.WriteId;
-import io.oxbow.engine.WriteLink;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.WriteId;
+import io.oxbow.engine.write.WriteLink;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;

@@ -1,8 +1,8 @@
 package io.oxbow.site.request;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.SessionKey;
-import io.oxbow.engine.WriteId;
+import io.oxbow.engine.write.SessionKey;
+import io.oxbow.engine.write.WriteId;
 import io.oxbow.replication.Verdict;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;

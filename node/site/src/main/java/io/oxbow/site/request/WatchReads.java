@@ -1,6 +1,6 @@
 package io.oxbow.site.request;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Metrics;

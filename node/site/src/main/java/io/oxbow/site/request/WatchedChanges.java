@@ -1,6 +1,6 @@
 package io.oxbow.site.request;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.service.WatchCursor;
 import io.oxbow.service.WatchRequest;
 import java.util.Map;

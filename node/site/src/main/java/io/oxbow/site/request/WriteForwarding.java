@@ -1,7 +1,7 @@
 package io.oxbow.site.request;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.service.QueryClient;

@@ -1,12 +1,12 @@
 package io.oxbow.site.request;
 
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.FirstAcceptance;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteFeature;
+import io.oxbow.engine.acceptance.FirstAcceptance;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteFeature;
 import io.oxbow.replay.Prediction;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictRun;

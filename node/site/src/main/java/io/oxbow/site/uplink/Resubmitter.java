@@ -1,8 +1,8 @@
 package io.oxbow.site.uplink;
 
 import com.google.protobuf.ByteString;
-import io.oxbow.engine.Histories;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.catalog.Histories;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.ResubmissionCodec;
 import io.oxbow.replication.wire.Envelope;

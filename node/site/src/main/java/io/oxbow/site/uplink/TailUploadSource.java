@@ -1,7 +1,7 @@
 package io.oxbow.site.uplink;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.wire.SiteNodeState;
 import io.oxbow.replication.wire.SiteReport;

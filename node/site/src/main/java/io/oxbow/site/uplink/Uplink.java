@@ -1,6 +1,6 @@
 package io.oxbow.site.uplink;
 
-import io.oxbow.engine.FeatureVersion;
+import io.oxbow.engine.catalog.FeatureVersion;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.SiteNodeState;
 import io.oxbow.runtime.Environment;

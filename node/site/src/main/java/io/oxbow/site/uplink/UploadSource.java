@@ -1,6 +1,6 @@
 package io.oxbow.site.uplink;
 
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.wire.Block;
 import io.oxbow.replication.wire.SiteReport;
 import java.util.function.Supplier;

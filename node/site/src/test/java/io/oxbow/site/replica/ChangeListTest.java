@@ -3,7 +3,7 @@ package io.oxbow.site.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replay.Rebase;
 import java.util.ArrayList;
 import java.util.List;

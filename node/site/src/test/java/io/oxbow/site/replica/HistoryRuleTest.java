@@ -2,7 +2,7 @@ package io.oxbow.site.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Histories;
+import io.oxbow.engine.catalog.Histories;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.site.log.HistoryRelease;
 import org.junit.jupiter.api.Test;

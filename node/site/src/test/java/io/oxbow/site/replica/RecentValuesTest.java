@@ -2,7 +2,7 @@ package io.oxbow.site.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.Effect;
 import java.util.HashMap;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.oxbow.site.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.SessionKey;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictRun;
 import java.util.List;

@@ -2,16 +2,16 @@ package io.oxbow.site.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteId;
-import io.oxbow.engine.WriteLink;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteId;
+import io.oxbow.engine.write.WriteLink;
+import io.oxbow.engine.write.WriteRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -11,7 +11,7 @@ import io.oxbow.checker.history.RecordDigest;
 import io.oxbow.checker.history.RecordedOutcome;
 import io.oxbow.checker.model.ModelResult;
 import io.oxbow.checker.model.PartitionModel;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.value.Values;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;

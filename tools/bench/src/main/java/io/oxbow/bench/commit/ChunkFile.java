@@ -1,9 +1,9 @@
 package io.oxbow.bench.commit;
 
 import com.google.protobuf.ByteString;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RecordReader;
-import io.oxbow.engine.SplitRecords;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;
 import io.oxbow.replication.state.KeyRange;

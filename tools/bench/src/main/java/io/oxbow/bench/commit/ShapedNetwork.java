@@ -1,7 +1,7 @@
 package io.oxbow.bench.commit;
 
 import io.oxbow.cluster.proxy.UplinkTraffic;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Link;

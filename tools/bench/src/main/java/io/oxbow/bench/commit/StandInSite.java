@@ -3,7 +3,7 @@ package io.oxbow.bench.commit;
 import com.google.protobuf.ByteString;
 import io.oxbow.bench.commit.BlockSource.StampedBlock;
 import io.oxbow.bench.load.LoadException;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.Entry;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.PathEstimate;

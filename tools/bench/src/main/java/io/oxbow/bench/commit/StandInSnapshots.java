@@ -1,6 +1,6 @@
 package io.oxbow.bench.commit;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
 import io.oxbow.replication.snapshot.SnapshotSettings;

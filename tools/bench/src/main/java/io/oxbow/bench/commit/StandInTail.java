@@ -1,7 +1,7 @@
 package io.oxbow.bench.commit;
 
 import io.oxbow.bench.commit.BlockSource.StampedBlock;
-import io.oxbow.engine.VersionVector;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.Entry;
 import io.oxbow.replication.wire.SiteReport;

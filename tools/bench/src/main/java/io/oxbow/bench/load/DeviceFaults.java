@@ -4,7 +4,7 @@ import io.oxbow.bench.measure.WallClock;
 import io.oxbow.bench.workload.WorkloadShape;
 import io.oxbow.client.core.SessionCore;
 import io.oxbow.client.core.StoredWrite;
-import io.oxbow.engine.Caller;
+import io.oxbow.engine.write.Caller;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.oxbow.bench.replay;
 
 import io.oxbow.bench.replay.ReservationWorkload.Base;
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteExecutor;
+import io.oxbow.engine.executor.WriteExecutor;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replay.Rebase;
 import java.util.ArrayList;
 import java.util.List;

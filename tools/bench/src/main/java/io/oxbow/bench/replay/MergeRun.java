@@ -6,12 +6,12 @@ import static io.oxbow.bench.replay.ReservationWorkload.QUANTITY;
 
 import io.oxbow.bench.report.BenchmarkReport;
 import io.oxbow.bench.report.Figure;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Stamp;
-import io.oxbow.engine.VersionVector;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteExecutor;
+import io.oxbow.engine.executor.WriteExecutor;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.ValueNode;
+import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.VersionVector;
+import io.oxbow.engine.write.Write;
 import io.oxbow.replay.Rebase;
 import io.oxbow.replay.ScopedView;
 import io.oxbow.replay.TentativeValue;

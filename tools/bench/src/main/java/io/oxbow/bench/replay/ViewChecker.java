@@ -5,9 +5,9 @@ import static io.oxbow.bench.replay.ReservationWorkload.QUANTITY;
 
 import io.oxbow.bench.replay.ReservationWorkload.Base;
 import io.oxbow.bench.report.BenchmarkReport;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.Stamp;
+import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Stamp;
 import io.oxbow.replay.Prediction;
 import io.oxbow.replay.TentativeValue;
 import io.oxbow.replay.TentativeView;

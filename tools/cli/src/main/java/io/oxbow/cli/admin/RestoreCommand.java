@@ -8,7 +8,7 @@ import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.commit.restore.GroupRestore;
 import io.oxbow.commit.restore.ReplaySummary;
 import io.oxbow.commit.restore.RestoreReport;
-import io.oxbow.engine.Histories;
+import io.oxbow.engine.catalog.Histories;
 import io.oxbow.fleet.GroupFounder;
 import io.oxbow.fleet.NodeDirectory;
 import io.oxbow.fleet.load.OfflineLoader;

@@ -10,7 +10,7 @@ import io.oxbow.cli.TextTable;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.client.View;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.fleet.CatalogAdmin;
 import io.oxbow.fleet.CredentialInventory;
 import io.oxbow.fleet.KeyDirectory;

@@ -7,7 +7,7 @@ import io.oxbow.cli.Output;
 import io.oxbow.cli.admin.UpgradeProgress.PendingNode;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.RefusedException;
-import io.oxbow.engine.FeatureVersion;
+import io.oxbow.engine.catalog.FeatureVersion;
 import io.oxbow.fleet.CatalogAdmin;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package io.oxbow.cli.bulk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.oxbow.api.RecordReply;
-import io.oxbow.engine.PutRecords;
+import io.oxbow.engine.builtin.PutRecords;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.Values;

@@ -7,7 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.oxbow.api.Reason;
 import io.oxbow.cli.CommandException;
 import io.oxbow.client.OxbowClient;
-import io.oxbow.engine.PutRecords;
+import io.oxbow.engine.builtin.PutRecords;
 import io.oxbow.engine.value.Timestamps;
 import io.oxbow.engine.value.Values;
 import java.io.Closeable;

@@ -4,16 +4,16 @@ import io.oxbow.api.StatusReply;
 import io.oxbow.cli.CommandException;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.View;
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.ProcedureRecord;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteRefusedException;
-import io.oxbow.engine.WriteRequest;
-import io.oxbow.engine.WriteValidator;
+import io.oxbow.engine.acceptance.WriteValidator;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.ProcedureRecord;
 import io.oxbow.engine.procedure.ParameterList;
 import io.oxbow.engine.value.ValueNode;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteRefusedException;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.fleet.CatalogAdmin;
 
 /**

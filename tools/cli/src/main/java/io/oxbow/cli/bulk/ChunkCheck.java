@@ -1,9 +1,9 @@
 package io.oxbow.cli.bulk;
 
 import io.oxbow.bench.load.ParallelTasks;
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.WriteExecutor;
+import io.oxbow.engine.executor.WriteExecutor;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.Values;
 import java.io.IOException;

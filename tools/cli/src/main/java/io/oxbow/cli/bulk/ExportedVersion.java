@@ -2,7 +2,7 @@ package io.oxbow.cli.bulk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.oxbow.engine.PutRecords;
+import io.oxbow.engine.builtin.PutRecords;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -2,8 +2,8 @@ package io.oxbow.cli.bulk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.oxbow.engine.PutRecords;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.builtin.PutRecords;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.MalformedDataException;
 import java.io.IOException;

@@ -15,7 +15,7 @@ import io.oxbow.cli.CommandException;
 import io.oxbow.cli.JsonInput;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.View;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -13,7 +13,7 @@ import io.oxbow.client.ClientOptions;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.client.UnavailableException;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

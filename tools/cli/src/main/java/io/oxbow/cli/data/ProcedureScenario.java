@@ -1,17 +1,17 @@
 package io.oxbow.cli.data;
 
-import io.oxbow.engine.Caller;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.Outcome;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.Role;
-import io.oxbow.engine.SplitRecords;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteRefusedException;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteRefusedException;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.Refusal;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ApiJson;
 import io.oxbow.cli.admin.UpgradeProgress.PendingNode;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
 import java.io.IOException;
 import java.util.List;

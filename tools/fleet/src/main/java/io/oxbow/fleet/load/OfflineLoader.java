@@ -2,9 +2,9 @@ package io.oxbow.fleet.load;
 
 import io.oxbow.commit.Backups;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.ScheduledCalls;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.schedule.ScheduledCalls;
 import io.oxbow.fleet.ClusterException;
 import io.oxbow.fleet.GroupFounder;
 import io.oxbow.fleet.NodeDirectory;

@@ -1,14 +1,14 @@
 package io.oxbow.fleet.load;
 
-import io.oxbow.engine.Catalog;
-import io.oxbow.engine.Execution;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.RecordReader;
-import io.oxbow.engine.Write;
-import io.oxbow.engine.WriteExecutor;
-import io.oxbow.engine.WriteRequest;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.executor.WriteExecutor;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.record.RecordReader;
 import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectRuns;
 import java.util.HashMap;

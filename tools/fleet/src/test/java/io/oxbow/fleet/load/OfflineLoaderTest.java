@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.commit.Backups;
 import io.oxbow.commit.state.StoredPosition;
-import io.oxbow.engine.RecordKey;
-import io.oxbow.engine.SplitRecords;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.engine.value.Values;
 import io.oxbow.freight.FreightPack;
 import io.oxbow.storage.LocalDisk;

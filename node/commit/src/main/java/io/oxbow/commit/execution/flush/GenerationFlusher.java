@@ -15,7 +15,7 @@ import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.StoreClock;
 import io.oxbow.commit.state.StoreMetadata;
-import io.oxbow.engine.Catalog;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectBatch;

@@ -10,7 +10,7 @@ import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.consensus.CommittedEntry;
-import io.oxbow.engine.WriteExecutor;
+import io.oxbow.engine.executor.WriteExecutor;
 import io.oxbow.runtime.Clock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

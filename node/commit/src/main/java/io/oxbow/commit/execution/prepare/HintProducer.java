@@ -12,7 +12,7 @@ import io.oxbow.commit.hints.HintFormat;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.engine.WriteExecutor;
+import io.oxbow.engine.executor.WriteExecutor;
 import io.oxbow.replication.wire.Hint;
 import io.oxbow.runtime.ByteWriter;
 import java.util.Deque;

@@ -1,8 +1,8 @@
 package io.oxbow.commit.execution.records;
 
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.engine.LiveKeyCache;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.LiveKeyCache;
+import io.oxbow.engine.record.RecordKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;

@@ -1,6 +1,6 @@
 package io.oxbow.commit.execution.records;
 
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import org.jspecify.annotations.Nullable;
 
 /** One key of a {@link WorkingSet}: its value before the command, and in the current pass. */

@@ -1,7 +1,7 @@
 package io.oxbow.commit.execution.records;
 
 import io.oxbow.commit.cache.Prefetching;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

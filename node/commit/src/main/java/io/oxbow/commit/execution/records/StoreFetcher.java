@@ -1,7 +1,7 @@
 package io.oxbow.commit.execution.records;
 
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.Effect;
 import java.util.List;
 import java.util.concurrent.Executor;

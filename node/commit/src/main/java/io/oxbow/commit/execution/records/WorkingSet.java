@@ -6,7 +6,7 @@ import io.oxbow.commit.cache.Prefetching;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.execution.records.Slot.Source;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.Effect;
 import java.util.ArrayList;
 import java.util.Arrays;

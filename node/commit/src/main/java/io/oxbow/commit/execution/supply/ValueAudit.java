@@ -4,7 +4,7 @@ import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.cache.SuppliedValues;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.Metrics;
 import java.util.concurrent.Executor;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.commit.state.CommitState;
-import io.oxbow.engine.RecordKey;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.testkit.SimulatedDisk;

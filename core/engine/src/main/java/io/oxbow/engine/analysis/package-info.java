@@ -1,0 +1,2 @@
+/** Derives keys, partitions and compensations from a write without executing its body. */
+package io.oxbow.engine.analysis;

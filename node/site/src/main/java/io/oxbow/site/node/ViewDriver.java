@@ -159,7 +159,7 @@ final class ViewDriver {
 
   /** Returns whether the queued commits may enter a rebase now. */
   private boolean checkRebaseDue() {
-    boolean isFullReplay = replica.needsFullReplay(applier.getLatestPrefix());
+    boolean isFullReplay = replica.getPrefix().needsFullReplay(applier.getLatestPrefix());
     if (!fullReplayDelay.checkDue(isFullReplay ? countRemainingWrites() : 0)) {
       return false;
     }

@@ -15,6 +15,7 @@ import io.oxbow.runtime.Release;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.CommitLog;
 import io.oxbow.site.log.TentativeLog;
+import io.oxbow.site.replica.CommittedPrefix;
 import io.oxbow.site.replica.HistoryRule;
 import io.oxbow.site.replica.Replica;
 import java.util.ArrayDeque;
@@ -150,7 +151,7 @@ public final class AntiEntropySession {
     } else if (message.hasFrame()) {
       unreportedFrameBytes += message.getFrame().getSerializedSize();
       boolean applicable =
-          Replica.isSameLineage(peer.getPosition(), replica.getCommitLog().getPosition())
+          CommittedPrefix.isSameLineage(peer.getPosition(), replica.getCommitLog().getPosition())
               && !handoff.isReceiving();
       if (applicable && !replica.getCommitLog().appendFrame(message.getFrame())) {
         link.close();
@@ -276,7 +277,7 @@ public final class AntiEntropySession {
     TentativeLog tail = replica.getTail();
     Position position = commitLog.getPosition();
     boolean lineageChanged =
-        reportedPosition == null || !Replica.isSameLineage(position, reportedPosition);
+        reportedPosition == null || !CommittedPrefix.isSameLineage(position, reportedPosition);
     // What was merely received is not worth a message, since its sync will cause one shortly.
     boolean synced =
         !reportedDurable.dominates(tail.getDurableVector())

@@ -11,6 +11,7 @@ import io.oxbow.replication.wire.Position;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.CommitLog;
 import io.oxbow.site.log.TentativeLog;
+import io.oxbow.site.replica.CommittedPrefix;
 import io.oxbow.site.replica.HistoryRule;
 import io.oxbow.site.replica.Replica;
 
@@ -109,7 +110,7 @@ final class PeerSender {
       sentCsn = 0;
       return;
     }
-    if (!Replica.isSameLineage(own, other)) {
+    if (!CommittedPrefix.isSameLineage(own, other)) {
       // Of two unrelated histories, the one that the commit group feeds is current.
       boolean ahead =
           own.getHistoryId() == other.getHistoryId()

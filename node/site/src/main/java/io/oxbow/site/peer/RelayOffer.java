@@ -9,7 +9,7 @@ import io.oxbow.replication.wire.SnapshotChunk;
 import io.oxbow.replication.wire.SnapshotRequest;
 import io.oxbow.replication.wire.SnapshotRequired;
 import io.oxbow.runtime.EventLoop;
-import io.oxbow.site.replica.Replica;
+import io.oxbow.site.replica.CommittedPrefix;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -125,6 +125,6 @@ final class RelayOffer {
     return peer.isSameSite()
         && peer.isAlive()
         && !peer.isReceivingSnapshot()
-        && Replica.isSameLineage(own, peer.getPosition());
+        && CommittedPrefix.isSameLineage(own, peer.getPosition());
   }
 }

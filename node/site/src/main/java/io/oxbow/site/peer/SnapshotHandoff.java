@@ -158,7 +158,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   /** Returns whether only the snapshot without room could bring this node to {@code position}. */
   public boolean lacksSpaceToReach(Position position) {
-    return lacksSpace() && Replica.isSameLineage(target, position) && isAhead(position);
+    return lacksSpace() && CommittedPrefix.isSameLineage(target, position) && isAhead(position);
   }
 
   /** Returns whether a transfer is about to start, for which peers need this node's frames. */
@@ -376,7 +376,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     if (isReceiving()
         || !historyGuard.checkOffer(link, offered)
         || !isAhead(offered)
-        || (lacksSpace() && Replica.isSameLineage(target, offered))) {
+        || (lacksSpace() && CommittedPrefix.isSameLineage(target, offered))) {
       return;
     }
     // Each member offers its latest CSN, which it has yet to flush. The earlier one stays put.
@@ -384,7 +384,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
         isTargetUnserved
             && isFeed(link)
             && isAhead(target)
-            && Replica.isSameLineage(target, offered)
+            && CommittedPrefix.isSameLineage(target, offered)
             && target.getCsn() < offered.getCsn();
     switchSource(link, keepsTarget ? target : offered);
     state = State.DRAINING;
@@ -395,7 +395,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     Position own = commitLog.getPosition();
     return own.getHistoryId() != offered.getHistoryId()
         || (offered.getSubscriptionVersion() >= own.getSubscriptionVersion()
-            && (!Replica.isSameLineage(own, offered) || offered.getCsn() > own.getCsn()));
+            && (!CommittedPrefix.isSameLineage(own, offered) || offered.getCsn() > own.getCsn()));
   }
 
   private void handlePrefetchOffer(MessageLink link, Position offered) {

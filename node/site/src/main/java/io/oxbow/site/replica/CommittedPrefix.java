@@ -153,6 +153,25 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
     return catalog;
   }
 
+  /** Returns whether frames that continue one position also continue the other. */
+  public static boolean isSameLineage(Position first, Position second) {
+    return first.getHistoryId() == second.getHistoryId()
+        && (first.getSubscriptionVersion() == second.getSubscriptionVersion()
+            // Release 0.1.0 gave each site of a replica set a version of its own.
+            || first.getPartitionsList().equals(second.getPartitionsList()));
+  }
+
+  /**
+   * Returns whether a rebase from this prefix onto {@code target} runs every write of the tail
+   * again.
+   */
+  public boolean needsFullReplay(CommittedPrefix target) {
+    // Another lineage may hold other partitions, which decides what is deferred.
+    return !isSameLineage(getPosition(), target.getPosition())
+        // No read set shows which versions, rules, rights and indexes a write depends on.
+        || !getCatalog().hasSameRecords(target.getCatalog());
+  }
+
   public Position getPosition() {
     return state.getPosition();
   }

@@ -7,7 +7,6 @@ import io.oxbow.engine.write.VersionVector;
 import io.oxbow.engine.write.Write;
 import io.oxbow.replay.Rebase;
 import io.oxbow.replay.TentativeView;
-import io.oxbow.replay.WriteRunner;
 import io.oxbow.replay.memory.Archive;
 import io.oxbow.replication.Entry;
 import io.oxbow.replication.wire.Position;
@@ -18,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +24,10 @@ import org.jspecify.annotations.Nullable;
  * A Bayou replica: a committed prefix, a tail of tentative writes, and the published view that they
  * add up to. Owned by the main loop.
  *
- * <p>An entry that sorts after everything in the view is appended to it directly. Commits, and
- * entries that sort earlier, enter through a rebase, which runs in steps beside the published view
- * and then replaces the prefix, the verdicts and the overlay together.
+ * <p>An entry that sorts after everything in the view is appended to it directly, by {@link
+ * ViewAppender}. Commits, and entries that sort earlier, enter through a rebase, which runs in
+ * steps beside the published view and then replaces the prefix, the verdicts and the overlay
+ * together.
  */
 public final class Replica implements WriteAcceptor, AutoCloseable {
   /** What the running rebase will publish. */
@@ -46,7 +45,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   private final ViewChanges viewChanges = new ViewChanges();
   private final WritePlacement placement;
   private final PeerViews peerViews;
-  private final Consumer<Write> appender = this::appendWrite;
+  private final ViewAppender appender;
+  private final InsertionPlanner planner;
 
   /** What the tail held at start-up, less what has committed, which a restore may lose again. */
   private VersionVector recoveredVector;
@@ -54,24 +54,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   /** Volatile, because any thread may ask for its catalog. */
   private volatile CommittedPrefix prefix;
 
-  /** The uncommitted entries in the published view. */
-  private VersionVector publishedVector = VersionVector.EMPTY;
-
-  /** The last stamp given to the view, or a later one. Only later entries are appended. */
-  private Stamp lastStamp = new Stamp(0, 0, 0);
-
-  private long lastCommittedTimestamp;
   private @Nullable Pass pass;
-  private final MergePolicy mergePolicy = new MergePolicy();
   private boolean cleaning;
-
-  /**
-   * Whether the next received entry waits for the running rebase, so that no step reads it again.
-   */
-  private boolean isAppendBlocked;
-
-  /** Whether an own write follows one that only the running rebase has. */
-  private boolean hasWriteAfterInsertion;
 
   /** How long the running rebase has lasted, in whole ticks. */
   private long rebaseMillis;
@@ -82,9 +66,6 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
    * running for seconds, while insertions are usually near the tail's end.
    */
   private boolean insertionsDeferred;
-
-  /** The entry that the node is accepting, which never outlives a task of the loop. */
-  private final List<Write> openWrites = new ArrayList<>();
 
   /** The parts that a replica coordinates. */
   public record Parts(
@@ -107,17 +88,18 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     this.listener = listener;
     placement = new WritePlacement(parts, this::getPrefix);
     peerViews = new PeerViews(tail, this::subtractCommitted);
+    appender =
+        new ViewAppender(
+            originId,
+            parts,
+            viewChanges,
+            placement,
+            peerViews,
+            () -> pass == null ? null : pass.insertedVector());
+    planner = new InsertionPlanner(tail, appender, placement, maxInsertionCount);
     recoveredVector = tail.getReceivedVector();
     prefix = applier.getLatestPrefix();
-    lastCommittedTimestamp = prefix.getVector().getMaxTimestamp();
-  }
-
-  /** Returns whether frames that continue one position also continue the other. */
-  public static boolean isSameLineage(Position first, Position second) {
-    return first.getHistoryId() == second.getHistoryId()
-        && (first.getSubscriptionVersion() == second.getSubscriptionVersion()
-            // Release 0.1.0 gave each site of a replica set a version of its own.
-            || first.getPartitionsList().equals(second.getPartitionsList()));
+    appender.recordCommits(prefix.getVector());
   }
 
   public long getOriginId() {
@@ -153,8 +135,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   /** Returns the published entries, with those that the running rebase inserts. */
   public VersionVector getTargetVector() {
     return pass == null || pass.insertedVector().isEmpty()
-        ? publishedVector
-        : publishedVector.merge(pass.insertedVector());
+        ? getPublishedVector()
+        : getPublishedVector().merge(pass.insertedVector());
   }
 
   long getRebaseMillis() {
@@ -203,14 +185,14 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   }
 
   public VersionVector getPublishedVector() {
-    return publishedVector;
+    return appender.getPublishedVector();
   }
 
   public ViewInputs readPublishedView() {
     List<Entry> entries = new ArrayList<>();
     VersionVector cursor = getCommittedVector();
     for (Entry entry; (entry = tail.readEntryAfter(cursor)) != null; ) {
-      if (publishedVector.covers(entry.originId(), entry.timestamp())) {
+      if (getPublishedVector().covers(entry.originId(), entry.timestamp())) {
         entries.add(entry);
       }
       cursor = cursor.advance(entry.originId(), entry.timestamp());
@@ -228,12 +210,12 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     SessionState session = getSession(write.getSessionKey());
     Stamp first = session.findStamp(write.getSequence());
     return session.isDecidedInRebase(write.getSequence())
-        || (session.isInserting() && first != null && !publishedVector.covers(first));
+        || (session.isInserting() && first != null && !getPublishedVector().covers(first));
   }
 
   /** Returns whether the published view includes every write that {@code vector} covers. */
   public boolean isPublished(VersionVector vector) {
-    return publishedVector.dominates(subtractCommitted(vector));
+    return getPublishedVector().dominates(subtractCommitted(vector));
   }
 
   /** Returns whether this replica holds the causal past of entries that build on {@code base}. */
@@ -243,7 +225,6 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
 
   /** Logs the entries that are new. {@link #step} brings them into the view. */
   public void receiveEntries(List<Entry> entries) {
-
     for (Entry entry : entries) {
       if (tail.getReceivedVector().covers(entry.originId(), entry.timestamp())
           || entry.timestamp() <= prefix.readTimestamp(entry.originId())) {
@@ -257,7 +238,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
 
   /** Returns whether so many received writes await their insertion that it may take long. */
   public boolean isMerging() {
-    return MergePolicy.isLongMerge(tail.countWritesAfter(publishedVector), maxInsertionCount);
+    return MergePolicy.isLongMerge(tail.countWritesAfter(getPublishedVector()), maxInsertionCount);
   }
 
   /**
@@ -265,11 +246,11 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
    * view if it holds the causal past of all its writes, and otherwise null.
    */
   public @Nullable VersionVector findMergingViewVector() {
-    return publishedVector.dominates(tail.getReceivedVector())
-            || hasWriteAfterInsertion
+    return getPublishedVector().dominates(tail.getReceivedVector())
+            || appender.hasWriteAfterInsertion()
             || !isMerging()
         ? null
-        : publishedVector.merge(getCommittedVector());
+        : getPublishedVector().merge(getCommittedVector());
   }
 
   /** Lets the view take the entries of {@code vector} ahead of those that await a merge. */
@@ -290,38 +271,12 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   @Override
   public int acceptWrite(
       SessionState session, Write write, Execution execution, boolean followsInsertion) {
-    long timestamp = Math.max(tail.getLastTimestamp(), lastCommittedTimestamp) + 1;
-    lastStamp = new Stamp(timestamp, originId, openWrites.size());
-    hasWriteAfterInsertion |= followsInsertion;
-    Write accepted = write.getBindingReason() == null ? write.withPrediction(execution) : write;
-    // As at the peers, a copy of a write that is in the view or looks decided is only logged.
-    if (session.findStamp(write.getSequence()) != null) {
-      session.markOtherCopy(write.getSequence());
-      placement.addOtherCopy(write, lastStamp);
-    } else if (write.getSequence() <= session.getVerdictSequence()
-        || session.isDecidedInRebase(write.getSequence())) {
-      placement.addOtherCopy(write, lastStamp);
-    } else {
-      if (followsInsertion) {
-        view.appendUnexecuted(lastStamp, accepted);
-        session.markInserting();
-      } else {
-        view.appendPredicted(lastStamp, accepted);
-        viewChanges.addExecution(execution);
-      }
-      session.putStamp(write.getSequence(), lastStamp);
-    }
-    openWrites.add(accepted);
-    return openWrites.size();
+    return appender.acceptWrite(session, write, execution, followsInsertion);
   }
 
   @Override
   public void closeEntry() {
-    if (!openWrites.isEmpty()) {
-      tail.appendEntry(Entry.fromWrites(originId, lastStamp.timestamp(), openWrites));
-      publishedVector = publishedVector.advance(originId, lastStamp.timestamp());
-      openWrites.clear();
-    }
+    appender.closeEntry();
   }
 
   /**
@@ -333,7 +288,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     sessions.evictSessions();
     if (pass == null
         && insertionsDeferred
-        && !publishedVector.dominates(tail.getReceivedVector())) {
+        && !getPublishedVector().dominates(tail.getReceivedVector())) {
       // The rebase would start by finishing the cleanup, with its sessions already blocked.
       if (cleaning) {
         var _ = appendReceivedEntries(stepBudget);
@@ -363,70 +318,18 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   }
 
   public void handleTick(long elapsedMillis) {
-    mergePolicy.handleTick(elapsedMillis);
+    planner.handleTick(elapsedMillis);
     rebaseMillis += elapsedMillis;
     sessions.getOtherCopies().sweepCopies(tail::holdsWrite);
   }
 
   /** Appends about {@code writeBudget} received writes to the view. Returns whether it had any. */
   public boolean appendReceivedEntries(int writeBudget) {
-    int writeCount = 0;
-    long endCostSteps = getTotalCostSteps() + WriteRunner.SLICE_COST_STEPS;
-    while (writeCount < writeBudget
-        && getTotalCostSteps() < endCostSteps
-        && !publishedVector.dominates(tail.getReceivedVector())) {
-      int appendedCount = appendNextEntry();
-      if (appendedCount == 0) {
-        appendedCount = peerViews.appendNextEntry(publishedVector, this::tryAppendEntry);
-      }
-      if (appendedCount == 0) {
-        break;
-      }
-      writeCount += appendedCount;
-    }
-    if (writeCount > 0) {
+    boolean hasAppended = appender.appendReceivedEntries(writeBudget);
+    if (hasAppended) {
       listener.onEntriesPublished();
     }
-    return writeCount > 0;
-  }
-
-  /** Appends the first entry that the view lacks, and returns its write count, or 0. */
-  private int appendNextEntry() {
-    // Entries that a rebase inserts may be in the causal past of the next one.
-    if (pass != null && (isAppendBlocked || !pass.insertedVector().isEmpty())) {
-      return 0;
-    }
-    Entry entry = tail.readEntryAfter(publishedVector);
-    int writeCount = entry == null ? 0 : tryAppendEntry(entry);
-    isAppendBlocked = entry != null && writeCount == 0 && pass != null;
-    return writeCount;
-  }
-
-  /** Returns the write count of {@code entry}, or 0 if only a rebase can take it. */
-  private int tryAppendEntry(Entry entry) {
-    if (entry.getStamp(0).compareTo(lastStamp) <= 0) {
-      return 0;
-    }
-    List<Write> writes = entry.decodeWrites();
-    if (pass != null && !writes.stream().allMatch(this::isSettled)) {
-      return 0;
-    }
-    if (placement.promotesFirstCopy(writes)) {
-      // One rebase inserts all received entries, since each promotion replays a suffix.
-      lastStamp = new Stamp(tail.getLastTimestamp(), Long.MAX_VALUE, Stamp.MAX_ENTRY_WRITES - 1);
-      return 0;
-    }
-    for (int index = 0; index < writes.size(); index++) {
-      lastStamp = entry.getStamp(index);
-      placement.appendReceivedWrite(lastStamp, writes.get(index), appender);
-    }
-    publishedVector = publishedVector.advance(entry.originId(), entry.timestamp());
-    return writes.size();
-  }
-
-  private void appendWrite(Write write) {
-    viewChanges.addExecution(view.predict(write));
-    view.appendPredicted(lastStamp, write);
+    return hasAppended;
   }
 
   /** Returns false during a rebase or its scans. */
@@ -436,10 +339,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
 
   /** Saves or loads the state that goes with a view of the entries in {@code vector}. */
   void transferState(Archive archive, VersionVector vector) {
-    publishedVector = vector;
-    lastStamp = archive.transferStamp(lastStamp);
-    // The last write of the view may have committed, from an origin that is no longer recent.
-    lastCommittedTimestamp = archive.transferLong(lastCommittedTimestamp);
+    appender.transferState(archive, vector);
     cleaning |= archive.isLoading();
     sessions.transferState(archive);
     runner.transferState(archive);
@@ -447,7 +347,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
 
   /** Does for the entries that follow a restored view what their arrival did. */
   void watchUnpublishedEntries() {
-    VersionVector cursor = publishedVector;
+    VersionVector cursor = getPublishedVector();
     for (Entry entry; (entry = tail.readEntryAfter(cursor)) != null; ) {
       watchAwaitedCsns(entry);
       cursor = cursor.advance(entry.originId(), entry.timestamp());
@@ -462,22 +362,11 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     }
   }
 
-  private boolean isSettled(Write write) {
-    return sessions.getSession(write.getSessionKey()).isSettled(write.getSequence());
-  }
-
-  /** Returns whether a rebase onto {@code target} runs every write of the tail again. */
-  public boolean needsFullReplay(CommittedPrefix target) {
-    // Another lineage may hold other partitions, which decides what is deferred.
-    return !isSameLineage(prefix.getPosition(), target.getPosition())
-        // No read set shows which versions, rules, rights and indexes a write depends on.
-        || !prefix.getCatalog().hasSameRecords(target.getCatalog());
-  }
-
   private void beginRebase(FrameApplier.@Nullable Batch batch) {
     CommittedPrefix target = batch == null ? prefix : batch.prefix();
     if (batch == null
-        && (publishedVector.dominates(tail.getReceivedVector()) || !checkInsertionDue())) {
+        && (getPublishedVector().dominates(tail.getReceivedVector())
+            || !planner.checkInsertionDue())) {
       return;
     }
     VersionVector committed = target.readVector(tail.getReceivedVector());
@@ -487,13 +376,13 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       runner.beginRebase(target, batch.changes());
     }
     List<Rebase.Insertion> insertions = new ArrayList<>();
-    boolean isFullReplay = needsFullReplay(target);
+    boolean isFullReplay = prefix.needsFullReplay(target);
     boolean defersInsertions =
         batch != null && (isFullReplay || tail.getWriteCount() > maxInsertionCount);
     VersionVector insertedVector =
         defersInsertions
             ? VersionVector.EMPTY
-            : collectInsertions(committed, target.getCsn(), insertions, removals);
+            : planner.collectInsertions(committed, target.getCsn(), insertions, removals);
     if (batch != null || !insertedVector.isEmpty()) {
       insertionsDeferred = defersInsertions;
       pass = new Pass(batch, insertedVector);
@@ -513,56 +402,15 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     }
   }
 
-  private boolean checkInsertionDue() {
-    Entry first =
-        tail.getWriteCount() > maxInsertionCount ? tail.readEntryAfter(publishedVector) : null;
-    if (first == null) {
-      return true;
-    }
-    VersionVector preceding = VersionVector.EMPTY;
-    for (int index = 0; index < publishedVector.size(); index++) {
-      preceding =
-          preceding.advance(
-              publishedVector.getOriginIdAt(index),
-              Math.min(publishedVector.getTimestampAt(index), first.timestamp()));
-    }
-    long receivedCount = tail.countWritesAfter(publishedVector);
-    return mergePolicy.checkInsertionDue(
-        receivedCount, tail.countWritesAfter(preceding) - receivedCount);
-  }
-
   /** Extends the running rebase by the next received entries. */
   private boolean continueInsertions(
       Collection<Rebase.Insertion> insertions, Collection<Stamp> removals) {
     VersionVector inserted = Objects.requireNonNull(pass).insertedVector();
     pass =
-        new Pass(null, inserted.merge(collectInsertions(inserted, getCsn(), insertions, removals)));
+        new Pass(
+            null,
+            inserted.merge(planner.collectInsertions(inserted, getCsn(), insertions, removals)));
     return insertions.size() >= maxInsertionCount;
-  }
-
-  /** Collects the received entries that sort before the view's end, and returns their vector. */
-  private VersionVector collectInsertions(
-      VersionVector excludedVector,
-      long targetCsn,
-      Collection<Rebase.Insertion> insertions,
-      Collection<Stamp> removals) {
-    VersionVector cursor = tail.mergeHeldOrigins(publishedVector, excludedVector);
-    VersionVector insertedVector = VersionVector.EMPTY;
-    for (int writeCount = 0; writeCount < maxInsertionCount; ) {
-      Entry entry = tail.readEntryAfter(cursor);
-      if (entry == null || entry.getStamp(0).compareTo(lastStamp) > 0) {
-        break;
-      }
-      List<Write> writes = entry.decodeWrites();
-      for (int index = 0; index < writes.size(); index++) {
-        placement.collectInsertion(
-            entry.getStamp(index), writes.get(index), targetCsn, insertions, removals);
-      }
-      cursor = cursor.advance(entry.originId(), entry.timestamp());
-      insertedVector = insertedVector.advance(entry.originId(), entry.timestamp());
-      writeCount += writes.size();
-    }
-    return insertedVector;
   }
 
   /** Returns what {@code batch} changes in the published prefix, or null if that is not known. */
@@ -573,13 +421,11 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     // A batch of another history has changes only if that history contains the published prefix.
     Position next = batch.prefix().getPosition();
     Position published = prefix.getPosition().toBuilder().setHistoryId(next.getHistoryId()).build();
-    return isSameLineage(published, next) ? batch.changes() : null;
+    return CommittedPrefix.isSameLineage(published, next) ? batch.changes() : null;
   }
 
   private void publishRebase(Pass finished) {
     pass = null;
-    isAppendBlocked = false;
-    hasWriteAfterInsertion = false;
     cleaning = true;
     FrameApplier.Batch batch = finished.batch();
     viewChanges.publishRebase(getCommittedChanges(batch));
@@ -588,10 +434,9 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       prefix = batch.prefix();
       tail.removeCommitted(prefix.readVector(tail.getReceivedVector()));
       recoveredVector = recoveredVector.subtract(prefix.getVector());
-      lastCommittedTimestamp =
-          Math.max(lastCommittedTimestamp, prefix.getVector().getMaxTimestamp());
+      appender.recordCommits(prefix.getVector());
     }
-    publishedVector = subtractCommitted(publishedVector.merge(finished.insertedVector()));
+    appender.finishRebase(subtractCommitted(getPublishedVector().merge(finished.insertedVector())));
     sessions.finishRebase();
     runner.finishRebase();
     // The watches' queue reads the changes later.

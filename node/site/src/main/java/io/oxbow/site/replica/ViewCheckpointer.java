@@ -113,7 +113,7 @@ public final class ViewCheckpointer {
   private boolean hasUnpublishedCommits() {
     Position published = replica.getPrefix().getPosition();
     return published.getCsn() != loggedPosition.getCsn()
-        || !Replica.isSameLineage(published, loggedPosition);
+        || !CommittedPrefix.isSameLineage(published, loggedPosition);
   }
 
   private byte[] encodePublishedPosition() {

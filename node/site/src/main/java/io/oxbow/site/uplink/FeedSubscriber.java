@@ -18,6 +18,7 @@ import io.oxbow.site.peer.Membership;
 import io.oxbow.site.peer.ReconnectingLink;
 import io.oxbow.site.peer.SlowMemberDetector;
 import io.oxbow.site.peer.SnapshotHandoff;
+import io.oxbow.site.replica.CommittedPrefix;
 import io.oxbow.site.replica.Replica;
 import io.oxbow.storage.Disk;
 import java.util.List;
@@ -313,7 +314,7 @@ final class FeedSubscriber implements MessageLink.Handler {
     for (Frame frame : frames) {
       if (subscribedPosition == null
           || handoff.isReceiving()
-          || !Replica.isSameLineage(subscribedPosition, commitLog.getPosition())
+          || !CommittedPrefix.isSameLineage(subscribedPosition, commitLog.getPosition())
           || !commitLog.appendFrame(frame)) {
         return false;
       }

@@ -94,7 +94,7 @@ but three *restarted* members wait in `AWAITING_REPORTS`. The override admits su
 that process ends, and can lose committed entries if the member's disk is old. It is refused on a flagged member, so a group
 that has lost three logs at once needs a restore.
 
-An override raises the term by 65,536, and every later message names it. The next leader first logs a [start record](../docs/internals/recovery.md#restore) (`commit.GenerationStarter`), and no member serves before it has executed that.
+An override raises the term by 65,536, and every later message names it. The next leader first logs a [start record](../docs/internals/restore.md#restore) (`commit.GenerationStarter`), and no member serves before it has executed that.
 The Raft group and its branch at the witnesses continue. A returning member whose state includes a lost entry stops as damaged, and then joins as with an empty disk.
 
 | At start, a member finds | It does this |

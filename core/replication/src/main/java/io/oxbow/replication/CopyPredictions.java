@@ -12,7 +12,7 @@ import java.util.NavigableSet;
 
 /**
  * The contradicted predictions of copies that reached the commit group after their write's verdict
- * run was stored. A run is never rewritten, because a recovery orders copies by its version. A
+ * run was stored. A run is never rewritten, because a resubmission orders copies by its version. A
  * record is {@code 'i' verdictCsn} in the set's partition. It holds the time of its command and a
  * {@link ResultChange}, and expires with the unacknowledged verdicts.
  */

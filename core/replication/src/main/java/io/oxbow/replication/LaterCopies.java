@@ -1,7 +1,6 @@
 package io.oxbow.replication;
 
 import io.oxbow.engine.catalog.Catalog;
-import io.oxbow.engine.executor.RecoveredExecutor;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.write.Write;
 import io.oxbow.replication.state.Effect;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Marks the copies of a write that reached the commit group after another of the same replica set.
- * Copies differ in what their nodes observed, so a recovery must run the one that ran before. A
+ * Copies differ in what their nodes observed, so a resubmission must run the one that ran before. A
  * mark is {@code 'd' verdictCsn copyHash} in the set's partition. It holds the time of its command,
  * and expires with the acknowledged verdicts.
  *
@@ -68,7 +67,7 @@ public record LaterCopies(String replicaSet) {
     ByteWriter key = new ByteWriter(1 + 2 * Long.BYTES);
     key.writeByte(KEY_TAG);
     key.writeLong(verdictCsn);
-    key.writeLong(RecoveredExecutor.computeCopyHash(copy));
+    key.writeLong(copy.computeCopyHash());
     return RecordKey.of(Catalog.getSetPartition(replicaSet), key.toByteArray());
   }
 }

@@ -73,9 +73,9 @@ public final class ResubmissionCodec {
 
   private static void checkWrite(ResubmittedWrite resubmitted) {
     Write write = Write.wrap(resubmitted.getWrite().toByteArray());
-    ReportCodec.checkVerdict(write, resubmitted.getVerdict());
+    VerdictCodec.checkVerdict(write, resubmitted.getVerdict());
     for (ByteString cause : resubmitted.getExceptionCausesList()) {
-      ReportCodec.checkCause(write, cause.toByteArray());
+      VerdictCodec.checkCause(write, cause.toByteArray());
     }
     if (resubmitted.getExceptionCsnsCount() > 0 && resubmitted.getVerdict().isEmpty()) {
       throw new MalformedDataException("the exception of write " + write + " has no verdict");

@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 
 /**
  * A replica set's copies of the writes with which the commit group ran scheduled calls. The sites'
- * later writes depend on those calls, so a recovery needs them at their old positions. Each is a
- * {@code ReportedWrite} under {@code 's' csn} in the set's partition, and expires with the
+ * later writes depend on those calls, so a resubmission needs them at their old positions. Each is
+ * a {@code ReportedWrite} under {@code 's' csn} in the set's partition, and expires with the
  * acknowledged verdicts.
  */
 public record ScheduledRuns(String replicaSet) {
@@ -57,7 +57,7 @@ public record ScheduledRuns(String replicaSet) {
   public static byte[] encodeRun(Write write, Verdict verdict) {
     return ReportedWrite.newBuilder()
         .setWrite(ByteString.copyFrom(write.getEncoded()))
-        .setVerdict(ReportCodec.encodeVerdict(verdict))
+        .setVerdict(VerdictCodec.encodeVerdict(verdict))
         .setOrderCsn(verdict.csn())
         .setRunVersion(verdict.csn())
         .build()

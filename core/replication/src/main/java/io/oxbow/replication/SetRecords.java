@@ -29,7 +29,7 @@ import java.util.Arrays;
  *   <li>{@code 'h' generation}: the copy hashes of the last writes that had run in an interrupted
  *       entry at that fork point.
  *   <li>{@code 'i' csn}: one of the {@link CopyPredictions}.
- *   <li>{@code 'k' csn}, {@code 'n' csn} and {@code 'q' hash}: the {@link RecoveryNotes}.
+ *   <li>{@code 'k' csn}, {@code 'n' csn} and {@code 'q' hash}: the {@link LegacyRecoveryNotes}.
  *   <li>{@code 'l' csn}: the session of the retry that has locked that exception.
  *   <li>{@code "marker"}: the set's {@link io.oxbow.engine.schedule.Seal}.
  *   <li>{@code 'o' originId}: the origin's last committed timestamp, as a varint.

@@ -2,7 +2,6 @@ package io.oxbow.replication;
 
 import com.google.protobuf.ByteString;
 import io.oxbow.engine.catalog.Catalog;
-import io.oxbow.engine.executor.RecoveredExecutor;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.write.Write;
@@ -25,13 +24,13 @@ public record UnpredictedVerdicts(String replicaSet) {
   }
 
   public static byte[] encodeVerdict(Verdict verdict) {
-    return ReportCodec.encodeVerdict(verdict).toByteArray();
+    return VerdictCodec.encodeVerdict(verdict).toByteArray();
   }
 
   public static @Nullable Verdict decodeVerdict(Write write, byte @Nullable [] value) {
     return value == null
         ? null
-        : ReportCodec.decodeVerdict(write.getSequence(), ByteString.copyFrom(value));
+        : VerdictCodec.decodeVerdict(write.getSequence(), ByteString.copyFrom(value));
   }
 
   public RecordKey createKey(Write write) {
@@ -40,7 +39,7 @@ public record UnpredictedVerdicts(String replicaSet) {
 
   /** Returns the key for a copy that was rejected as unverifiable, while another may have run. */
   public RecordKey createCopyKey(Write copy) {
-    return createKey(copy, RecoveredExecutor.computeCopyHash(copy));
+    return createKey(copy, copy.computeCopyHash());
   }
 
   private RecordKey createKey(Write write, long hash) {

@@ -16,8 +16,8 @@ public enum Channel {
   DIGEST(6),
   /** Between commit nodes: the hints of prepared blocks. */
   HINTS(7),
-  /** To the commit leader: a site node's report after a restore. */
-  RECOVERY(8),
+  /** To the commit leader: what a site node resubmits after a gap. */
+  RESUBMISSION(8),
   /** Between the nodes of one site: reads whose token the sender does not cover. */
   PEER_READS(9),
   /** From a commit node to a witness: the committed log, claims and reads. */

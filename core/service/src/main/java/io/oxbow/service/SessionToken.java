@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param suspensionVersion the subscription version that had already suspended writes of {@code
  *     readVector} in every view that was read, so that the client has not seen them; otherwise 0
  * @param hasSiteWrites whether a site is known to have served a write of the client, ever. Its lost
- *     writes may then return in a recovery.
+ *     writes may then return in a resubmission.
  */
 public record SessionToken(
     long csn,

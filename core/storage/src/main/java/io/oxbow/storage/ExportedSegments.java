@@ -4,7 +4,7 @@ import java.util.HexFormat;
 import java.util.List;
 
 /**
- * The sealed segments of a {@link SegmentLog} as files of a checkpoint, named {@code
+ * The finished segments of a {@link SegmentLog} as files of a checkpoint, named {@code
  * PREFIX-POSITION.segment}. Any thread may use it, and every call blocks on the disk.
  */
 public final class ExportedSegments {

@@ -58,13 +58,13 @@ final class Segment implements AutoCloseable {
     return new Segment(path, disk.openFile(path), startPosition);
   }
 
-  /** Opens a file. {@link #recoverSealed} or {@link #recoverTail} must follow. */
+  /** Opens a file. {@link #recoverFinished} or {@link #recoverTail} must follow. */
   static Segment open(Disk disk, String path, long startPosition) {
     return new Segment(path, disk.openFile(path), startPosition);
   }
 
   /** Checks a segment that was completely synced before its successor was created. */
-  void recoverSealed(long nextStartPosition) {
+  void recoverFinished(long nextStartPosition) {
     long markPosition = readMark();
     if (markPosition != nextStartPosition || fileBytes < getOffset(nextStartPosition)) {
       throw createDamageError(
@@ -157,7 +157,7 @@ final class Segment implements AutoCloseable {
   }
 
   /** Makes the records, and then both copies of the mark, durable. */
-  void seal() {
+  void finish() {
     syncFile();
     syncMarks(endPosition);
   }

@@ -218,7 +218,7 @@ public final class SegmentLog implements AutoCloseable {
 
   /** Removes all records, and blocks. Positions go on growing. A crash may leave a suffix. */
   public void clear() {
-    sealRecords();
+    rollSegment();
     truncatePrefix(getLastSegment().getStartPosition());
   }
 
@@ -227,7 +227,7 @@ public final class SegmentLog implements AutoCloseable {
    * ExportedSegments}, which later appends do not change. No truncation may run concurrently.
    */
   public void exportSegments(String pathPrefix, long position) {
-    sealRecords();
+    rollSegment();
     long firstPosition = segments.floorKey(Math.max(position, getStartPosition()));
     for (Segment segment : segments.subMap(firstPosition, segments.lastKey()).values()) {
       disk.linkFile(
@@ -269,7 +269,7 @@ public final class SegmentLog implements AutoCloseable {
   }
 
   /** Syncs the queued records, and leaves the last segment empty. It blocks. */
-  private void sealRecords() {
+  private void rollSegment() {
     changeFiles(
         () -> {
           syncQueue();
@@ -299,7 +299,7 @@ public final class SegmentLog implements AutoCloseable {
       if (nextStartPosition == null) {
         segment.recoverTail(SCAN_READ_AHEAD_BYTES);
       } else {
-        segment.recoverSealed(nextStartPosition);
+        segment.recoverFinished(nextStartPosition);
       }
     }
     durablePosition = getLastSegment().getEndPosition();
@@ -344,9 +344,9 @@ public final class SegmentLog implements AutoCloseable {
     segment.writeAndSync(output);
   }
 
-  /** Seals the last segment first, so that only the last one can ever be torn. */
+  /** Finishes the last segment first, so that only the last one can ever be torn. */
   private void startSegment() {
-    getLastSegment().seal();
+    getLastSegment().finish();
     long position = getLastSegment().getEndPosition();
     segments.put(position, Segment.create(disk, getSegmentPath(position), position));
   }

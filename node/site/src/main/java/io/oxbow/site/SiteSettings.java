@@ -20,7 +20,7 @@ import io.oxbow.storage.Disk;
  *     incremental snapshot
  * @param siteTailQuotaBytes the size of the tentative log and the replay scratch files at which
  *     writes are refused
- * @param siteRetainedWriteBytes how much of the committed writes is kept for a recovery
+ * @param siteRetainedWriteBytes how much of the committed writes is kept for a resubmission
  * @param siteDiskReserveBytes the free space at which writes are refused, so that sync goes on
  * @param siteFailureTimeoutMillis the silence after which a peer counts as failed
  * @param siteSessionWaitMillis how long a request waits for the view to cover its token

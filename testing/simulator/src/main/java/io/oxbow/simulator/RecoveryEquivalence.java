@@ -8,7 +8,7 @@ import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.engine.builtin.GapConfirmation;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.IndexRecord;
-import io.oxbow.engine.executor.RecoveredExecutor;
+import io.oxbow.engine.schedule.ScheduledCalls;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Write;
 import io.oxbow.replication.LoggedWrite;
@@ -245,7 +245,7 @@ final class RecoveryEquivalence {
   }
 
   private static boolean isOperatorCall(Write write) {
-    return write.getSite().equals(Catalog.HEADQUARTERS) && !RecoveredExecutor.isScheduledRun(write);
+    return write.getSite().equals(Catalog.HEADQUARTERS) && !ScheduledCalls.isScheduledRun(write);
   }
 
   /** Each lost write has its verdict and its position, and only new markers follow. */
@@ -278,8 +278,7 @@ final class RecoveryEquivalence {
       // A run without a result is a second leader's, and found its call gone.
       boolean isRepeatable =
           mode == Mode.BACKUP
-              ? !isOperatorCall(write)
-                  && !(RecoveredExecutor.isScheduledRun(write) && detail == null)
+              ? !isOperatorCall(write) && !(ScheduledCalls.isScheduledRun(write) && detail == null)
               : !write.getProcedure().equals(GapConfirmation.PROCEDURE);
       if (isRepeatable) {
         descriptions.add(write + " " + logged.verdict().outcome() + " " + json);

@@ -142,7 +142,7 @@ final class LostWriteTest extends RecoveryTestBase {
     recoverGroup(3);
     commitCall("hq-1", "revoke", Map.of("principal", "ana", "all_pending_writes", false));
     fleet.waitUntil(() -> readSeal().markerCsns().size() == 2);
-    network.interceptMessages(Channel.RECOVERY, (_, _) -> {});
+    network.interceptMessages(Channel.RESUBMISSION, (_, _) -> {});
 
     fleet.cluster.startNode(NODE_A);
     fleet.simulation.runFor(20_000);
@@ -150,7 +150,7 @@ final class LostWriteTest extends RecoveryTestBase {
     assertThat(fleet.getStatus(NODE_A).details()).containsEntry("has_open_stamps", true);
     assertThat(readSeal().markerCsns()).containsOnlyKeys(NODE_B, NODE_C);
     assertThat(readSeal().round()).isZero();
-    network.interceptMessages(Channel.RECOVERY, (message, send) -> send.accept(message));
+    network.interceptMessages(Channel.RESUBMISSION, (message, send) -> send.accept(message));
     MEMBERS.forEach(member -> network.resetLinks(member, NODE_A));
     fleet.waitUntil(() -> readSeal().round() > 0);
     assertThat(runbook.waitForCommonStock()).isEqualTo(150);

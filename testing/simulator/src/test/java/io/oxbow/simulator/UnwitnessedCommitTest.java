@@ -147,7 +147,7 @@ final class UnwitnessedCommitTest {
         .getMainLoop()
         .execute(
             () ->
-                new ReconnectingLink(environment, Channel.RECOVERY, () -> MEMBERS, 0, handler)
+                new ReconnectingLink(environment, Channel.RESUBMISSION, () -> MEMBERS, 0, handler)
                     .setEnabled(true));
     return answers;
   }

@@ -29,7 +29,7 @@ public final class AuthorizeHistory extends BuiltInProcedure {
         catalog,
         decodeArguments(write),
         restore ->
-            restore.isRecovered() && !restore.authorized()
+            restore.hasLegacyRecovery() && !restore.authorized()
                 ? Execution.createConflict(
                     "recovery_running",
                     "a recovery from the sites is running, and authorizes the history when it ends",

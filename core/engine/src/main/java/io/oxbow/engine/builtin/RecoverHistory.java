@@ -31,7 +31,7 @@ public final class RecoverHistory extends BuiltInProcedure {
         catalog,
         arguments,
         restore ->
-            restore.authorized() && !restore.isRecovered()
+            restore.authorized() && !restore.hasLegacyRecovery()
                 ? Execution.createConflict(
                     "history_authorized",
                     "the history was authorized without a recovery, so the sites have discarded the lost writes",

@@ -293,6 +293,12 @@ public final class Catalog {
     return List.copyOf(records.indexes.values());
   }
 
+  /** Returns whether an index is being built or dropped. */
+  public boolean hasUnreadyIndex() {
+    return records.indexes.values().stream()
+        .anyMatch(index -> index.state() != IndexRecord.State.READY);
+  }
+
   public @Nullable IndexRecord getIndex(String name) {
     return records.indexes.get(name);
   }

@@ -57,7 +57,7 @@ public record RestoreRecord(
   }
 
   /** Returns whether each site node reports its lost writes before it follows the history. */
-  public boolean isRecovered() {
+  public boolean hasLegacyRecovery() {
     return recoveryTimeoutSeconds >= 0;
   }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * is listed with its first verdict needs no record, since that verdict's CSN finds its entries.
  *
  * <ul>
- *   <li>{@code "listed/" id}: the entries of a write that a duplicate or a recovery listed.
+ *   <li>{@code "listed/" id}: the entries of a write that a duplicate or a resubmission listed.
  *   <li>{@code "retried/" id}: the resolution of the retry that took effect. It outlives the entry.
  * </ul>
  */
@@ -93,7 +93,8 @@ public final class ExceptionIndex {
   }
 
   /**
-   * Returns where a recovery has listed the entry that was at {@code named}, or else {@code named}.
+   * Returns where a resubmission has listed the entry that was at {@code named}, or else {@code
+   * named}.
    *
    * @param id null if the caller gave only the CSN
    */
@@ -107,7 +108,7 @@ public final class ExceptionIndex {
       return named;
     }
     Listing listing = readListing(reader, knownId);
-    // A rejected write is on the list of whichever of its copies was recovered first.
+    // A rejected write is on the list of whichever of its copies was resubmitted first.
     boolean hasMoved = listing.isRejected() && !listing.csnsBySet().containsKey(named.replicaSet());
     return listing.listLocations().stream()
         .filter(location -> hasMoved || location.replicaSet().equals(named.replicaSet()))

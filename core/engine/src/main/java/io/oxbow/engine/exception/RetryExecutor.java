@@ -40,11 +40,12 @@ public final class RetryExecutor {
   }
 
   /**
-   * Returns the reader with which a recovery runs {@code write}, which had committed. If that is a
-   * retry or its check, it found the exception open and unlocked. What made it so may be lost: a
-   * reopening at headquarters, or the commit group's removal of a lock. Another retry still counts.
+   * Returns the reader with which a resubmission runs {@code write}, which had committed. If that
+   * is a retry or its check, it found the exception open and unlocked. What made it so may be lost:
+   * a reopening at headquarters, or the commit group's removal of a lock. Another retry still
+   * counts.
    */
-  public static RecordReader createRecoveryReader(Write write, RecordReader reader) {
+  public static RecordReader createResubmissionReader(Write write, RecordReader reader) {
     if (write.getRetry() == null
         && !write.getProcedure().equals(ExceptionRetry.CHECK_OPEN_PROCEDURE)) {
       return reader;

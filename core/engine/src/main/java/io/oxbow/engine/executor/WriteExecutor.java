@@ -143,7 +143,7 @@ public final class WriteExecutor {
     SiteRecord site = catalog.getAcceptingOrRetiredSite(write);
     if (site == null) {
       Execution execution = execute(catalog, write, reader);
-      return RecoveredExecutor.isScheduledRun(write)
+      return ScheduledCalls.isScheduledRun(write)
               && result != null
               && !ScheduledCalls.isForbiddenCall(result)
               && ScheduledCalls.isForbiddenCall(execution.getDetail())

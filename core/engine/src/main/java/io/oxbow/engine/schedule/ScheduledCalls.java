@@ -10,6 +10,8 @@ import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Caller;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.engine.write.Write;
 import io.oxbow.engine.write.WriteRequest;
 import java.util.ArrayList;
@@ -114,6 +116,43 @@ public final class ScheduledCalls {
   public static RecordKey getCallKey(Write run) {
     return RecordKey.of(
         PARTITION, ValueNode.decode("args", run.getArgs()).getField("key").getString());
+  }
+
+  /** Returns whether {@code write} is the commit group's own, and runs a scheduled call. */
+  public static boolean isScheduledRun(Write write) {
+    return write.getProcedureVersion() == 0
+        && write.getProcedure().equals(RUN_PROCEDURE)
+        && write.getSite().equals(Catalog.HEADQUARTERS);
+  }
+
+  /**
+   * Returns {@code write}, or if it runs a scheduled call, a copy with the call's present key. No
+   * seal advances during a resubmission, so each call that was scheduled again waits for the round
+   * that its replica set's seal has last been asked for.
+   */
+  public static Write resolveScheduledCall(Write write, RecordReader reader) {
+    if (!isScheduledRun(write)
+        || !(Values.toJava(write.getArgs()) instanceof Map<?, ?> arguments)
+        || !(arguments.get("key") instanceof String key)) {
+      return write;
+    }
+    String[] parts = key.split("/", -1);
+    if (parts.length != 3
+        || parts[0].equals(CLOCK_QUEUE)
+        || reader.read(RecordKey.of(PARTITION, key)) != null) {
+      return write;
+    }
+    long round = Seal.readFrom(reader, parts[0]).requestedRound();
+    RecordKey presentKey =
+        RecordKey.of(PARTITION, "%s/%016x/%s".formatted(parts[0], round, parts[2]));
+    SessionKey session = write.getSessionKey();
+    return Write.create(
+        createRunRequest(session.getSession(), write.getSequence(), presentKey)
+            .withCsns(write.getAcceptedCsn(), 0),
+        new Caller(
+            session.getPrincipal(), write.getCredentialId(), write.getRole(), write.getSite()),
+        write.getSite(),
+        write.getAcceptTimeMillis());
   }
 
   /** Returns the queue of the call of {@code run}. */

@@ -388,6 +388,11 @@ public final class Write extends WriteLayout {
         ByteHashing.computeHash(buffer, principalStart, sessionEnd), sequence);
   }
 
+  /** Hashes everything in which two copies of one write may differ. */
+  public long computeCopyHash() {
+    return ByteHashing.computeHash(buffer, start, end);
+  }
+
   /** Hashes the procedure name, arguments, requires and flags: what a retry must repeat. */
   public long getContentHash() {
     return ByteHashing.computeHash(buffer, contentStart, argsEnd);

@@ -11,7 +11,7 @@ import io.oxbow.engine.exception.ExceptionResolution;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.CopyPredictions;
 import io.oxbow.replication.LaterCopies;
-import io.oxbow.replication.RecoveryNotes;
+import io.oxbow.replication.LegacyRecoveryNotes;
 import io.oxbow.replication.ScheduledRuns;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.state.Effect;
@@ -85,7 +85,7 @@ public final class VerdictExpiry {
   }
 
   private void startStep() {
-    // A recovered write may still need a verdict or an exception that has since become old.
+    // A resubmitted write may still need a verdict or an exception that has since become old.
     if (!admission.isLeader() || state.getApplied().catalog().getRestores().awaitsAuthorization()) {
       scheduleStep(false);
       return;
@@ -191,13 +191,13 @@ public final class VerdictExpiry {
     if (afterKey == null || !afterKey.startsWith(set.getVerdictPrefix())) {
       RecordKey runs = new ScheduledRuns(set.getReplicaSet()).getPrefix();
       RecordKey copies = new LaterCopies(set.getReplicaSet()).getPrefix();
-      RecordKey listings = new RecoveryNotes(set.getReplicaSet()).getListingPrefix();
+      RecordKey listings = new LegacyRecoveryNotes(set.getReplicaSet()).getListingPrefix();
       RecordKey predictions = new CopyPredictions(set.getReplicaSet()).getPrefix();
       if (addOldestRecords(view, predictions, CopyPredictions::decodeTime, anyCutoff, payload)
           || addOldestRecords(view, runs, ScheduledRuns::decodeTime, acknowledgedCutoff, payload)
           || addOldestRecords(view, copies, LaterCopies::decodeTime, acknowledgedCutoff, payload)
           || addOldestRecords(
-              view, listings, RecoveryNotes::decodeTime, acknowledgedCutoff, payload)) {
+              view, listings, LegacyRecoveryNotes::decodeTime, acknowledgedCutoff, payload)) {
         return new Step(payload.toByteArray(), runs);
       }
     }
@@ -208,7 +208,7 @@ public final class VerdictExpiry {
     return new Step(payload.toByteArray(), position);
   }
 
-  /** Adds expired records that only a recovery reads. Returns true if more may follow. */
+  /** Adds expired records that only a resubmission reads. Returns true if more may follow. */
   private boolean addOldestRecords(
       StateView view,
       RecordKey prefix,

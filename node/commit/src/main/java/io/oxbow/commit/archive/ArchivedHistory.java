@@ -2,7 +2,7 @@ package io.oxbow.commit.archive;
 
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.log.LoggedSection;
-import io.oxbow.commit.state.RecoveryRecords;
+import io.oxbow.commit.state.LegacyRecoveryRecords;
 import io.oxbow.engine.catalog.Histories;
 import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.engine.catalog.Restores;
@@ -167,7 +167,8 @@ record ArchivedHistory(int generation, long historyId) {
       return ResubmissionCodec.decodeStep(section.payload()).getAuthorizedGeneration() != 0;
     }
     if (section.kind() == Command.Kind.RECOVERY) {
-      return RecoveryRecords.decodeValue(RecoveryStep.parser(), section.payload()).hasFinish();
+      return LegacyRecoveryRecords.decodeValue(RecoveryStep.parser(), section.payload())
+          .hasFinish();
     }
     return section.kind() == Command.Kind.DIRECT
         && logged.listWrites().stream()

@@ -411,7 +411,7 @@ final class CommandPass {
       SessionRecord record,
       @Nullable Execution givenRejection) {
     var _ = takeVerdictCsn();
-    if (pending.formatVersion == 1 && !pending.isRecovered) {
+    if (pending.formatVersion == 1 && !pending.isResubmitted) {
       // The rule under which release 0.1.0 logged its commands.
       record.rejectThrough(pending.sequence - 1);
     }

@@ -82,7 +82,7 @@ final class ExceptionWriter {
     }
     // What a supervisor did about one verdict does not apply to another.
     if (CommandFeature.EXCEPTION_INDEX.isEnabledIn(commandVersion)
-        && pending.isRecovered
+        && pending.isResubmitted
         && (pending.previousVerdict == null
             || !VerdictChanges.isChanged(pending.previousVerdict, verdict))) {
       String id = ExceptionIndex.computeId(pending.write, verdict.outcome());
@@ -139,7 +139,7 @@ final class ExceptionWriter {
     List<String> replicaSets = new ArrayList<>(session.getReplicaSets());
     replicaSets.addFirst(source.replicaSet());
     if (!CommandFeature.EXCEPTION_INDEX.isEnabledIn(commandVersion)) {
-      if (!duplicate.isRecovered
+      if (!duplicate.isResubmitted
           && write.differsFromPrediction(shown.outcome(), shown.detail())
           && write.differsFromPrediction(first.outcome(), first.detail())
           && !hasEntry(replicaSets.stream(), shown.csn())) {
@@ -159,7 +159,7 @@ final class ExceptionWriter {
         hasEntry(replicaSets.stream(), first.csn())
             || readListing(id).isMispredicted()
             || isRetried(id)
-            // A recovery has listed the duplicate for its changed verdict.
+            // A resubmission has listed the duplicate for its changed verdict.
             || hasRecord(location.createExceptionKey())
             || hasEntry(listBackdatingSets(catalog, first.csn()), first.csn());
     if (!isListed) {

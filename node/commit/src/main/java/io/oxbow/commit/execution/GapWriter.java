@@ -11,8 +11,8 @@ import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.GapListings;
-import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.Verdict;
+import io.oxbow.replication.VerdictCodec;
 import io.oxbow.replication.wire.GapListing;
 import io.oxbow.replication.wire.GapListing.Kind;
 import java.util.ArrayList;
@@ -124,7 +124,7 @@ final class GapWriter {
       Verdict previous =
           listing == null || listing.getKind() != Kind.WRITE_LOST
               ? null
-              : ReportCodec.decodeVerdict(pending.sequence, listing.getPreviousVerdict());
+              : VerdictCodec.decodeVerdict(pending.sequence, listing.getPreviousVerdict());
       if (listing != null && previous != null && previous.contentHash() == pending.contentHash) {
         lostWrites.add(new LostWrite(replicaSet, previous, listing.getExceptionCsn()));
       }
@@ -162,12 +162,12 @@ final class GapWriter {
     if (VerdictChanges.isChanged(previous, current)) {
       listChange(replicaSet, pending, previous, current, csn);
     } else if (current != null && current.hasLostDetails()) {
-      recoverDetails(replicaSet, pending, record, previous, csn);
+      restoreDetails(replicaSet, pending, record, previous, csn);
     }
   }
 
   /** Lists a rejection whose details are lost, until a set's {@code previous} verdict has them. */
-  private void recoverDetails(
+  private void restoreDetails(
       String replicaSet, PendingWrite pending, SessionRecord record, Verdict previous, long csn) {
     Verdict first = verdicts.findFirstVerdict(pending, record);
     if (first == null || !first.hasLostDetails()) {
@@ -300,8 +300,8 @@ final class GapWriter {
       Kind kind, @Nullable Verdict previous, @Nullable Verdict current) {
     return GapListing.newBuilder()
         .setKind(kind)
-        .setPreviousVerdict(ReportCodec.encodeVerdict(previous))
-        .setCurrentVerdict(ReportCodec.encodeVerdict(current));
+        .setPreviousVerdict(VerdictCodec.encodeVerdict(previous))
+        .setCurrentVerdict(VerdictCodec.encodeVerdict(current));
   }
 
   private void writeListing(

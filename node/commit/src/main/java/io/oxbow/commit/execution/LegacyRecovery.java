@@ -5,14 +5,15 @@ import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.Histories;
-import io.oxbow.engine.executor.RecoveredExecutor;
+import io.oxbow.engine.executor.LegacyRecoveryExecutor;
 import io.oxbow.engine.record.ExceptionCause;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.write.Write;
-import io.oxbow.replication.ReportCodec;
+import io.oxbow.replication.LegacyReportCodec;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
+import io.oxbow.replication.VerdictCodec;
 import io.oxbow.replication.wire.RecoveryStep;
 import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.replication.wire.ReportedWrites;
@@ -27,16 +28,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A step of a recovery that release 0.2.0 to 0.6.0 logged, with the report that it stages or the
- * writes that it runs. No member proposes one. It is the only way into {@link RecoveryWriter},
- * {@link RecoveryRules}, {@link StagedPositions} and {@link StalledWrites}, whose effects must not
- * change, because an archive or a Raft log may still hold such a command.
+ * writes that it runs. No member proposes one. It is the only way into {@link
+ * LegacyRecoveryWriter}, {@link LegacyRecoveryRules}, {@link StagedPositions} and {@link
+ * StalledWrites}, whose effects must not change, because an archive or a Raft log may still hold
+ * such a command.
  */
 record LegacyRecovery(
     Source source,
     RecoveryStep step,
     ReportedWrites staged,
     List<RecoveredWrite> writes,
-    @Nullable RecoveryRules rules)
+    @Nullable LegacyRecoveryRules rules)
     implements SequentialSection {
 
   /** A write that a site reported, with the verdict that it had, if known. */
@@ -100,10 +102,10 @@ record LegacyRecovery(
     List<RecoveredWrite> writes = new ArrayList<>();
     for (ReportedWrite report : step.getReplay().getWritesList()) {
       PendingWrite pending = prepare.apply(Write.wrap(report.getWrite().toByteArray()));
-      pending.isRecovered = true;
+      pending.isResubmitted = true;
       pending.isLaterCopy = report.getLaterCopy();
       pending.wasUnlisted = report.getUnlisted();
-      pending.previousVerdict = ReportCodec.decodeVerdict(pending.sequence, report.getVerdict());
+      pending.previousVerdict = VerdictCodec.decodeVerdict(pending.sequence, report.getVerdict());
       writes.add(
           new RecoveredWrite(
               sourcesBySet.computeIfAbsent(
@@ -112,7 +114,7 @@ record LegacyRecovery(
               report,
               pending.previousVerdict));
     }
-    RecoveryRules rules = step.hasRules() ? new RecoveryRules(step.getRules()) : null;
+    LegacyRecoveryRules rules = step.hasRules() ? new LegacyRecoveryRules(step.getRules()) : null;
     if (rules != null) {
       writes.forEach(rules::prepareWrite);
     }
@@ -136,13 +138,13 @@ record LegacyRecovery(
     CommandSessions sessions = pass.getSessions();
     DecisionRecorder recorder = pass.getRecorder();
     VerdictWriter finalVerdicts = recorder.requestFinalVerdicts();
-    RecoveryWriter writer =
-        finalVerdicts == null ? null : new RecoveryWriter(records, finalVerdicts, step);
+    LegacyRecoveryWriter writer =
+        finalVerdicts == null ? null : new LegacyRecoveryWriter(records, finalVerdicts, step);
     StalledWrites stalled = new StalledWrites(step.getRules());
     int visitedCount = 0;
     for (RecoveredWrite recovered : writes) {
       if (pass.isBudgetExhausted(recovered.source().replicaSet())
-          || (rules != null && RecoveredExecutor.awaitsIndex(recorder.getCatalog()))
+          || (rules != null && recorder.getCatalog().hasUnreadyIndex())
           || (writer != null && writer.getPositions().followsMovedWrite(recovered.report()))) {
         break;
       }
@@ -208,7 +210,7 @@ record LegacyRecovery(
     DecisionRecorder recorder = pass.getRecorder();
     long csn = pass.getCsn();
     Execution reservation =
-        RecoveredExecutor.reserveUndoneVersion(
+        LegacyRecoveryExecutor.reserveUndoneVersion(
             recorder.getCatalog(), undone.pending().write, undone.findUndoneResult());
     if (reservation != null) {
       records.write(
@@ -219,7 +221,7 @@ record LegacyRecovery(
 
   /** Returns the chunk's report, in which the scheduled runs are writes of headquarters. */
   private static ReportedWrites decodeChunk(StagedChunk chunk) {
-    ReportedWrites reported = ReportCodec.decompressWrites(chunk.getChunk());
+    ReportedWrites reported = LegacyReportCodec.decompressWrites(chunk.getChunk());
     ReportedWrites.Builder staged = reported.toBuilder().clearWrites().clearScheduledRuns();
     for (ReportedWrite report : reported.getWritesList()) {
       staged.addWrites(moveBehindArchive(assignReplicaSet(report, chunk.getReplicaSet()), chunk));
@@ -239,7 +241,7 @@ record LegacyRecovery(
       return write;
     }
     int generation = chunk.getArchivedGeneration();
-    boolean hasExpired = ReportCodec.hasExpiredVerdict(write);
+    boolean hasExpired = LegacyReportCodec.hasExpiredVerdict(write);
     if (!hasExpired && Histories.getGeneration(write.getOrderCsn()) >= generation) {
       return write;
     }

@@ -3,11 +3,11 @@ package io.oxbow.commit.execution;
 import io.oxbow.commit.execution.records.Slot;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.exception.RetryExecutor;
-import io.oxbow.engine.executor.RecoveredExecutor;
 import io.oxbow.engine.executor.WriteExecutor;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.schedule.ScheduledCalls;
 import io.oxbow.engine.write.Write;
 import io.oxbow.engine.write.WriteFeature;
 import io.oxbow.engine.write.WriteId;
@@ -78,12 +78,12 @@ final class PendingWrite {
   boolean mispredicted;
 
   /** Whether a site reported the write after a restore. */
-  boolean isRecovered;
+  boolean isResubmitted;
 
   /** Whether it is reported as one of the {@code LaterCopies}. */
   boolean isLaterCopy;
 
-  /** Whether a recovered write's replica set had no exception at its previous verdict's CSN. */
+  /** Whether a resubmitted write's replica set had no exception at its previous verdict's CSN. */
   boolean wasUnlisted;
 
   /** Set if the write committed before a restore. */
@@ -97,7 +97,7 @@ final class PendingWrite {
   /** That of a repeated rejection without details, whose first copy had a prediction of its own. */
   private @Nullable ResultChange withheldChange;
 
-  /** The verdict that a recovered write had in the lost history, if known. */
+  /** The verdict that a resubmitted write had in the lost history, if known. */
   @Nullable Verdict previousVerdict;
 
   /** The last pass that ran the write, as opposed to skipping it or rejecting it by a rule. */
@@ -164,10 +164,10 @@ final class PendingWrite {
         (executor, currentCatalog, reader) ->
             executor.executeCommitted(
                 currentCatalog,
-                RecoveredExecutor.resolveScheduledCall(write, reader),
+                ScheduledCalls.resolveScheduledCall(write, reader),
                 usedPartitions,
                 result,
-                RetryExecutor.createRecoveryReader(write, reader));
+                RetryExecutor.createResubmissionReader(write, reader));
     catalog = null;
   }
 
@@ -181,7 +181,7 @@ final class PendingWrite {
     }
     execution = Execution.createConflict(previousVerdict.getRepeatedReason());
     partitions = previousVerdict.partitions();
-    if (isRecovered && Verdict.isWithheld(Outcome.CONFLICT, previousVerdict.detail())) {
+    if (isResubmitted && Verdict.isWithheld(Outcome.CONFLICT, previousVerdict.detail())) {
       withheldChange = previousVerdict.change();
     }
     catalog = null;

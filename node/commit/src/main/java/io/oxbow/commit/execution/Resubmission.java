@@ -11,10 +11,10 @@ import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.write.VersionVector;
 import io.oxbow.engine.write.Write;
 import io.oxbow.replication.OpenStamps;
-import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.ResubmissionCodec;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
+import io.oxbow.replication.VerdictCodec;
 import io.oxbow.replication.wire.CatalogDigest;
 import io.oxbow.replication.wire.NodeProgress;
 import io.oxbow.replication.wire.ResubmissionStep;
@@ -45,10 +45,10 @@ record Resubmission(Source source, ResubmissionStep step, List<Item> items)
     List<Item> items = new ArrayList<>(step.getWritesCount());
     for (ResubmittedWrite message : step.getWritesList()) {
       PendingWrite pending = prepare.apply(Write.wrap(message.getWrite().toByteArray()));
-      pending.isRecovered = true;
+      pending.isResubmitted = true;
       pending.isLaterCopy = message.getIsLaterCopy();
       pending.wasUnlisted = message.getIsUnlisted();
-      pending.previousVerdict = ReportCodec.decodeVerdict(pending.sequence, message.getVerdict());
+      pending.previousVerdict = VerdictCodec.decodeVerdict(pending.sequence, message.getVerdict());
       if (pending.previousVerdict != null || message.getHadCommitted()) {
         // A former rejection is repeated without an execution.
         pending.markCommitted();

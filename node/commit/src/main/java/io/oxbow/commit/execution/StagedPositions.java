@@ -2,13 +2,13 @@ package io.oxbow.commit.execution;
 
 import io.oxbow.commit.execution.LegacyRecovery.RecoveredWrite;
 import io.oxbow.commit.execution.records.WorkingSet;
-import io.oxbow.commit.state.RecoveryRecords;
+import io.oxbow.commit.state.LegacyRecoveryRecords;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.write.SessionKey;
 import io.oxbow.engine.write.Write;
 import io.oxbow.engine.write.WriteId;
-import io.oxbow.replication.ReportCodec;
+import io.oxbow.replication.LegacyReportCodec;
 import io.oxbow.replication.wire.RecoveryStep;
 import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.replication.wire.StagedPosition;
@@ -24,7 +24,7 @@ final class StagedPositions {
   private static final int MAX_GAP_LENGTH = 64;
 
   private final WorkingSet records;
-  private final RecoveryRecords keys;
+  private final LegacyRecoveryRecords keys;
   private final boolean isEnabled;
 
   /** The lowest key to which this step has moved a write. */
@@ -32,7 +32,7 @@ final class StagedPositions {
 
   StagedPositions(WorkingSet records, RecoveryStep step) {
     this.records = records;
-    keys = new RecoveryRecords(step.getGeneration());
+    keys = new LegacyRecoveryRecords(step.getGeneration());
     isEnabled = step.getRecordsPositions();
   }
 
@@ -42,7 +42,7 @@ final class StagedPositions {
       StagedPosition position =
           StagedPosition.newBuilder()
               .setOrderCsn(report.getOrderCsn())
-              .setSortKey(RecoveryRecords.createSortKey(report))
+              .setSortKey(LegacyRecoveryRecords.createSortKey(report))
               .setEstimated(isEstimated(report))
               .build();
       write(createPositionKey(report), csn, position.toByteArray());
@@ -108,7 +108,9 @@ final class StagedPositions {
   private @Nullable StagedPosition readPosition(SessionKey session, long sequence) {
     byte[] stored =
         records.readNow(records.getSlot(keys.createStagedPositionKey(session, sequence)));
-    return stored == null ? null : RecoveryRecords.decodeValue(StagedPosition.parser(), stored);
+    return stored == null
+        ? null
+        : LegacyRecoveryRecords.decodeValue(StagedPosition.parser(), stored);
   }
 
   /** A tentative copy sorts last, and the other two kinds never take their sequence. */
@@ -120,7 +122,7 @@ final class StagedPositions {
   }
 
   private static boolean isEstimated(ReportedWrite report) {
-    return ReportCodec.hasExpiredVerdict(report) || !report.getPredecessorSortKey().isEmpty();
+    return LegacyReportCodec.hasExpiredVerdict(report) || !report.getPredecessorSortKey().isEmpty();
   }
 
   private RecordKey createPositionKey(ReportedWrite report) {

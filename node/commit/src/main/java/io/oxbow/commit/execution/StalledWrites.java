@@ -3,7 +3,7 @@ package io.oxbow.commit.execution;
 import io.oxbow.commit.execution.LegacyRecovery.RecoveredWrite;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.record.Outcome;
-import io.oxbow.replication.ReportCodec;
+import io.oxbow.replication.LegacyReportCodec;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.wire.RecoveryTotals;
 import io.oxbow.replication.wire.ReplayRules;
@@ -35,7 +35,7 @@ final class StalledWrites {
   void addWrite(RecoveredWrite write) {
     replicaSets.add(write.getReportingSet());
     if (write.report().getFollowsOtherSet()
-        || ReportCodec.followsAnotherCopy(write.report())
+        || LegacyReportCodec.followsAnotherCopy(write.report())
         || sharesPartition(write)) {
       partitions.addAll(listPartitions(write));
     }

@@ -9,7 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Compares a recovered write's verdict with the one that a restore lost. */
+/** Compares a resubmitted write's verdict with the one that a restore lost. */
 public final class VerdictChanges {
   private VerdictChanges() {}
 

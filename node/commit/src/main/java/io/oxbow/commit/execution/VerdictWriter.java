@@ -8,10 +8,10 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.SiteRecord;
-import io.oxbow.engine.executor.RecoveredExecutor;
 import io.oxbow.engine.record.ExceptionCause;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.schedule.ScheduledCalls;
 import io.oxbow.engine.write.Write;
 import io.oxbow.replication.CopyPredictions;
 import io.oxbow.replication.LaterCopies;
@@ -103,7 +103,7 @@ final class VerdictWriter {
   Verdict addVerdict(
       Source source, PendingWrite pending, SessionRecord record, Execution execution, long csn) {
     Verdict verdict = createVerdict(pending, execution, csn);
-    appendVerdict(source, pending.session, record, verdict).isExplicit |= pending.isRecovered;
+    appendVerdict(source, pending.session, record, verdict).isExplicit |= pending.isResubmitted;
     pending.verdict = verdict;
     return verdict;
   }
@@ -111,8 +111,8 @@ final class VerdictWriter {
   /** Gives replica sets their copies of a write that has run a scheduled call. */
   void addScheduledRun(
       Catalog catalog, PendingWrite pending, Execution execution, Verdict verdict) {
-    if (!CommandFeature.RECOVERY_RECORDS.isEnabledIn(commandVersion)
-        || !RecoveredExecutor.isScheduledRun(pending.write)) {
+    if (!CommandFeature.RESUBMISSION_RECORDS.isEnabledIn(commandVersion)
+        || !ScheduledCalls.isScheduledRun(pending.write)) {
       return;
     }
     for (ScheduledRuns keeper :
@@ -197,7 +197,7 @@ final class VerdictWriter {
       // The set's own run may have a withheld result, which differs from every prediction.
       Verdict complete =
           isMispredicted(pending, verdict) ? findCompleteVerdict(pending, record, first) : null;
-      // A recovery meets the copies in another order, which must not move the exception.
+      // A resubmission meets the copies in another order, which must not move the exception.
       boolean staysUnlisted =
           pending.wasUnlisted
               && pending.previousVerdict != null
@@ -209,17 +209,17 @@ final class VerdictWriter {
         addCopyPrediction(source, pending, record, complete, csn);
       }
       // The write is listed only once, so this set may have no exception that shows the verdict.
-      if (CommandFeature.RECOVERY_RECORDS.isEnabledIn(commandVersion)
+      if (CommandFeature.RESUBMISSION_RECORDS.isEnabledIn(commandVersion)
           && UnpredictedVerdicts.isUnpredicted(pending.write, verdict)) {
         RecordKey key = new UnpredictedVerdicts(source.replicaSet()).createKey(pending.write);
         writeRecord(key, csn, UnpredictedVerdicts.encodeVerdict(verdict));
       }
     }
     // A recovery also meets a write's first copy as a duplicate, if the archive has it too.
-    if (CommandFeature.RECOVERY_RECORDS.isEnabledIn(commandVersion)
+    if (CommandFeature.RESUBMISSION_RECORDS.isEnabledIn(commandVersion)
         && ownRun != null
         && first != null
-        && (!pending.isRecovered || pending.isLaterCopy)) {
+        && (!pending.isResubmitted || pending.isLaterCopy)) {
       RecordKey key = new LaterCopies(source.replicaSet()).createKey(pending.write, first.csn());
       if (records.readNow(records.getTable().getRuleSlot(key)) == null) {
         writeRecord(key, csn, LaterCopies.encodeTime(timeMillis));

@@ -19,7 +19,7 @@ public enum CommandFeature {
   /** The partition {@code _exceptions} records where each write is listed. */
   EXCEPTION_INDEX(3),
   /** Replica sets get scheduled runs, marks of copies and unpredicted verdicts. */
-  RECOVERY_RECORDS(3),
+  RESUBMISSION_RECORDS(3),
   /**
    * A copy that did not run stays marked when its exception {@code duplicate_unverifiable} expires.
    */

@@ -15,9 +15,9 @@ import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.SessionKey;
 import io.oxbow.replication.GapListings;
-import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
+import io.oxbow.replication.VerdictCodec;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateCursor;
@@ -247,7 +247,7 @@ public final class GapReport {
   }
 
   private static @Nullable Map<String, Object> describeVerdict(long sequence, ByteString encoded) {
-    Verdict verdict = ReportCodec.decodeVerdict(sequence, encoded);
+    Verdict verdict = VerdictCodec.decodeVerdict(sequence, encoded);
     if (verdict == null) {
       return null;
     }

@@ -6,7 +6,7 @@ import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.Histories;
 import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.engine.catalog.Restores;
-import io.oxbow.engine.executor.RecoveredExecutor;
+import io.oxbow.engine.schedule.ScheduledCalls;
 import io.oxbow.engine.write.Write;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.ResubmissionCodec;
@@ -24,7 +24,7 @@ import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** The leader's end of one site node's RECOVERY link. Owned by the main loop. */
+/** The leader's end of one site node's RESUBMISSION link. Owned by the main loop. */
 final class NodeLink {
   /** A node whose disk is stalled must not delay the merge for longer. */
   private static final long CHUNK_TIMEOUT_MILLIS = 30_000;
@@ -129,7 +129,7 @@ final class NodeLink {
               chunk.getIncomplete()));
     } else if (!message.hasIsSorting()) {
       throw new MalformedDataException(
-          "unexpected " + message.getBodyCase() + " on a recovery link that is " + state);
+          "unexpected " + message.getBodyCase() + " on a resubmission link that is " + state);
     }
   }
 
@@ -152,7 +152,7 @@ final class NodeLink {
   ResubmittedWrite takeWrite() {
     ResubmittedWrite write = chunks.element().writes().remove();
     boolean isScheduledRun =
-        RecoveredExecutor.isScheduledRun(Write.wrap(write.getWrite().toByteArray()));
+        ScheduledCalls.isScheduledRun(Write.wrap(write.getWrite().toByteArray()));
     return write.toBuilder()
         .clearOrderKey()
         .setReplicaSet(isScheduledRun ? Catalog.HEADQUARTERS : replicaSet)

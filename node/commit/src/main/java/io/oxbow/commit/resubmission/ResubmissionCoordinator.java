@@ -10,7 +10,6 @@ import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.engine.catalog.Restores;
 import io.oxbow.engine.catalog.SiteRecord;
-import io.oxbow.engine.executor.RecoveredExecutor;
 import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.OpenStamps;
 import io.oxbow.replication.ResubmissionCodec;
@@ -329,7 +328,7 @@ final class ResubmissionCoordinator {
   /** Proposes the writes that no node of their group can still precede. */
   void mergeChunks() {
     // A resubmitted write may have read an index that the admin has just registered again.
-    if (readyGroups.isEmpty() || RecoveredExecutor.awaitsIndex(state.getApplied().catalog())) {
+    if (readyGroups.isEmpty() || state.getApplied().catalog().hasUnreadyIndex()) {
       return;
     }
     Map<String, List<NodeLink>> linksByGroup = new TreeMap<>();

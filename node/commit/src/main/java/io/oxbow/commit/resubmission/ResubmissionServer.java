@@ -17,8 +17,8 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the RECOVERY links, on which site nodes ask whether they may follow a restored history.
- * Only the leader keeps a link open. Owned by the main loop.
+ * Serves the RESUBMISSION links, on which site nodes ask whether they may follow a restored
+ * history. Only the leader keeps a link open. Owned by the main loop.
  */
 public final class ResubmissionServer implements MessageLink.Handler {
   static final long TICK_MILLIS = 100;
@@ -55,7 +55,7 @@ public final class ResubmissionServer implements MessageLink.Handler {
       Admission admission) {
     EventLoop loop = environment.getMainLoop();
     ResubmissionServer server = new ResubmissionServer(loop, state, readers, admission);
-    MessageLink.listen(environment, loop, timeouts, Channel.RECOVERY, _ -> server);
+    MessageLink.listen(environment, loop, timeouts, Channel.RESUBMISSION, _ -> server);
     environment
         .getMetrics()
         .registerGauge(

@@ -50,11 +50,11 @@ public record GapRecords(
   }
 
   public static NodeProgress decodeProgress(byte[] value) {
-    return RecoveryRecords.decodeValue(NodeProgress.parser(), value);
+    return LegacyRecoveryRecords.decodeValue(NodeProgress.parser(), value);
   }
 
   public static CatalogDigest decodeChange(byte[] value) {
-    return RecoveryRecords.decodeValue(CatalogDigest.parser(), value);
+    return LegacyRecoveryRecords.decodeValue(CatalogDigest.parser(), value);
   }
 
   /** Blocks on the disk. */

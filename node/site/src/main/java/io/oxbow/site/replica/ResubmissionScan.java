@@ -3,10 +3,10 @@ package io.oxbow.site.replica;
 import com.google.protobuf.ByteString;
 import io.oxbow.engine.catalog.Restores;
 import io.oxbow.engine.catalog.SiteRecord;
-import io.oxbow.engine.executor.RecoveredExecutor;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.schedule.ScheduledCalls;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.write.SessionKey;
 import io.oxbow.engine.write.Stamp;
@@ -18,12 +18,12 @@ import io.oxbow.replication.GapListings;
 import io.oxbow.replication.LaterCopies;
 import io.oxbow.replication.OneWriteSessions;
 import io.oxbow.replication.OpenStamps;
-import io.oxbow.replication.ReportCodec;
 import io.oxbow.replication.ResubmissionCodec;
 import io.oxbow.replication.ScheduledRuns;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.UnpredictedVerdicts;
 import io.oxbow.replication.Verdict;
+import io.oxbow.replication.VerdictCodec;
 import io.oxbow.replication.VerdictRun;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
@@ -217,7 +217,7 @@ final class ResubmissionScan implements AutoCloseable {
             createVerdictOnlyKey(Rank.FIRST_COPY, verdict.csn(), session, verdict.sequence()),
             createVerdictOnlyItem(
                     createPlaceholder(session, verdict.sequence(), run.commitTimeMillis()))
-                .setVerdict(ReportCodec.encodeVerdict(verdict)));
+                .setVerdict(VerdictCodec.encodeVerdict(verdict)));
       }
     }
   }
@@ -248,14 +248,14 @@ final class ResubmissionScan implements AutoCloseable {
     Write write = exception.write();
     Verdict verdict = exception.verdict();
     if (GapListings.isPlaceholder(write)
-        || RecoveredExecutor.isScheduledRun(write)
+        || ScheduledCalls.isScheduledRun(write)
         || GapListings.isStandIn(verdict)) {
       return;
     }
     long csn = SetRecords.getKeyNumber(record.key());
     ResubmittedWrite.Builder item =
         createItem(write)
-            .setVerdict(ReportCodec.encodeVerdict(verdict))
+            .setVerdict(VerdictCodec.encodeVerdict(verdict))
             .setIsLaterCopy(exception.isOfDuplicate(record.version()));
     GapListing listing = readListing(write.getSessionKey(), write.getSequence());
     // The exception of an earlier gap returns with its listing.
@@ -269,7 +269,7 @@ final class ResubmissionScan implements AutoCloseable {
       listedHashes.add(hashWrite(write));
       removeVerdictOnlyItem(write, verdict);
     } else {
-      listedHashes.add(RecoveredExecutor.computeCopyHash(write));
+      listedHashes.add(write.computeCopyHash());
     }
   }
 
@@ -320,7 +320,7 @@ final class ResubmissionScan implements AutoCloseable {
         addItem(
             createKey(verdict.csn(), Rank.REJECTED_COPY, 0, stamp),
             createItem(write)
-                .setVerdict(ReportCodec.encodeVerdict(createReuseVerdict(write, verdict))));
+                .setVerdict(VerdictCodec.encodeVerdict(createReuseVerdict(write, verdict))));
       }
     } else if (isLost(verdict.csn())) {
       boolean isLaterCopy =
@@ -331,7 +331,7 @@ final class ResubmissionScan implements AutoCloseable {
       addItem(
           createKey(verdict.csn(), Rank.FIRST_COPY, copyRank, stamp),
           createItem(write)
-              .setVerdict(ReportCodec.encodeVerdict(verdict))
+              .setVerdict(VerdictCodec.encodeVerdict(verdict))
               .setIsLaterCopy(isLaterCopy)
               .setIsUnlisted(state.get(set.createExceptionKey(verdict.csn())) == null));
       removeVerdictOnlyItem(write, verdict);
@@ -340,8 +340,7 @@ final class ResubmissionScan implements AutoCloseable {
   }
 
   private void addWriteWithoutVerdict(Stamp stamp, Write write) {
-    if (listedHashes.contains(hashWrite(write))
-        || listedHashes.contains(RecoveredExecutor.computeCopyHash(write))) {
+    if (listedHashes.contains(hashWrite(write)) || listedHashes.contains(write.computeCopyHash())) {
       return;
     }
     SessionKey session = write.getSessionKey();
@@ -361,7 +360,7 @@ final class ResubmissionScan implements AutoCloseable {
             write, stored != null ? stored : state.readValue(keys.createKey(write)));
     // Any other write was rejected exactly if that was predicted.
     boolean wasPredictedConflict = write.getPredictedOutcome() == Outcome.CONFLICT;
-    item.setVerdict(ReportCodec.encodeVerdict(unpredicted))
+    item.setVerdict(VerdictCodec.encodeVerdict(unpredicted))
         .setWasRejected(unpredicted == null && wasPredictedConflict)
         .setHadCommitted(
             unpredicted == null

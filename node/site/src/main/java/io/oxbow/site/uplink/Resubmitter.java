@@ -83,7 +83,8 @@ final class Resubmitter implements MessageLink.Handler {
     membership = parts.membership();
 
     connection =
-        new ReconnectingLink(environment, Channel.RECOVERY, identity.commitNodeNames(), 0, this);
+        new ReconnectingLink(
+            environment, Channel.RESUBMISSION, identity.commitNodeNames(), 0, this);
     resubmittedBytes =
         environment
             .getMetrics()
@@ -140,7 +141,8 @@ final class Resubmitter implements MessageLink.Handler {
     } else if (body.hasChunkExecuted() && transfer != null) {
       transfer.handleExecution();
     } else {
-      throw new MalformedDataException("unexpected " + body.getBodyCase() + " on a recovery link");
+      throw new MalformedDataException(
+          "unexpected " + body.getBodyCase() + " on a resubmission link");
     }
   }
 

@@ -3,11 +3,9 @@ package io.oxbow.engine.executor;
 import io.oxbow.engine.analysis.ArgumentPartitions;
 import io.oxbow.engine.builtin.BuiltInProcedure;
 import io.oxbow.engine.catalog.Catalog;
-import io.oxbow.engine.catalog.IndexRecord;
 import io.oxbow.engine.catalog.ProcedureRecord;
 import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.engine.catalog.VersionState;
-import io.oxbow.engine.record.ByteHashing;
 import io.oxbow.engine.record.ExceptionCause;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.Outcome;
@@ -15,13 +13,11 @@ import io.oxbow.engine.record.PartitionSet;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.record.RecordReader;
 import io.oxbow.engine.schedule.ScheduledCalls;
-import io.oxbow.engine.schedule.Seal;
 import io.oxbow.engine.transaction.NestedCall;
 import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Caller;
-import io.oxbow.engine.write.SessionKey;
 import io.oxbow.engine.write.Write;
 import io.oxbow.engine.write.WriteRequest;
 import java.util.ArrayList;
@@ -38,19 +34,12 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a write that committed before a restore under the catalog of that time. An admin repeats the
- * lost catalog changes before the recovery, so the current catalog also has those that followed the
- * write. Owned by the thread of its command.
+ * Executes the recovery steps that releases 0.2.0 to 0.6.0 logged. It runs a write that committed
+ * before a restore under the catalog of that time. An admin repeats the lost catalog changes before
+ * the recovery, so the current catalog also has those that followed the write. Owned by the thread
+ * of its command.
  */
-public final class RecoveredExecutor {
-  /** The records whose position among the writes matters to a write that committed. */
-  private static final List<String> ORDERED_PREFIXES =
-      List.of(
-          Catalog.RETIRED_SITE_PREFIX,
-          Catalog.PROCEDURE_PREFIX,
-          Catalog.VERSION_STATE_PREFIX,
-          Catalog.REVOKED_CREDENTIAL_PREFIX,
-          Catalog.REVOKED_PRINCIPAL_PREFIX);
+public final class LegacyRecoveryExecutor {
 
   /**
    * With {@code SITE/PARTITION}, these name the removal of a right, which has no record of its own.
@@ -94,10 +83,10 @@ public final class RecoveredExecutor {
   private Catalog currentCatalog = Catalog.EMPTY;
 
   /**
-   * {@code changeCsnsByKey} has the CSNs that the {@link #listChanges changes} had in the lost
-   * history. Both flags are false for a step that release 0.5.0 or earlier logged.
+   * {@code changeCsnsByKey} has the CSNs that the catalog changes had in the lost history. Both
+   * flags are false for a step that release 0.5.0 or earlier logged.
    */
-  public RecoveredExecutor(
+  public LegacyRecoveryExecutor(
       Map<String, Long> changeCsnsByKey, boolean opensVersions, boolean grantsScheduledRights) {
     this.grantsScheduledRights = grantsScheduledRights;
     this.opensVersions = opensVersions;
@@ -107,26 +96,6 @@ public final class RecoveredExecutor {
 
   public static boolean isProcedureChange(String change) {
     return change.startsWith(Catalog.PROCEDURE_PREFIX);
-  }
-
-  /** Returns the changes that a catalog record shows, with their CSNs. */
-  public static Map<String, Long> listChanges(RecordKey key, long version, byte[] value) {
-    String name = key.getKey();
-    Map<String, Long> changes = new TreeMap<>();
-    if (ORDERED_PREFIXES.stream().anyMatch(name::startsWith)) {
-      changes.put(name, version);
-    }
-    if (name.startsWith(Catalog.SITE_PREFIX) || name.startsWith(Catalog.RETIRED_SITE_PREFIX)) {
-      SiteRecord site = SiteRecord.decode(value, version);
-      String infix = site.name() + "/";
-      site.history()
-          .removedWritablePartitions()
-          .forEach((partition, csn) -> changes.put(WRITE_RIGHT_PREFIX + infix + partition, csn));
-      site.history()
-          .removedSubscriptions()
-          .forEach((partition, csn) -> changes.put(SUBSCRIPTION_PREFIX + infix + partition, csn));
-    }
-    return changes;
   }
 
   /**
@@ -139,55 +108,6 @@ public final class RecoveredExecutor {
 
   public static RecordKey createPositionKey(String change) {
     return Catalog.createKey(POSITION_PREFIX + change);
-  }
-
-  /** Hashes everything in which two copies of one write may differ. */
-  public static long computeCopyHash(Write copy) {
-    return ByteHashing.computeHash(
-        copy.getBuffer(), copy.getOffset(), copy.getOffset() + copy.getLength());
-  }
-
-  /** Returns whether a replay must pause, because its next write may have read an unready index. */
-  public static boolean awaitsIndex(Catalog catalog) {
-    return catalog.getIndexes().stream()
-        .anyMatch(index -> index.state() != IndexRecord.State.READY);
-  }
-
-  /** Returns whether {@code write} is the commit group's own, and runs a scheduled call. */
-  public static boolean isScheduledRun(Write write) {
-    return write.getProcedureVersion() == 0
-        && write.getProcedure().equals(ScheduledCalls.RUN_PROCEDURE)
-        && write.getSite().equals(Catalog.HEADQUARTERS);
-  }
-
-  /**
-   * Returns {@code write}, or if it runs a scheduled call, a copy with the call's present key. No
-   * seal advances during a recovery, so each call that was scheduled again waits for the round that
-   * its replica set's seal has last been asked for.
-   */
-  public static Write resolveScheduledCall(Write write, RecordReader reader) {
-    if (!isScheduledRun(write)
-        || !(Values.toJava(write.getArgs()) instanceof Map<?, ?> arguments)
-        || !(arguments.get("key") instanceof String key)) {
-      return write;
-    }
-    String[] parts = key.split("/", -1);
-    if (parts.length != 3
-        || parts[0].equals(ScheduledCalls.CLOCK_QUEUE)
-        || reader.read(RecordKey.of(ScheduledCalls.PARTITION, key)) != null) {
-      return write;
-    }
-    long round = Seal.readFrom(reader, parts[0]).requestedRound();
-    RecordKey presentKey =
-        RecordKey.of(ScheduledCalls.PARTITION, "%s/%016x/%s".formatted(parts[0], round, parts[2]));
-    SessionKey session = write.getSessionKey();
-    return Write.create(
-        ScheduledCalls.createRunRequest(session.getSession(), write.getSequence(), presentKey)
-            .withCsns(write.getAcceptedCsn(), 0),
-        new Caller(
-            session.getPrincipal(), write.getCredentialId(), write.getRole(), write.getSite()),
-        write.getSite(),
-        write.getAcceptTimeMillis());
   }
 
   public static boolean isRegistration(Write write) {
@@ -240,7 +160,7 @@ public final class RecoveredExecutor {
       RecordKey key = VersionState.createKey(write.getProcedure(), write.getProcedureVersion());
       former =
           catalogsByOpening.computeIfAbsent(
-              new Opening(former, key), RecoveredExecutor::openVersion);
+              new Opening(former, key), LegacyRecoveryExecutor::openVersion);
     }
     if (mustHideCutoff(cutoffOrder, former, write, Execution.FORBIDDEN, reader)) {
       former = removeRecords(former, listRevocationKeys(former, write));
@@ -249,10 +169,12 @@ public final class RecoveredExecutor {
       former = removeRecords(former, listLaterVersionKeys(former, write));
     }
     boolean wasPermittedCall =
-        isScheduledRun(write) && result != null && !ScheduledCalls.isForbiddenCall(result);
+        ScheduledCalls.isScheduledRun(write)
+            && result != null
+            && !ScheduledCalls.isForbiddenCall(result);
     if (wasPermittedCall) {
       // The catalog does not show when a partition got its owner, but no owner stopped this call.
-      former = ownerlessCatalogs.computeIfAbsent(former, RecoveredExecutor::removeOwners);
+      former = ownerlessCatalogs.computeIfAbsent(former, LegacyRecoveryExecutor::removeOwners);
     }
     Execution execution = executor.execute(former, write, reader);
     Write forbidden = execution.isForbidden() ? write : null;
@@ -283,7 +205,8 @@ public final class RecoveredExecutor {
                 + site.name()
                 + "' lacks in the restored catalog",
             Map.of("accepted_csn", write.getAcceptedCsn()));
-    boolean isListedAtSite = isScheduledRun(write) && currentCatalog.getSite(site.name()) != null;
+    boolean isListedAtSite =
+        ScheduledCalls.isScheduledRun(write) && currentCatalog.getSite(site.name()) != null;
     return granted.withCause(isListedAtSite ? cause.withReplicaSet(site.replicaSet()) : cause);
   }
 
@@ -294,7 +217,9 @@ public final class RecoveredExecutor {
   private static @Nullable Write findForbiddenCall(
       Catalog catalog, Write run, Execution execution) {
     byte[] result = execution.getDetail();
-    if (!isScheduledRun(run) || result == null || !ScheduledCalls.isForbiddenCall(result)) {
+    if (!ScheduledCalls.isScheduledRun(run)
+        || result == null
+        || !ScheduledCalls.isForbiddenCall(result)) {
       return null;
     }
     ValueNode call = ValueNode.decode("result", result);

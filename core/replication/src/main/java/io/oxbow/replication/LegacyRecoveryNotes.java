@@ -8,8 +8,9 @@ import io.oxbow.runtime.MalformedDataException;
 import java.util.UUID;
 
 /**
- * What a recovery stores in a replica set's partition for the next one, which may start from the
- * same backup. Each record is a {@code RecoveryNote} under the new CSN of a recovered write.
+ * What a recovery of release 0.6.0 or earlier stored in a replica set's partition for the next one,
+ * which may start from the same backup. Each record is a {@code RecoveryNote} under the new CSN of
+ * a recovered write.
  *
  * <ul>
  *   <li>{@code 'k' csn}: the recovery's report lists this write of the set. It expires with the
@@ -22,7 +23,7 @@ import java.util.UUID;
  * <p>Every set also has a {@code NoteLocation} of each recovery, as {@code 'q' hash}. It does not
  * expire.
  */
-public record RecoveryNotes(String replicaSet) {
+public record LegacyRecoveryNotes(String replicaSet) {
   private static final byte LISTING_TAG = 'k';
   private static final byte POSITION_TAG = 'n';
   private static final byte LOCATION_TAG = 'q';

@@ -6,7 +6,7 @@ import com.google.protobuf.Parser;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.write.SessionKey;
 import io.oxbow.engine.write.Write;
-import io.oxbow.replication.ReportCodec;
+import io.oxbow.replication.LegacyReportCodec;
 import io.oxbow.replication.wire.NodeReport;
 import io.oxbow.replication.wire.ReportedWrite;
 import io.oxbow.replication.wire.StagedChunk;
@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  *       all reports into the old order, and merges the nodes' copies of an entry.
  * </ul>
  */
-public record RecoveryRecords(int generation) {
+public record LegacyRecoveryRecords(int generation) {
   public static final String PARTITION = "_recovery";
 
   /** Decodes a stored message. An absent record gives the message without fields. */
@@ -163,7 +163,7 @@ public record RecoveryRecords(int generation) {
 
   /** Orders the writes of one sort CSN, as an unsigned number. Postponed ones keep their order. */
   private static long computeRank(ReportedWrite write) {
-    boolean isDuplicate = write.getLaterCopy() || ReportCodec.followsAnotherCopy(write);
+    boolean isDuplicate = write.getLaterCopy() || LegacyReportCodec.followsAnotherCopy(write);
     if (write.getPostponed() && write.hasReportedOrderCsn()) {
       return write.getReportedOrderCsn() == 0
           ? 0

@@ -3,14 +3,14 @@ package io.oxbow.commit.execution;
 import com.google.protobuf.ByteString;
 import io.oxbow.commit.execution.LegacyRecovery.RecoveredWrite;
 import io.oxbow.commit.execution.records.WorkingSet;
-import io.oxbow.commit.state.RecoveryRecords;
+import io.oxbow.commit.state.LegacyRecoveryRecords;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.Histories;
 import io.oxbow.engine.catalog.IndexRecord;
 import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.engine.exception.ExceptionLocation;
-import io.oxbow.engine.executor.RecoveredExecutor;
+import io.oxbow.engine.executor.LegacyRecoveryExecutor;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.record.RecordKey;
@@ -18,9 +18,10 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.SessionKey;
 import io.oxbow.engine.write.Write;
 import io.oxbow.replication.ExceptionRecord;
-import io.oxbow.replication.RecoveryNotes;
-import io.oxbow.replication.ReportCodec;
+import io.oxbow.replication.LegacyRecoveryNotes;
+import io.oxbow.replication.LegacyReportCodec;
 import io.oxbow.replication.Verdict;
+import io.oxbow.replication.VerdictCodec;
 import io.oxbow.replication.wire.CatalogChange;
 import io.oxbow.replication.wire.CsnRanges;
 import io.oxbow.replication.wire.FormerCsn;
@@ -42,25 +43,27 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the {@link RecoveryRecords} of one recovery section's final pass, on the executor loop.
+ * Writes the {@link LegacyRecoveryRecords} of one recovery section's final pass, on the executor
+ * loop.
  */
-final class RecoveryWriter {
+final class LegacyRecoveryWriter {
   private final WorkingSet records;
   private final VerdictWriter verdicts;
   private final RecoveryStep step;
-  private final RecoveryRecords keys;
+  private final LegacyRecoveryRecords keys;
   private final StagedPositions positions;
   private final RecoveryTotals.Builder totals;
   private final CsnRanges.Builder ranges = CsnRanges.newBuilder();
 
-  RecoveryWriter(WorkingSet records, VerdictWriter verdicts, RecoveryStep step) {
+  LegacyRecoveryWriter(WorkingSet records, VerdictWriter verdicts, RecoveryStep step) {
     this.records = records;
     this.verdicts = verdicts;
     this.step = step;
-    keys = new RecoveryRecords(step.getGeneration());
+    keys = new LegacyRecoveryRecords(step.getGeneration());
     positions = new StagedPositions(records, step);
     totals =
-        RecoveryRecords.decodeValue(RecoveryTotals.parser(), read(keys.getTotalsKey())).toBuilder();
+        LegacyRecoveryRecords.decodeValue(RecoveryTotals.parser(), read(keys.getTotalsKey()))
+            .toBuilder();
   }
 
   StagedPositions getPositions() {
@@ -113,7 +116,7 @@ final class RecoveryWriter {
       boolean ranAtPosition =
           !report.getVerdict().isEmpty()
               && !report.getLaterCopy()
-              && !ReportCodec.followsAnotherCopy(report)
+              && !LegacyReportCodec.followsAnotherCopy(report)
               && read(keys.createPositionKey(session, sequence, newestCsn)) != null;
       moved.setReportedOrderCsn(ranAtPosition ? 0 : Math.max(1, report.getOrderCsn()));
     }
@@ -135,7 +138,7 @@ final class RecoveryWriter {
       return;
     }
     ByteString encoded = ByteString.copyFrom(position).substring(1);
-    Verdict rejection = ReportCodec.decodeVerdict(pending.sequence, encoded);
+    Verdict rejection = VerdictCodec.decodeVerdict(pending.sequence, encoded);
     if (rejection != null && rejection.contentHash() == pending.contentHash) {
       moved.setListedVerdict(moved.getVerdict()).setVerdict(encoded);
     }
@@ -223,7 +226,7 @@ final class RecoveryWriter {
       totals.setSpansGenerations(true);
     }
     if (staged.getChunk().getLast()) {
-      NodeReport report = RecoveryRecords.createNodeReport(staged);
+      NodeReport report = LegacyRecoveryRecords.createNodeReport(staged);
       write(keys.createNodeKey(staged.getNodeName()), csn, report.toByteArray());
     }
     if (ranges.getFirstCsnsCount() > 0) {
@@ -231,7 +234,7 @@ final class RecoveryWriter {
     }
     Catalog result = catalog;
     for (String change : step.getReachedChangesList()) {
-      result = applyCatalogEffect(result, RecoveredExecutor.markPosition(change), csn);
+      result = applyCatalogEffect(result, LegacyRecoveryExecutor.markPosition(change), csn);
     }
     if (step.hasIndexRecord()) {
       byte[] record = step.getIndexRecord().toByteArray();
@@ -275,7 +278,7 @@ final class RecoveryWriter {
 
   private void listWrite(RecoveredWrite recovered, @Nullable Verdict current, long csn) {
     Verdict previous = recovered.previousVerdict();
-    if (tryAddListing(recovered, ReportCodec.encodeVerdict(previous), current, csn)
+    if (tryAddListing(recovered, VerdictCodec.encodeVerdict(previous), current, csn)
         && previous != null
         && current != null) {
       addException(recovered, previous, current, csn);
@@ -297,7 +300,7 @@ final class RecoveryWriter {
     byte[] listed = read(key);
     if (listed != null) {
       if (previous.isEmpty()
-          || !RecoveryRecords.decodeValue(ListedWrite.parser(), listed)
+          || !LegacyRecoveryRecords.decodeValue(ListedWrite.parser(), listed)
               .getPreviousVerdict()
               .isEmpty()) {
         return false;
@@ -311,7 +314,7 @@ final class RecoveryWriter {
             .setSite(pending.write.getSite())
             .setProcedure(pending.write.getProcedure())
             .setPreviousVerdict(previous)
-            .setCurrentVerdict(ReportCodec.encodeVerdict(current));
+            .setCurrentVerdict(VerdictCodec.encodeVerdict(current));
     write(key, csn, entry.build().toByteArray());
     if (previous.isEmpty()) {
       totals.setUnknownCount(totals.getUnknownCount() + 1);
@@ -320,7 +323,7 @@ final class RecoveryWriter {
     }
     if (step.hasRules() && current != null) {
       write(
-          new RecoveryNotes(recovered.source().replicaSet()).createListingKey(current.csn()),
+          new LegacyRecoveryNotes(recovered.source().replicaSet()).createListingKey(current.csn()),
           csn,
           createNote(pending, current.csn()).setPreviousVerdict(previous).build().toByteArray());
     }
@@ -347,7 +350,7 @@ final class RecoveryWriter {
         || rules.getAbsentReplicaSetsList().contains(recovered.getReportingSet())) {
       RecoveryNote.Builder note = createNote(recovered.pending(), current.csn());
       if (current.outcome() == Outcome.CONFLICT) {
-        note.setRejection(ReportCodec.encodeVerdict(current.withholdDetail()));
+        note.setRejection(VerdictCodec.encodeVerdict(current.withholdDetail()));
       }
       noteSets.forEach(replicaSet -> writePosition(replicaSet, note));
     }
@@ -362,7 +365,7 @@ final class RecoveryWriter {
     if (!step.getRecordsPositions() || catalog.getReplicaSetMembers(replicaSet).isEmpty()) {
       return;
     }
-    RecordKey key = new RecoveryNotes(replicaSet).createPositionKey(note.getCsn());
+    RecordKey key = new LegacyRecoveryNotes(replicaSet).createPositionKey(note.getCsn());
     if (read(key) == null) {
       write(key, csn, note.toByteArray());
     }
@@ -371,7 +374,7 @@ final class RecoveryWriter {
   private void writeNoteLocation(Catalog catalog, long csn) {
     byte[] location = step.getNoteLocation().toByteArray();
     for (SiteRecord site : catalog.getSites()) {
-      RecordKey key = new RecoveryNotes(site.replicaSet()).createLocationKey(location);
+      RecordKey key = new LegacyRecoveryNotes(site.replicaSet()).createLocationKey(location);
       if (read(key) == null) {
         write(key, csn, location);
       }
@@ -379,7 +382,7 @@ final class RecoveryWriter {
   }
 
   private void writePosition(String replicaSet, RecoveryNote.Builder note) {
-    RecordKey key = new RecoveryNotes(replicaSet).createPositionKey(note.getCsn());
+    RecordKey key = new LegacyRecoveryNotes(replicaSet).createPositionKey(note.getCsn());
     write(key, note.getCsn(), note.build().toByteArray());
   }
 
@@ -421,7 +424,8 @@ final class RecoveryWriter {
         keys.createCatalogChangeKey(Histories.getGeneration(change.getCsn()), change.getKey());
     byte[] stored = read(key);
     if (stored == null
-        || change.getCsn() < RecoveryRecords.decodeValue(CatalogChange.parser(), stored).getCsn()) {
+        || change.getCsn()
+            < LegacyRecoveryRecords.decodeValue(CatalogChange.parser(), stored).getCsn()) {
       write(key, csn, change.toByteArray());
     }
   }
@@ -429,7 +433,7 @@ final class RecoveryWriter {
   private void stageSessionEnd(SessionEnd end, long csn) {
     RecordKey key = keys.createSessionEndKey(step.getStage().getReplicaSet(), end.getSessionKey());
     if (end.getSequence()
-        > RecoveryRecords.decodeValue(SessionEnd.parser(), read(key)).getSequence()) {
+        > LegacyRecoveryRecords.decodeValue(SessionEnd.parser(), read(key)).getSequence()) {
       write(key, csn, end.toByteArray());
     }
   }

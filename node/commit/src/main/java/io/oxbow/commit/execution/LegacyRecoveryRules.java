@@ -5,15 +5,16 @@ import io.oxbow.commit.execution.LegacyRecovery.RecoveredWrite;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.Histories;
 import io.oxbow.engine.exception.RetryExecutor;
-import io.oxbow.engine.executor.RecoveredExecutor;
-import io.oxbow.engine.executor.RecoveredExecutor.CutoffOrder;
+import io.oxbow.engine.executor.LegacyRecoveryExecutor;
+import io.oxbow.engine.executor.LegacyRecoveryExecutor.CutoffOrder;
 import io.oxbow.engine.record.ExceptionCause;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.schedule.ScheduledCalls;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Write;
-import io.oxbow.replication.ReportCodec;
+import io.oxbow.replication.LegacyReportCodec;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.wire.CatalogChange;
 import io.oxbow.replication.wire.ReplayRules;
@@ -27,25 +28,25 @@ import java.util.stream.Collectors;
  * release 0.2.0 logged has no rules, and runs its writes like new ones. Owned by the thread of its
  * command.
  */
-final class RecoveryRules {
+final class LegacyRecoveryRules {
   private final Set<String> incompleteSets;
-  private final RecoveredExecutor formerCatalogs;
-  private final RecoveredExecutor archivedCatalogs;
+  private final LegacyRecoveryExecutor formerCatalogs;
+  private final LegacyRecoveryExecutor archivedCatalogs;
 
   /** An estimated position may be too early, and must not hide a record rule from its write. */
-  private final RecoveredExecutor estimatedCatalogs;
+  private final LegacyRecoveryExecutor estimatedCatalogs;
 
-  RecoveryRules(ReplayRules rules) {
+  LegacyRecoveryRules(ReplayRules rules) {
     incompleteSets = Set.copyOf(rules.getIncompleteReplicaSetsList());
     formerCatalogs = createExecutor(rules, _ -> true);
     archivedCatalogs = createExecutor(rules, CatalogChange::getPrecedesFork);
     estimatedCatalogs =
-        createExecutor(rules, change -> !RecoveredExecutor.isProcedureChange(change.getKey()));
+        createExecutor(rules, change -> !LegacyRecoveryExecutor.isProcedureChange(change.getKey()));
   }
 
-  private static RecoveredExecutor createExecutor(
+  private static LegacyRecoveryExecutor createExecutor(
       ReplayRules rules, Predicate<CatalogChange> isSelected) {
-    return new RecoveredExecutor(
+    return new LegacyRecoveryExecutor(
         rules.getCatalogChangesList().stream()
             .filter(isSelected)
             .collect(Collectors.toMap(CatalogChange::getKey, CatalogChange::getCsn)),
@@ -74,13 +75,13 @@ final class RecoveryRules {
         Histories.getGeneration(pending.write.getAcceptedCsn())
                 < Histories.getGeneration(previousCsn)
             && (!pending.write.getSite().equals(Catalog.HEADQUARTERS)
-                || RecoveredExecutor.isScheduledRun(pending.write));
-    RecoveredExecutor catalogs =
+                || ScheduledCalls.isScheduledRun(pending.write));
+    LegacyRecoveryExecutor catalogs =
         previous == null ? estimatedCatalogs : isArchived ? archivedCatalogs : formerCatalogs;
     pending.rerun =
         (executor, catalog, storeReader) -> {
-          RecordReader reader = RetryExecutor.createRecoveryReader(pending.write, storeReader);
-          Write write = RecoveredExecutor.resolveScheduledCall(pending.write, reader);
+          RecordReader reader = RetryExecutor.createResubmissionReader(pending.write, storeReader);
+          Write write = ScheduledCalls.resolveScheduledCall(pending.write, reader);
           Execution execution =
               isArchived && !precededRestore
                   ? executor.execute(catalog, write, reader)
@@ -136,7 +137,7 @@ final class RecoveryRules {
     boolean mayGetPredecessor =
         report.getFollowsOtherSet() || incompleteSets.contains(recovered.source().replicaSet());
     return stalled.blocksWrite(recovered)
-        || ReportCodec.followsAnotherCopy(report)
+        || LegacyReportCodec.followsAnotherCopy(report)
         || (mayGetPredecessor && sessions.lacksPredecessor(recovered.pending()));
   }
 }

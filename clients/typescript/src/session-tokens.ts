@@ -20,7 +20,7 @@ export function selectHeaderTokens(tokens: string[]): string[] {
 /** The tokens sent with one request. */
 export interface TokenSnapshot {
   tokens: string[];
-  generation: number;
+  dropCount: number;
 }
 
 /** The tokens that no later response has merged yet. Each request, stream and outbox can add one. */
@@ -29,12 +29,12 @@ export class SessionTokens {
   unreportedFork: Problem | undefined;
 
   readonly #tokens = new Set<string>();
-  #generation = 0;
+  #dropCount = 0;
   /** Set while the read guarantees are being dropped. */
   pendingDrop: Promise<unknown> | undefined;
 
   takeSnapshot(): TokenSnapshot {
-    return { tokens: [...this.#tokens], generation: this.#generation };
+    return { tokens: [...this.#tokens], dropCount: this.#dropCount };
   }
 
   /** Replaces `sent` by `received`, which covers it, and returns the snapshot of `received`. */
@@ -43,7 +43,7 @@ export class SessionTokens {
       sent.tokens.forEach((token) => this.#tokens.delete(token));
       this.#tokens.add(received);
     }
-    return { tokens: [received], generation: sent.generation };
+    return { tokens: [received], dropCount: sent.dropCount };
   }
 
   addTokens(restored: string[]): void {
@@ -52,7 +52,7 @@ export class SessionTokens {
 
   /** Returns false if the read guarantees were dropped after `sent` was taken. */
   isCurrent(sent: TokenSnapshot): boolean {
-    return sent.generation === this.#generation;
+    return sent.dropCount === this.#dropCount;
   }
 
   /**
@@ -61,7 +61,7 @@ export class SessionTokens {
    */
   async dropReadGuarantees(sendRequest: () => Promise<unknown>): Promise<void> {
     if (!this.pendingDrop) {
-      this.#generation++;
+      this.#dropCount++;
       this.pendingDrop = sendRequest().finally(() => (this.pendingDrop = undefined));
     }
     await this.pendingDrop;

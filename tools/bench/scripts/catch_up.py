@@ -139,7 +139,7 @@ class CatchUpRun:
         self.cluster.run_command("fault", "cut", "site-001")
         csn = self.fetch_highest_csn()
         self.change_records()
-        # A member never truncates its newest generation, so another partition has to change too.
+        # A member never truncates its newest flush unit, so another partition has to change too.
         while any(self.fetch_status(name)["details"]["log_start_csn"] <= csn for name in MEMBERS):
             self.import_records("site-002", range(100))
             time.sleep(1)

@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
  * Collects the logged rows of one partition over contiguous CSNs, and joins them into a page of
  * whole records. One thread at a time uses it.
  *
- * <p>An epoch or a generation keeps only the last version of each key, so no state inside it can be
+ * <p>An epoch or a flush unit keeps only the last version of each key, so no state inside it can be
  * derived. A page therefore holds whole ones, and exceeds its limit only if the first does.
  */
 public final class ChangePageBuilder {
-  /** A generation cannot be divided, and its heads may stand for far more than a node can hold. */
+  /** A flush unit cannot be divided, and its heads may stand for far more than a node can hold. */
   private static final long MAX_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8);
 
   private final long afterCsn;
@@ -69,7 +69,7 @@ public final class ChangePageBuilder {
               && EffectChunks.isFull(chunks.get(index - 1))
               && rows.getLast().key().compareTo(next.getFirst().key()) < 0;
       if (!isContinuation) {
-        ChangePage page = addGeneration(rows, state);
+        ChangePage page = addFlushUnit(rows, state);
         if (page != null) {
           return page;
         }
@@ -82,9 +82,9 @@ public final class ChangePageBuilder {
   }
 
   /**
-   * Adds all {@code rows} of an epoch or a generation, or returns the page that ends before them.
+   * Adds all {@code rows} of an epoch or a flush unit, or returns the page that ends before them.
    */
-  private @Nullable ChangePage addGeneration(List<Effect> rows, StateView state) {
+  private @Nullable ChangePage addFlushUnit(List<Effect> rows, StateView state) {
     List<Effect> newRows = rows.stream().filter(row -> row.version() > csn).toList();
     long addedCount = newRows.stream().filter(row -> !SplitRecords.isHiddenKey(row.key())).count();
     if (addedCount > 0

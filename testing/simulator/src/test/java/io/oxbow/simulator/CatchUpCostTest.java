@@ -183,7 +183,7 @@ final class CatchUpCostTest extends SessionTestBase {
     lastSequence = 0;
     palletCount = 0;
     addPalletsSteadily(count / 500, 500);
-    // The generations of the load expire only once later ones exceed the retention.
+    // The flush units of the load expire only once later ones exceed the retention.
     addPalletsSteadily(20, 10);
   }
 

@@ -159,10 +159,10 @@ final class FleetReadTest extends SessionTestBase {
   }
 
   @Test
-  void generationAboveTheLimitOfAPageIsSentOnlyInParts() {
+  void flushUnitAboveTheLimitOfAPageIsSentOnlyInParts() {
     startWithRecords(Map.of("maxFleetChangeBytes", 3000));
     long csn = readPage(COMMIT_NODE, null, 100).value().csn();
-    // A generation without a change precedes the large one.
+    // A flush unit without a change precedes the large one.
     commitAtHeadquarters("noop", Map.of());
     cluster.getSimulation().runFor(6000);
     Map<String, Object> records = new HashMap<>();

@@ -55,8 +55,8 @@ public final class SimulatedDisk implements Disk {
   private boolean nextSyncFails;
   private boolean poweredOff;
 
-  /** Files opened in an earlier generation belong to a process that has ended. */
-  private int generation;
+  /** Files opened in an earlier incarnation belong to a process that has ended. */
+  private int incarnation;
 
   public SimulatedDisk(long seed) {
     random = new SplittableRandom(seed);
@@ -322,7 +322,7 @@ public final class SimulatedDisk implements Disk {
   /** Invalidates open files and stores, as the end of a process does. The disk stays usable. */
   @Override
   public void close() {
-    generation++;
+    incarnation++;
     stores.forEach(MemoryStore::close);
     stores.clear();
   }
@@ -410,7 +410,7 @@ public final class SimulatedDisk implements Disk {
   private final class OpenFile implements DiskFile {
     private final String path;
     private final FileContent content;
-    private final int openGeneration = generation;
+    private final int openIncarnation = incarnation;
     private boolean closed;
 
     OpenFile(String path, FileContent content) {
@@ -491,7 +491,7 @@ public final class SimulatedDisk implements Disk {
 
     private void checkOpen() {
       checkPowered();
-      if (closed || openGeneration != generation) {
+      if (closed || openIncarnation != incarnation) {
         throw createError(path + " is closed");
       }
     }

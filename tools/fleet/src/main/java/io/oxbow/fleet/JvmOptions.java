@@ -75,7 +75,7 @@ public final class JvmOptions {
           "-XX:+UseG1GC",
           "-XX:MaxGCPauseMillis=20",
           "-XX:+UnlockExperimentalVMOptions",
-          // What survives one pause stays until its generation is flushed, so it is copied only
+          // What survives one pause stays until its flush unit is stored, so it is copied only
           // twice.
           "-XX:MaxTenuringThreshold=1",
           // Pauses are short, and more threads only wait for one another on a busy machine.

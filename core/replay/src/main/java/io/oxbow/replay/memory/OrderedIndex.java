@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Lists objects in the order of their keys, for keys that mostly leave in the order in which they
  * came. Owned by one thread.
  *
- * <p>The index is partitioned by time into <em>generations</em>, each a {@link BPlusTree}. Only the
+ * <p>The index is partitioned by time into <em>subindexes</em>, each a {@link BPlusTree}. Only the
  * newest takes insertions, and it is small enough to stay cached. An entry's flags are in an array
- * under its <em>entry id</em>, so changing or removing an entry leaves the tree alone. A generation
+ * under its <em>entry id</em>, so changing or removing an entry leaves the tree alone. A subindex
  * is freed with its last entry, and a sparse one is moved to the newest. A scan merges them all.
  */
 public final class OrderedIndex {
@@ -31,7 +31,7 @@ public final class OrderedIndex {
   private static final int MIN_SLOT_COUNT = 64;
   private static final int MAX_SLOT_COUNT = 1 << SLOT_BITS;
 
-  /** A generation is sparse above this ratio, which bounds the removed entries that scans skip. */
+  /** A subindex is sparse above this ratio, which bounds the removed entries that scans skip. */
   private static final int MAX_SLOTS_PER_ENTRY = 32;
 
   private static final int MAX_MOVES_PER_RECLAIM = 32;
@@ -47,14 +47,14 @@ public final class OrderedIndex {
   private final PageCache pages;
   private final Owner owner;
 
-  /** By generation number, which is never 0. */
-  private final List<@Nullable Generation> generations = new ArrayList<>();
+  /** By subindex number, which is never 0. */
+  private final List<@Nullable Subindex> subindexes = new ArrayList<>();
 
-  private @Nullable Generation newest;
+  private @Nullable Subindex newest;
   private int entryCount;
 
   /** A tree from keys to slots, and the address and flags of each slot. */
-  private static final class Generation {
+  private static final class Subindex {
     final int number;
     final BPlusTree tree;
 
@@ -69,7 +69,7 @@ public final class OrderedIndex {
     /** All earlier slots are known to be removed. */
     int firstSlot;
 
-    Generation(int number, PageCache pages) {
+    Subindex(int number, PageCache pages) {
       this.number = number;
       tree = new BPlusTree(pages);
       slots = new PagedLongs(pages);
@@ -108,40 +108,40 @@ public final class OrderedIndex {
     }
   }
 
-  /** The next object of one generation in a scan. */
-  private record Candidate(byte[] key, int address, Generation generation) {}
+  /** The next object of one subindex in a scan. */
+  private record Candidate(byte[] key, int address, Subindex subindex) {}
 
   public OrderedIndex(PageCache pages, Owner owner) {
     this.pages = pages;
     this.owner = owner;
-    generations.add(null);
+    subindexes.add(null);
   }
 
   /** Adds the object of a key that has no entry, with flags from 1 to 3, and returns the id. */
   public int insert(byte[] key, int address, int flags) {
-    // Generations grow with the index, so that there are few at any size.
+    // Subindexes grow with the index, so that there are few at any size.
     if (newest == null
         || newest.slots.size() >= Math.clamp(entryCount / 2, MIN_SLOT_COUNT, MAX_SLOT_COUNT)) {
-      newest = addGeneration();
+      newest = addSubindex();
     }
-    Generation generation = newest;
-    int slot = generation.slots.size();
-    generation.tree.put(IndexKey.of(key), slot);
-    generation.slots.addLast((long) address << Integer.SIZE);
-    generation.setFlags(slot, flags);
+    Subindex subindex = newest;
+    int slot = subindex.slots.size();
+    subindex.tree.put(IndexKey.of(key), slot);
+    subindex.slots.addLast((long) address << Integer.SIZE);
+    subindex.setFlags(slot, flags);
 
-    generation.entryCount++;
+    subindex.entryCount++;
     entryCount++;
-    return (generation.number << SLOT_BITS) | slot;
+    return (subindex.number << SLOT_BITS) | slot;
   }
 
   /** Replaces the flags of an entry by others that are not 0. */
   public void setFlags(int entryId, int flags) {
-    getGeneration(entryId).setFlags(entryId & (MAX_SLOT_COUNT - 1), flags);
+    getSubindex(entryId).setFlags(entryId & (MAX_SLOT_COUNT - 1), flags);
   }
 
   public void remove(int entryId) {
-    removeSlot(getGeneration(entryId), entryId & (MAX_SLOT_COUNT - 1));
+    removeSlot(getSubindex(entryId), entryId & (MAX_SLOT_COUNT - 1));
   }
 
   /**
@@ -152,9 +152,9 @@ public final class OrderedIndex {
     Queue<Candidate> candidates =
         new PriorityQueue<>((first, second) -> Arrays.compareUnsigned(first.key, second.key));
     IndexKey start = IndexKey.of(key);
-    for (Generation generation : generations) {
-      if (generation != null && generation.hasAnyFlag(flagMask)) {
-        addCandidate(candidates, generation, start, flagMask);
+    for (Subindex subindex : subindexes) {
+      if (subindex != null && subindex.hasAnyFlag(flagMask)) {
+        addCandidate(candidates, subindex, start, flagMask);
       }
     }
     return new Iterator<>() {
@@ -170,22 +170,21 @@ public final class OrderedIndex {
           throw new NoSuchElementException();
         }
         IndexKey successor = IndexKey.of(Arrays.copyOf(first.key, first.key.length + 1));
-        addCandidate(candidates, first.generation, successor, flagMask);
+        addCandidate(candidates, first.subindex, successor, flagMask);
         return first.address;
       }
     };
   }
 
   /**
-   * Moves a bounded number of entries out of a sparse generation.
+   * Moves a bounded number of entries out of a sparse subindex.
    *
    * @return false if there is none
    */
   public boolean reclaimSpace() {
-    for (Generation generation : generations) {
-      if (generation != null
-          && generation.slots.size() > MAX_SLOTS_PER_ENTRY * generation.entryCount) {
-        moveEntries(generation);
+    for (Subindex subindex : subindexes) {
+      if (subindex != null && subindex.slots.size() > MAX_SLOTS_PER_ENTRY * subindex.entryCount) {
+        moveEntries(subindex);
         return true;
       }
     }
@@ -194,19 +193,19 @@ public final class OrderedIndex {
 
   public void transferState(Archive archive) {
     List<Integer> numbers =
-        generations.stream().filter(Objects::nonNull).map(each -> each.number).toList();
+        subindexes.stream().filter(Objects::nonNull).map(each -> each.number).toList();
     for (long number : archive.transferNumbers(numbers)) {
-      while (generations.size() <= number) {
-        boolean isUsed = generations.size() == number;
-        generations.add(isUsed ? new Generation(generations.size(), pages) : null);
+      while (subindexes.size() <= number) {
+        boolean isUsed = subindexes.size() == number;
+        subindexes.add(isUsed ? new Subindex(subindexes.size(), pages) : null);
       }
-      Objects.requireNonNull(generations.get((int) number)).transferState(archive);
+      Objects.requireNonNull(subindexes.get((int) number)).transferState(archive);
     }
-    newest = generations.get(archive.transferInt(newest == null ? 0 : newest.number));
+    newest = subindexes.get(archive.transferInt(newest == null ? 0 : newest.number));
     entryCount = archive.transferInt(entryCount);
   }
 
-  private void moveEntries(Generation source) {
+  private void moveEntries(Subindex source) {
     if (source.equals(newest)) {
       newest = null;
     }
@@ -222,47 +221,46 @@ public final class OrderedIndex {
   }
 
   private void addCandidate(
-      Queue<Candidate> candidates, Generation generation, IndexKey start, int flagMask) {
-    int slot =
-        generation.tree.findCeiling(start, next -> (generation.getFlags(next) & flagMask) != 0);
+      Queue<Candidate> candidates, Subindex subindex, IndexKey start, int flagMask) {
+    int slot = subindex.tree.findCeiling(start, next -> (subindex.getFlags(next) & flagMask) != 0);
     if (slot != BPlusTree.NOT_FOUND) {
-      int address = generation.getAddress(slot);
-      candidates.add(new Candidate(owner.loadKey(address), address, generation));
+      int address = subindex.getAddress(slot);
+      candidates.add(new Candidate(owner.loadKey(address), address, subindex));
     }
   }
 
-  private void removeSlot(Generation generation, int slot) {
-    generation.setFlags(slot, 0);
+  private void removeSlot(Subindex subindex, int slot) {
+    subindex.setFlags(slot, 0);
     entryCount--;
-    if (--generation.entryCount == 0) {
-      generation.tree.freePages();
-      generation.slots.clear();
-      generations.set(generation.number, null);
-      if (generation.equals(newest)) {
+    if (--subindex.entryCount == 0) {
+      subindex.tree.freePages();
+      subindex.slots.clear();
+      subindexes.set(subindex.number, null);
+      if (subindex.equals(newest)) {
         newest = null;
       }
     }
   }
 
-  private Generation addGeneration() {
+  private Subindex addSubindex() {
     int number = 1;
-    while (number < generations.size() && generations.get(number) != null) {
+    while (number < subindexes.size() && subindexes.get(number) != null) {
       number++;
     }
-    if (number == generations.size()) {
-      generations.add(null);
+    if (number == subindexes.size()) {
+      subindexes.add(null);
     }
-    Generation generation = new Generation(number, pages);
-    generation.tree.createRoot();
-    generations.set(number, generation);
-    return generation;
+    Subindex subindex = new Subindex(number, pages);
+    subindex.tree.createRoot();
+    subindexes.set(number, subindex);
+    return subindex;
   }
 
-  private Generation getGeneration(int entryId) {
-    Generation generation = generations.get(entryId >>> SLOT_BITS);
-    if (generation == null) {
+  private Subindex getSubindex(int entryId) {
+    Subindex subindex = subindexes.get(entryId >>> SLOT_BITS);
+    if (subindex == null) {
       throw new IllegalArgumentException("entryId " + entryId + " has been removed");
     }
-    return generation;
+    return subindex;
   }
 }

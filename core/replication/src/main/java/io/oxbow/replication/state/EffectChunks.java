@@ -27,7 +27,7 @@ public final class EffectChunks {
   public static final int MAX_RAW_BYTES = 256 << 20;
 
   /**
-   * The changes of an epoch or a generation are in key order, and continue in another chunk only
+   * The changes of an epoch or a flush unit are in key order, and continue in another chunk only
    * after one with this many bytes. Larger chunks compress no better, and are decoded whole.
    */
   public static final int FULL_RAW_BYTES = 256 << 10;
@@ -127,7 +127,7 @@ public final class EffectChunks {
   }
 
   /**
-   * Returns whether another chunk may continue the epoch or generation of a valid {@code chunk}.
+   * Returns whether another chunk may continue the epoch or flush unit of a valid {@code chunk}.
    */
   public static boolean isFull(byte[] chunk) {
     return readRawBytes(chunk) >= FULL_RAW_BYTES;

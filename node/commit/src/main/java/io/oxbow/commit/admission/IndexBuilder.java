@@ -1,6 +1,6 @@
 package io.oxbow.commit.admission;
 
-import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.FlushUnit;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.catalog.IndexRecord;
@@ -165,8 +165,8 @@ public final class IndexBuilder {
 
   private NavigableSet<String> listUnflushedPartitions() {
     NavigableSet<String> names = new TreeSet<>();
-    for (Generation generation : state.getApplied().generations()) {
-      generation.listPartitions().forEach(changes -> names.add(changes.getPartition()));
+    for (FlushUnit flushUnit : state.getApplied().flushUnits()) {
+      flushUnit.listPartitions().forEach(changes -> names.add(changes.getPartition()));
     }
     return names;
   }

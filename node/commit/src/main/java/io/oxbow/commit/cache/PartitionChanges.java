@@ -7,8 +7,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
- * The addresses of one partition's changes within a {@link Generation}, ascending. The executor
- * loop appends; any thread may read the addresses below one that was published to it.
+ * The addresses of one partition's changes within a {@link FlushUnit}, ascending. The executor loop
+ * appends; any thread may read the addresses below one that was published to it.
  */
 public final class PartitionChanges {
   private static final VarHandle ELEMENT = MethodHandles.arrayElementVarHandle(long[].class);
@@ -33,7 +33,7 @@ public final class PartitionChanges {
   }
 
   /**
-   * Returns the cache bytes of the changes. Other threads call it once the generation is closed.
+   * Returns the cache bytes of the changes. Other threads call it once the flush unit is closed.
    */
   public long getSizeBytes() {
     return sizeBytes;

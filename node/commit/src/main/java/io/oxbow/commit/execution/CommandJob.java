@@ -1,6 +1,6 @@
 package io.oxbow.commit.execution;
 
-import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.FlushUnit;
 import io.oxbow.commit.execution.records.MemoryBudget;
 import io.oxbow.commit.execution.records.Predecessor;
 import io.oxbow.commit.execution.records.Slot;
@@ -250,16 +250,15 @@ public final class CommandJob {
     return section;
   }
 
-  /** Runs the final pass after the applied state, and adds its changes to {@code generation}. */
-  public CommandOutcome commit(Generation generation, ExecutionMetrics metrics) {
-    return commitThrough(Long.MAX_VALUE, generation, metrics);
+  /** Runs the final pass after the applied state, and adds its changes to {@code flushUnit}. */
+  public CommandOutcome commit(FlushUnit flushUnit, ExecutionMetrics metrics) {
+    return commitThrough(Long.MAX_VALUE, flushUnit, metrics);
   }
 
   /**
    * Like {@link #commit}, but a final pass leaves out what would get a CSN above {@code maxCsn}.
    */
-  public CommandOutcome commitThrough(
-      long maxCsn, Generation generation, ExecutionMetrics metrics) {
+  public CommandOutcome commitThrough(long maxCsn, FlushUnit flushUnit, ExecutionMetrics metrics) {
     records.endSpeculation();
     if (provisional == null || records.hasChangedBase()) {
       runner.prefetchExecutions(allWrites);
@@ -284,7 +283,7 @@ public final class CommandJob {
       audit.get().checkEffects(hintedEffects, records.copyEffects());
     }
     metrics.restartedPasses().add(restartCount);
-    records.install(generation);
+    records.install(flushUnit);
     hintedUploads.forEach(upload -> upload.addToMetrics(metrics));
 
     metrics.executions().add(runner.getExecutionCount());

@@ -11,14 +11,14 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Merges several epochs or generations into what amounts to one generation, with only the newest
+ * Merges several epochs or flush units into what amounts to one flush unit, with only the newest
  * version of each key. The result depends only on its two CSNs. One thread at a time uses it.
  *
  * <p>All effects on internal partitions stay, in their order, since a site follows the whole
  * sequence of its catalog and its verdicts.
  */
 final class ChangeMerger {
-  /** Half of a generation's default size, which also bounds a page of a site's change feed. */
+  /** Half of a flush unit's default size, which also bounds a page of a site's change feed. */
   private static final long MAX_MERGED_BYTES = 4 << 20;
 
   /** Bounds the CPU time of one merge. */
@@ -100,7 +100,7 @@ final class ChangeMerger {
         rowsByPartition.computeIfAbsent(rows.getFirst().key().getPartition(), _ -> new HashMap<>());
     for (Effect row : rows) {
       inputBytes += row.getSizeBytes();
-      // A generation may start before afterCsn, and the subscriber has those rows.
+      // A flush unit may start before afterCsn, and the subscriber has those rows.
       if (row.version() > afterCsn) {
         Effect replaced = newest.put(row.key(), row);
         mergedBytes += row.getSizeBytes() - (replaced == null ? 0 : replaced.getSizeBytes());
@@ -108,7 +108,7 @@ final class ChangeMerger {
     }
   }
 
-  /** As in a generation, each chunk but the last is full. */
+  /** As in a flush unit, each chunk but the last is full. */
   private static void encodeRows(String partition, List<Effect> rows, ChangeRange output) {
     EffectChunks.Builder builder = new EffectChunks.Builder(partition);
     for (Effect row : rows) {

@@ -5,7 +5,7 @@ import java.util.List;
 
 /** The encoded changes of some partitions over contiguous CSNs. One thread at a time uses it. */
 public final class ChangeRange {
-  /** The end of an epoch or a generation, and the number of chunks up to it. */
+  /** The end of an epoch or a flush unit, and the number of chunks up to it. */
   record Boundary(long csn, int chunkCount) {}
 
   private final long fromCsn;

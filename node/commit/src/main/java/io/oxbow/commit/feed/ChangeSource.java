@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads changes from memory if they are recent, and else from the log. Owned by the feed loop. */
 final class ChangeSource {
   /** Bounds the disk reads of one frame for partitions that rarely change. */
-  private static final int MAX_GENERATIONS_PER_READ = 256;
+  private static final int MAX_FLUSH_UNITS_PER_READ = 256;
 
   /** Every subscriber that keeps up has read an epoch after this time. */
   private static final long UNSHARED_CHUNK_MILLIS = 200;
@@ -76,7 +76,7 @@ final class ChangeSource {
     readers.execute(
         () -> {
           ChangeRange range =
-              log.read(partitions, afterCsn, Long.MAX_VALUE, maxBytes, MAX_GENERATIONS_PER_READ);
+              log.read(partitions, afterCsn, Long.MAX_VALUE, maxBytes, MAX_FLUSH_UNITS_PER_READ);
           loop.execute(() -> onRead.accept(range));
         });
   }
@@ -98,7 +98,7 @@ final class ChangeSource {
           ChangeRange range =
               recentRange != null
                   ? recentRange.copyPrefix(maxCsn, maxBytes)
-                  : log.read(partitions, afterCsn, maxCsn, maxBytes, MAX_GENERATIONS_PER_READ);
+                  : log.read(partitions, afterCsn, maxCsn, maxBytes, MAX_FLUSH_UNITS_PER_READ);
           T result = range == null ? null : transform.apply(range);
           loop.execute(() -> onRead.accept(result));
         });

@@ -21,11 +21,11 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The retained committed log. For each flushed generation it holds a batch with the chunks of every
+ * The retained committed log. For each flushed flush unit it holds a batch with the chunks of every
  * changed partition, and a directory of them, so a subscriber reads only its own partitions. A key
  * may recur in a later chunk, which then has the newer version.
  *
- * <p>An expired generation stays while a connected site or a transfer needs it, and until the part
+ * <p>An expired flush unit stays while a connected site or a transfer needs it, and until the part
  * that other sites lack is in the {@link RetainedChanges}. That adds at most {@code
  * log.catch_up_bytes}.
  *
@@ -44,15 +44,15 @@ public final class FeedLog implements AutoCloseable {
 
   private static final long UNKNOWN_INDEX = 0;
 
-  /** Every change of one generation, and the index of the Raft log at which it ends. */
-  public record GenerationChanges(long appliedIndex, List<byte[]> chunks) {}
+  /** Every change of one flush unit, and the index of the Raft log at which it ends. */
+  public record FlushUnitChanges(long appliedIndex, List<byte[]> chunks) {}
 
   /**
-   * Some partitions of one generation. It is valid during {@link #readGenerations}.
+   * Some partitions of one flush unit. It is valid during {@link #readFlushUnits}.
    *
    * @param chunkPositions ascending arguments of {@code readChunk}
    */
-  public record LoggedGeneration(
+  public record LoggedFlushUnit(
       long toCsn, List<Long> chunkPositions, LongFunction<byte[]> readChunk) {}
 
   private record Directory(long appliedIndex, Map<String, List<Long>> positionsByPartition) {}
@@ -64,7 +64,7 @@ public final class FeedLog implements AutoCloseable {
   private volatile long endCsn;
   private volatile long heldCsn = Long.MAX_VALUE;
 
-  /** The CSN through which the generations have expired and are not held. */
+  /** The CSN through which the flush units have expired and are not held. */
   private volatile long expiredCsn;
 
   /** The CSN through which the retained changes have what they need. */
@@ -97,7 +97,7 @@ public final class FeedLog implements AutoCloseable {
     return endCsn;
   }
 
-  /** Returns the time between the oldest generation and the newest. */
+  /** Returns the time between the oldest flush unit and the newest. */
   public long getCoveredMillis() {
     Batch first = log.findBatchAfter(0);
     Batch last = log.findLastBatch();
@@ -139,12 +139,12 @@ public final class FeedLog implements AutoCloseable {
   }
 
   /**
-   * Returns the changes to {@code partitions} from the generation that holds {@code afterCsn + 1}
-   * to the first boundary past {@code maxCsn}, {@code maxBytes} or {@code maxGenerationCount}, or
-   * null if that generation is not in the log.
+   * Returns the changes to {@code partitions} from the flush unit that holds {@code afterCsn + 1}
+   * to the first boundary past {@code maxCsn}, {@code maxBytes} or {@code maxFlushUnitCount}, or
+   * null if that flush unit is not in the log.
    */
   @Nullable ChangeRange read(
-      List<String> partitions, long afterCsn, long maxCsn, int maxBytes, int maxGenerationCount) {
+      List<String> partitions, long afterCsn, long maxCsn, int maxBytes, int maxFlushUnitCount) {
     return log.<@Nullable ChangeRange>readBatches(
         afterCsn,
         batches -> {
@@ -152,7 +152,7 @@ public final class FeedLog implements AutoCloseable {
             return null;
           }
           ChangeRange range = null;
-          int generationCount = 0;
+          int flushUnitCount = 0;
           for (Batch batch : batches) {
             if (range == null) {
               range = new ChangeRange(batch.fromCsn());
@@ -166,7 +166,7 @@ public final class FeedLog implements AutoCloseable {
             range.extendTo(batch.toCsn());
             if (batch.toCsn() >= maxCsn
                 || range.getSizeBytes() >= maxBytes
-                || ++generationCount >= maxGenerationCount) {
+                || ++flushUnitCount >= maxFlushUnitCount) {
               break;
             }
           }
@@ -174,17 +174,17 @@ public final class FeedLog implements AutoCloseable {
         });
   }
 
-  /** Returns the partitions of all generations that were appended since the log was opened. */
+  /** Returns the partitions of all flush units that were appended since the log was opened. */
   public Set<String> getAppendedPartitions() {
     return Collections.unmodifiableSet(appendedPartitions);
   }
 
   /**
-   * Passes the generations that end after {@code afterCsn} to {@code reader}, until that returns
+   * Passes the flush units that end after {@code afterCsn} to {@code reader}, until that returns
    * false. Returns false, without a call, if the log lacks a change after that CSN.
    */
-  public boolean readGenerations(
-      long afterCsn, Predicate<String> includesPartition, Predicate<LoggedGeneration> reader) {
+  public boolean readFlushUnits(
+      long afterCsn, Predicate<String> includesPartition, Predicate<LoggedFlushUnit> reader) {
     return log.readBatches(
         afterCsn,
         batches -> {
@@ -201,7 +201,7 @@ public final class FeedLog implements AutoCloseable {
                         positions.addAll(chunks);
                       }
                     });
-            if (!reader.test(new LoggedGeneration(batch.toCsn(), positions, log::readRecord))) {
+            if (!reader.test(new LoggedFlushUnit(batch.toCsn(), positions, log::readRecord))) {
               break;
             }
           }
@@ -217,15 +217,15 @@ public final class FeedLog implements AutoCloseable {
         && readDirectory(log, first).appliedIndex() != UNKNOWN_INDEX;
   }
 
-  /** Exports the generations that end after {@code afterCsn}. Only the flush loop may. */
+  /** Exports the flush units that end after {@code afterCsn}. Only the flush loop may. */
   public void exportChanges(String pathPrefix, long afterCsn) {
     log.exportSegments(pathPrefix, afterCsn);
   }
 
   /** Reads {@code batch} of a log that {@link #exportChanges} wrote. */
-  public static GenerationChanges readGeneration(IndexedLog exported, Batch batch) {
+  public static FlushUnitChanges readFlushUnit(IndexedLog exported, Batch batch) {
     Directory directory = readDirectory(exported, batch);
-    return new GenerationChanges(
+    return new FlushUnitChanges(
         directory.appliedIndex(),
         directory.positionsByPartition().values().stream()
             .flatMap(List::stream)
@@ -233,10 +233,10 @@ public final class FeedLog implements AutoCloseable {
             .toList());
   }
 
-  /** Drops the generations that exceed the retention, but never the newest. */
+  /** Drops the flush units that exceed the retention, but never the newest. */
   public void truncate(long nowMillis) {
     long dueCsn = log.findExpiredCsn(nowMillis);
-    // A generation that contains the held CSN stays whole.
+    // A flush unit that contains the held CSN stays whole.
     Batch held = log.findBatchAfter(heldCsn);
     expiredCsn = held == null ? dueCsn : Math.min(dueCsn, held.fromCsn());
     long overQuotaCsn =
@@ -266,7 +266,7 @@ public final class FeedLog implements AutoCloseable {
     return upkeep;
   }
 
-  /** Returns the end of the generations that precede the newest by over {@code ageMillis}, or 0. */
+  /** Returns the end of the flush units that precede the newest by over {@code ageMillis}, or 0. */
   long findCsnOlderThan(long ageMillis) {
     Batch last = log.findLastBatch();
     return last == null
@@ -296,7 +296,7 @@ public final class FeedLog implements AutoCloseable {
     log.close();
   }
 
-  /** Returns the end of the leading generations that satisfy {@code condition}, or 0. */
+  /** Returns the end of the leading flush units that satisfy {@code condition}, or 0. */
   private long findLastCsn(Predicate<Batch> condition) {
     return log.readBatches(
         0,

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses and reads the CSN range of each frame of one subscription. Owned by the feed loop.
  *
- * <p>A frame holds about a second of its link, or one generation. While a slow link falls behind,
+ * <p>A frame holds about a second of its link, or one flush unit. While a slow link falls behind,
  * it holds all that there is, merged. While a faster one does, it holds a bounded part, merged.
  * Both get their chunks compressed by columns. A site that lost its link in a long frame gets the
  * same range again, so that the link can skip the bytes that have arrived.
@@ -161,7 +161,7 @@ final class FrameReader {
   }
 
   /**
-   * The planned CSN may have become the middle of a generation, which may be too large to merge.
+   * The planned CSN may have become the middle of a flush unit, which may be too large to merge.
    */
   private static Result repeatPlan(Plan plan, ChangeRange range) {
     return plan.isMerged()

@@ -47,7 +47,7 @@ final class RetainedChanges implements ChangeIndex, AutoCloseable {
   private static final int MAX_STEPS_PER_CHUNK = 64;
 
   private static final int STEP_BYTES = 1 << 20;
-  private static final int STEP_GENERATION_COUNT = 256;
+  private static final int STEP_FLUSH_UNIT_COUNT = 256;
   private static final int STEP_KEY_COUNT = 10_000;
 
   private static final class Partition {
@@ -284,7 +284,7 @@ final class RetainedChanges implements ChangeIndex, AutoCloseable {
     List<String> names = group.stream().map(partition -> partition.name).toList();
     ChangeRange changes =
         log.read(
-            names, group.getFirst().range.endCsn(), targetCsn, STEP_BYTES, STEP_GENERATION_COUNT);
+            names, group.getFirst().range.endCsn(), targetCsn, STEP_BYTES, STEP_FLUSH_UNIT_COUNT);
     if (changes == null) {
       return;
     }

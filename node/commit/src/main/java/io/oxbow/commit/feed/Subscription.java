@@ -174,7 +174,7 @@ final class Subscription {
       requireSnapshot("");
       return;
     }
-    // A frame cannot end inside a generation, and a site holds it in memory until it is complete.
+    // A frame cannot end inside a flush unit, and a site holds it in memory until it is complete.
     int maxBytes =
         prefersSnapshot && !started
             ? link.getMessageBytes(context.settings().maxFrameBytes())

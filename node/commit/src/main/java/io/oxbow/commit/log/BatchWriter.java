@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Appends one generation's sections to the write log, without I/O. One thread uses it. */
+/** Appends one flush unit's sections to the write log, without I/O. One thread uses it. */
 public final class BatchWriter {
   /** Bounds what the look-up of one verdict reads; a full block of a backlog exceeds it. */
   private static final int RECORD_BYTES = 32 << 10;

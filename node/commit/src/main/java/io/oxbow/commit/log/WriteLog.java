@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every executed command in CSN order, as one batch for each generation. It lies inside the store's
+ * Every executed command in CSN order, as one batch for each flush unit. It lies inside the store's
  * directory, because the store refers to it: a checkpoint or a repair replaces both atomically. It
  * has no batch for CSNs that the member did not execute, such as those that a restore skips.
  *

@@ -4,7 +4,7 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
 import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.EntrySorter;
-import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.FlushUnit;
 import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.feed.FeedLog;
 import io.oxbow.commit.state.AppliedState;
@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads one page of the fleet's change feed, on a pool thread.
  *
- * <p>A generation keeps only the last version of each key, so all partitions are at one CSN only at
- * its end. A reader that lags gets whole generations from the feed log, or parts of one if it has
+ * <p>A flush unit keeps only the last version of each key, so all partitions are at one CSN only at
+ * its end. A reader that lags gets whole flush units from the feed log, or parts of one if it has
  * asked for that. A reader that keeps up gets the unflushed changes, through the latest state.
  */
 final class FleetChangeScan {
@@ -43,7 +43,7 @@ final class FleetChangeScan {
   private static final int BYTES_PER_CHANGE = 96;
 
   /** Bounds the disk reads of one page for partitions that rarely change. */
-  private static final int MAX_GENERATIONS_PER_PAGE = 256;
+  private static final int MAX_FLUSH_UNITS_PER_PAGE = 256;
 
   /**
    * Unflushed changes cannot be divided. Beyond this share of a page's limit they await a flush.
@@ -53,7 +53,7 @@ final class FleetChangeScan {
   /**
    * What every scan of a member reads.
    *
-   * @param processId tells the parts of this process from those of others, whose generations differ
+   * @param processId tells the parts of this process from those of others, whose flush units differ
    */
   record Source(CommitState state, FeedLog feedLog, long processId, int maxPageBytes) {}
 
@@ -66,7 +66,7 @@ final class FleetChangeScan {
   /** The scan must be repeated once the store is past {@code csn}. */
   record AwaitsFlush(long csn) implements Result {}
 
-  /** The row of a generation at which a part starts. */
+  /** The row of a flush unit at which a part starts. */
   private record Part(long processId, long toCsn, long chunkPosition, long rowIndex) {
     static @Nullable Part decode(String text) {
       try {
@@ -90,7 +90,7 @@ final class FleetChangeScan {
   private final Predicate<String> isReadable;
   private final List<RecordResult> changes = new ArrayList<>();
   private long byteCount;
-  private int generationCount;
+  private int flushUnitCount;
 
   /** The commit boundary through which {@link #changes} are complete. */
   private long csn;
@@ -132,7 +132,7 @@ final class FleetChangeScan {
 
   private Result readPage(StateView view) {
     long currentStoredCsn = source.state().getStore().getPosition().getCsn();
-    // In this order, the feed log has every generation that the store has, or the state or the
+    // In this order, the feed log has every flush unit that the store has, or the state or the
     // window lacks.
     AppliedState applied = source.state().getApplied();
     CacheWindow window = source.state().getCache().getWindow();
@@ -152,10 +152,10 @@ final class FleetChangeScan {
       readUnflushedChanges(view, applied, window);
     } else if (!source
         .feedLog()
-        .readGenerations(
+        .readFlushUnits(
             startPart == null ? csn : Math.max(csn, startPart.toCsn() - 1),
             isReadable,
-            generation -> readGeneration(view, generation))) {
+            flushUnit -> readFlushUnit(view, flushUnit))) {
       return createExpired();
     }
     if (failure != null) {
@@ -174,10 +174,10 @@ final class FleetChangeScan {
   private void readUnflushedChanges(StateView view, AppliedState applied, CacheWindow window) {
     long viewCsn = view.getPosition().getCsn();
     Map<String, LongStream.Builder> addressesByPartition = new TreeMap<>();
-    for (Generation generation : applied.generations()) {
-      for (String partition : generation.getPartitionNames()) {
+    for (FlushUnit flushUnit : applied.flushUnits()) {
+      for (String partition : flushUnit.getPartitionNames()) {
         PartitionChanges changed =
-            isReadable.test(partition) ? generation.findPartition(partition) : null;
+            isReadable.test(partition) ? flushUnit.findPartition(partition) : null;
         if (changed == null) {
           continue;
         }
@@ -203,23 +203,23 @@ final class FleetChangeScan {
     csn = Math.max(csn, viewCsn);
   }
 
-  /** Returns whether the page may take another generation. */
-  private boolean readGeneration(StateView view, FeedLog.LoggedGeneration generation) {
+  /** Returns whether the page may take another flush unit. */
+  private boolean readFlushUnit(StateView view, FeedLog.LoggedFlushUnit flushUnit) {
     Part start = startPart;
-    if (start != null && start.toCsn() != generation.toCsn()) {
+    if (start != null && start.toCsn() != flushUnit.toCsn()) {
       return false;
     }
     startPart = null;
     int earlierCount = changes.size();
-    // A view finds the bodies of a generation only if its store has that generation.
-    if (storedCsn < generation.toCsn()) {
-      return endBeforeGeneration(earlierCount, new AwaitsFlush(csn));
+    // A view finds the bodies of a flush unit only if its store has that flush unit.
+    if (storedCsn < flushUnit.toCsn()) {
+      return endBeforeFlushUnit(earlierCount, new AwaitsFlush(csn));
     }
-    for (long position : generation.chunkPositions()) {
+    for (long position : flushUnit.chunkPositions()) {
       if (start != null && position < start.chunkPosition()) {
         continue;
       }
-      List<Effect> rows = EffectChunks.decode(generation.readChunk().apply(position));
+      List<Effect> rows = EffectChunks.decode(flushUnit.readChunk().apply(position));
       int firstIndex =
           start != null && position == start.chunkPosition()
               ? Math.clamp(start.rowIndex(), 0, rows.size())
@@ -230,27 +230,27 @@ final class FleetChangeScan {
           continue;
         }
         if (earlierCount == 0 && request.part() != null && isFull()) {
-          nextPart = new Part(source.processId(), generation.toCsn(), position, index);
+          nextPart = new Part(source.processId(), flushUnit.toCsn(), position, index);
           return false;
         }
         if (earlierCount > 0 ? isFull() : byteCount >= source.maxPageBytes()) {
-          return endBeforeGeneration(earlierCount, createTooLarge(generation.toCsn()));
+          return endBeforeFlushUnit(earlierCount, createTooLarge(flushUnit.toCsn()));
         }
         if (!addChange(view, row)) {
-          return endBeforeGeneration(earlierCount, createExpired());
+          return endBeforeFlushUnit(earlierCount, createExpired());
         }
       }
     }
-    csn = generation.toCsn();
-    return start == null && !isFull() && ++generationCount < MAX_GENERATIONS_PER_PAGE;
+    csn = flushUnit.toCsn();
+    return start == null && !isFull() && ++flushUnitCount < MAX_FLUSH_UNITS_PER_PAGE;
   }
 
   /**
    * Drops the changes from {@code earlierCount} on, and fails with {@code cause} if none remain.
    */
-  private boolean endBeforeGeneration(int earlierCount, Result cause) {
+  private boolean endBeforeFlushUnit(int earlierCount, Result cause) {
     changes.subList(earlierCount, changes.size()).clear();
-    failure = earlierCount == 0 && generationCount == 0 ? cause : null;
+    failure = earlierCount == 0 && flushUnitCount == 0 ? cause : null;
     return false;
   }
 

@@ -7,8 +7,8 @@ import io.oxbow.runtime.EventLoop;
 import java.util.function.Consumer;
 
 /**
- * Waits until the store has a CSN, and closes the open generation early to that end. Small
- * generations cost a drain more, so such flushes take at most a tenth of the time. Main loop.
+ * Waits until the store has a CSN, and closes the open flush unit early to that end. Small flush
+ * units cost a drain more, so such flushes take at most a tenth of the time. Main loop.
  */
 final class FlushRequests {
   private static final int PAUSE_PER_FLUSH_TIME = 9;

@@ -1,6 +1,6 @@
 package io.oxbow.commit.requests;
 
-import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.FlushUnit;
 import io.oxbow.commit.feed.FeedLog;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the partitions that can have records. Those include partitions that no site has any more,
- * so the store is searched once, and later ones are taken from the generations. Thread-safe.
+ * so the store is searched once, and later ones are taken from the flush units. Thread-safe.
  */
 public final class PartitionDirectory {
   private record StoredPartitions(CommittedStore store, List<String> names) {}
@@ -57,10 +57,10 @@ public final class PartitionDirectory {
   public Set<String> listAllPartitions() {
     AppliedState applied = state.getApplied();
     Set<String> names = new HashSet<>(applied.catalog().getPartitions());
-    // A generation reaches the feed log before it leaves the applied state, so this order misses
+    // A flush unit reaches the feed log before it leaves the applied state, so this order misses
     // none.
-    for (Generation generation : applied.generations()) {
-      names.addAll(generation.getPartitionNames());
+    for (FlushUnit flushUnit : applied.flushUnits()) {
+      names.addAll(flushUnit.getPartitionNames());
     }
     names.addAll(feedLog.getAppendedPartitions());
     names.addAll(getStoredNames());

@@ -10,19 +10,19 @@ import io.oxbow.runtime.Setting;
  * @param workerThreadCount threads that decode and speculatively execute commands
  * @param fetchThreadCount threads that read cache misses from the store where io_uring is
  *     unavailable
- * @param flushThreadCount threads that sort and write a generation; as many again compact
+ * @param flushThreadCount threads that sort and write a flush unit; as many again compact
  * @param cacheBytes the write-back cache, on the heap; at most three quarters are unflushed. The
  *     store's filters and indexes take up to another quarter
  * @param storeMemoryBytes the store's block cache and memtables, outside the heap
- * @param generationBytes changes that are flushed together; at most a quarter of the cache
- * @param generationPartitionBytes a generation also ends once one partition has this many bytes in
+ * @param flushUnitBytes changes that are flushed together; at most a quarter of the cache
+ * @param flushUnitPartitionBytes a flush unit also ends once one partition has this many bytes in
  *     it, which bounds a frame from the retained log
- * @param generationMillis the age at which a smaller generation is flushed
- * @param ingestBytes a generation of this size bypasses the memtable, as table files
+ * @param flushUnitMillis the age at which a smaller flush unit is flushed
+ * @param ingestBytes a flush unit of this size bypasses the memtable, as table files
  * @param durableMillis the interval at which the memtable is made durable, which lets the Raft log
  *     be truncated
  * @param maxCompactionDebtBytes backlog is not admitted while compaction lags by more than this
- * @param compactionDeferralMillis for this long after a generation has filled up, compaction is
+ * @param compactionDeferralMillis for this long after a flush unit has filled up, compaction is
  *     paused, until level 0 has 256 files or the debt is half of its limit
  * @param minEpochMillis the least interval at which changes are handed to the feed
  * @param maxEpochMillis that interval while commands are queued, when coalescing pays
@@ -42,9 +42,9 @@ public record PipelineSettings(
     @Setting("pipeline.flush_thread_count") int flushThreadCount,
     @Setting("pipeline.cache_bytes") long cacheBytes,
     @Setting("pipeline.store_memory_bytes") long storeMemoryBytes,
-    @Setting("pipeline.generation_bytes") long generationBytes,
-    @Setting("pipeline.generation_partition_bytes") long generationPartitionBytes,
-    @Setting("pipeline.generation_millis") int generationMillis,
+    @Setting("pipeline.generation_bytes") long flushUnitBytes,
+    @Setting("pipeline.generation_partition_bytes") long flushUnitPartitionBytes,
+    @Setting("pipeline.generation_millis") int flushUnitMillis,
     @Setting("pipeline.ingest_bytes") long ingestBytes,
     @Setting("pipeline.durable_millis") int durableMillis,
     @Setting("pipeline.max_compaction_debt_bytes") long maxCompactionDebtBytes,
@@ -72,9 +72,9 @@ public record PipelineSettings(
     checkRange("pipeline.flush_thread_count", flushThreadCount, 1, 256);
     checkRange("pipeline.cache_bytes", cacheBytes, 1 << 10, 1L << 38);
     checkRange("pipeline.store_memory_bytes", storeMemoryBytes, 0, Long.MAX_VALUE);
-    checkRange("pipeline.generation_bytes", generationBytes, 1, 1 << 30);
-    checkRange("pipeline.generation_partition_bytes", generationPartitionBytes, 1, 32 << 20);
-    checkRange("pipeline.generation_millis", generationMillis, 1, 3_600_000);
+    checkRange("pipeline.generation_bytes", flushUnitBytes, 1, 1 << 30);
+    checkRange("pipeline.generation_partition_bytes", flushUnitPartitionBytes, 1, 32 << 20);
+    checkRange("pipeline.generation_millis", flushUnitMillis, 1, 3_600_000);
     checkRange("pipeline.ingest_bytes", ingestBytes, 1, Long.MAX_VALUE);
     checkRange("pipeline.durable_millis", durableMillis, 1, Integer.MAX_VALUE);
     checkRange("pipeline.max_compaction_debt_bytes", maxCompactionDebtBytes, 1, Long.MAX_VALUE);
@@ -94,9 +94,9 @@ public record PipelineSettings(
         flushThreadCount,
         cacheBytes,
         storeMemoryBytes,
-        generationBytes,
-        generationPartitionBytes,
-        generationMillis,
+        flushUnitBytes,
+        flushUnitPartitionBytes,
+        flushUnitMillis,
         ingestBytes,
         durableMillis,
         maxCompactionDebtBytes,
@@ -124,8 +124,8 @@ public record PipelineSettings(
     return getHintStoreBytes() / 4;
   }
 
-  /** Returns the size at which a generation ends, so that three fit in the unflushed share. */
-  public long getGenerationLimitBytes() {
-    return Math.min(generationBytes, cacheBytes / 4);
+  /** Returns the size at which a flush unit ends, so that three fit in the unflushed share. */
+  public long getFlushUnitLimitBytes() {
+    return Math.min(flushUnitBytes, cacheBytes / 4);
   }
 }

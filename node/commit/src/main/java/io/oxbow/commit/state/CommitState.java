@@ -1,7 +1,7 @@
 package io.oxbow.commit.state;
 
 import io.oxbow.commit.cache.CacheWindow;
-import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.FlushUnit;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.cache.SuppliedValues;
 import io.oxbow.commit.log.WriteLog;
@@ -148,7 +148,7 @@ public final class CommitState implements AutoCloseable {
             state.cache(),
             state.unflushedAddress(),
             state.endAddress(),
-            state.generations());
+            state.flushUnits());
     recordCallChanges(state);
   }
 
@@ -161,8 +161,8 @@ public final class CommitState implements AutoCloseable {
   }
 
   private void recordCallChanges(AppliedState published) {
-    for (Generation generation : published.generations()) {
-      generation.takeChangedCallKeys().forEach(callChanges::recordChange);
+    for (FlushUnit flushUnit : published.flushUnits()) {
+      flushUnit.takeChangedCallKeys().forEach(callChanges::recordChange);
     }
   }
 

@@ -2,7 +2,7 @@ package io.oxbow.commit.state;
 
 import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.EntrySorter;
-import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.FlushUnit;
 import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.engine.record.RecordKey;
@@ -77,8 +77,8 @@ final class OverlayView implements StateView {
     String partition = RecordKey.wrap(range.startKey()).getPartition();
 
     LongStream.Builder matches = LongStream.builder();
-    for (Generation generation : state.generations()) {
-      PartitionChanges changes = generation.findPartition(partition);
+    for (FlushUnit flushUnit : state.flushUnits()) {
+      PartitionChanges changes = flushUnit.findPartition(partition);
       if (changes == null) {
         continue;
       }

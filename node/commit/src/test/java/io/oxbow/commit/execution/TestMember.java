@@ -1,6 +1,6 @@
 package io.oxbow.commit.execution;
 
-import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.FlushUnit;
 import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.execution.pipeline.HintLoader;
@@ -180,8 +180,8 @@ final class TestMember implements Metrics, AutoCloseable {
 
   /** Flushes after the command. */
   private void applyJob(long index, Command command, CommandJob job, long maxCsn) {
-    Generation generation = new Generation(SessionRecord.PARTITION);
-    CommandOutcome outcome = job.commitThrough(maxCsn, generation, metrics);
+    FlushUnit flushUnit = new FlushUnit(SessionRecord.PARTITION);
+    CommandOutcome outcome = job.commitThrough(maxCsn, flushUnit, metrics);
     metrics.storeReads().add(outcome.storeReadCount());
     long fromCsn = state.getApplied().csn();
     loggedSections.addAll(
@@ -190,7 +190,7 @@ final class TestMember implements Metrics, AutoCloseable {
     publishState(index, outcome.csn(), outcome.catalog());
     AppliedState applied = state.getApplied();
     List<Effect> effects = new ArrayList<>();
-    for (PartitionChanges changes : generation.listPartitions()) {
+    for (PartitionChanges changes : flushUnit.listPartitions()) {
       for (long address : changes.copyAddresses(0, applied.endAddress())) {
         effects.add(applied.cache().getWindow().copyEffect(address));
       }

@@ -69,6 +69,6 @@ final class CommitStateTest {
         applied.cache(),
         applied.unflushedAddress(),
         applied.endAddress(),
-        applied.generations());
+        applied.flushUnits());
   }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes consecutive frames to the committed store, a bounded part at a time. A frame can hold a
- * whole generation, whose decoded effects would outlive young collections. Several parts are one
+ * whole flush unit, whose decoded effects would outlive young collections. Several parts are one
  * {@linkplain CommittedStore#startInstallation installation}: no view shows them before the last,
  * and a restart writes them again from the commit log. One thread at a time uses an instance.
  */

@@ -36,7 +36,7 @@ public final class IncrementalCheckpoint implements AutoCloseable {
    */
   public record Descriptor(long afterCsn, long csn, long index, long writeLogStartCsn) {}
 
-  /** One generation of the sender, which ends at a command's boundary, without what precedes it. */
+  /** One flush unit of the sender, which ends at a command's boundary, without what precedes it. */
   public record Step(
       long fromCsn,
       long toCsn,
@@ -127,12 +127,12 @@ public final class IncrementalCheckpoint implements AutoCloseable {
       }
       records.add(record);
     }
-    FeedLog.GenerationChanges generation = FeedLog.readGeneration(changes, batch);
+    FeedLog.FlushUnitChanges flushUnit = FeedLog.readFlushUnit(changes, batch);
     return new Step(
         afterCsn,
         batch.toCsn(),
-        generation.appliedIndex(),
-        generation.chunks(),
+        flushUnit.appliedIndex(),
+        flushUnit.chunks(),
         records,
         HistoryIndex.exportPostings(writes, afterCsn, batch.toCsn()));
   }

@@ -1,15 +1,15 @@
 package io.oxbow.commit.execution.pipeline;
 
-import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.FlushUnit;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.execution.CommandJob;
 import io.oxbow.commit.execution.CommandOutcome;
 import io.oxbow.commit.execution.CommandResult;
 import io.oxbow.commit.execution.ExecutionMetrics;
 import io.oxbow.commit.execution.flush.ChangeImporter;
-import io.oxbow.commit.execution.flush.GenerationFlusher;
 import io.oxbow.commit.execution.flush.IncrementalCheckpoint;
 import io.oxbow.commit.execution.flush.PipelineHost;
+import io.oxbow.commit.execution.flush.UnitFlusher;
 import io.oxbow.commit.execution.pipeline.SpeculationQueue.QueuedCommand;
 import io.oxbow.commit.execution.prepare.BlockPreparer;
 import io.oxbow.commit.execution.prepare.HintProducer;
@@ -46,7 +46,7 @@ import java.util.stream.Stream;
 
 /**
  * The serial stage: it commits speculated commands in log order into the cache, and hands the
- * changes on, as epochs to the feed and as generations to the flusher. Where epochs and generations
+ * changes on, as epochs to the feed and as flush units to the flusher. Where epochs and flush units
  * end depends on timing; the state after each command does not. Owned by the executor loop.
  */
 public final class ExecutionPipeline {
@@ -61,7 +61,7 @@ public final class ExecutionPipeline {
   /** Where a checkpoint stands in the log and in the commit order. */
   public record CheckpointPosition(long index, long csn) {}
 
-  /** A generation with this many large blocks belongs to a drain, even if it did not fill up. */
+  /** A flush unit with this many large blocks belongs to a drain, even if it did not fill up. */
   private static final int MIN_BACKLOG_BLOCK_COUNT = 96;
 
   /** Previews cost a wake-up for each round, so they end this long after the last backlog. */
@@ -74,7 +74,7 @@ public final class ExecutionPipeline {
   private final CommitState state;
   private final Executor workers;
   private final StoreFetcher fetcher;
-  private final GenerationFlusher flusher;
+  private final UnitFlusher flusher;
   private final BlockPreparer preparer;
   private final HintLoader hints;
   private final ExecutionMetrics metrics;
@@ -86,11 +86,11 @@ public final class ExecutionPipeline {
   /** The log counts deliveries by the batch, so only a batch's end is worth waking its loop. */
   private final Queue<Long> batchEndIndexes = new ArrayDeque<>();
 
-  /** The unflushed generations, oldest first. The last one is open. */
-  private List<Generation> generations = List.of(new Generation(SessionRecord.PARTITION));
+  /** The unflushed flush units, oldest first. The last one is open. */
+  private List<FlushUnit> flushUnits = List.of(new FlushUnit(SessionRecord.PARTITION));
 
-  private long generationStartIndex;
-  private long generationLargeBlockCount;
+  private long flushUnitStartIndex;
+  private long flushUnitLargeBlockCount;
   private long unflushedAddress;
   private long epochStartCsn;
   private long epochStartAddress;
@@ -115,7 +115,7 @@ public final class ExecutionPipeline {
     workers = environment.createWorkerPool("commit-worker", settings.workerThreadCount());
     fetcher = createFetcher(environment, "commit-fetch", state, settings);
     flusher =
-        new GenerationFlusher(
+        new UnitFlusher(
             environment, settings, retention, state, components.feedLog(), components.host());
     nodeMetrics = environment.getMetrics();
     metrics = new ExecutionMetrics(nodeMetrics);
@@ -137,7 +137,7 @@ public final class ExecutionPipeline {
                 ::addBlock);
     queue = createQueue();
     startFromApplied();
-    loop.schedule(settings.generationMillis(), this::closeAgedGeneration);
+    loop.schedule(settings.flushUnitMillis(), this::closeAgedFlushUnit);
   }
 
   /** Returns whether flushing or compaction lags, so that backlog should wait. Any thread. */
@@ -145,14 +145,14 @@ public final class ExecutionPipeline {
     return isFlushLagging() || flusher.isCompactionLagging();
   }
 
-  /** Returns whether a backlog has recently filled a generation. Any thread may call this. */
+  /** Returns whether a backlog has recently filled a flush unit. Any thread may call this. */
   public boolean isDraining() {
     return flusher.isCompactionDeferred();
   }
 
   /** Returns whether execution is close to waiting for a flush. Any thread may call this. */
   public boolean isFlushLagging() {
-    return unflushedBytes >= getMaxUnflushedBytes() - settings.getGenerationLimitBytes() / 4;
+    return unflushedBytes >= getMaxUnflushedBytes() - settings.getFlushUnitLimitBytes() / 4;
   }
 
   /** Any thread may call this. */
@@ -205,7 +205,7 @@ public final class ExecutionPipeline {
   public void runAfterFlush(Runnable action) {
     loop.execute(
         () -> {
-          closeGeneration();
+          closeFlushUnit();
           flusher.runInOrder(action);
         });
   }
@@ -255,7 +255,7 @@ public final class ExecutionPipeline {
   private void suspendExecution(Runnable onSuspended) {
     queue = createQueue();
     batchEndIndexes.clear();
-    closeGeneration();
+    closeFlushUnit();
     installing = true;
     // The second pass through this loop follows the last flush's callback, so after it nothing
     // here refers to the old state.
@@ -282,9 +282,9 @@ public final class ExecutionPipeline {
 
   private void startFromApplied() {
     AppliedState applied = state.getApplied();
-    generations = List.of(new Generation(SessionRecord.PARTITION));
+    flushUnits = List.of(new FlushUnit(SessionRecord.PARTITION));
     installing = false;
-    generationStartIndex = applied.index();
+    flushUnitStartIndex = applied.index();
     unflushedAddress = applied.endAddress();
     epochStartCsn = applied.csn();
     epochStartAddress = applied.endAddress();
@@ -295,15 +295,15 @@ public final class ExecutionPipeline {
       return;
     }
     for (QueuedCommand next; (next = queue.peek()) != null && next.job != null; ) {
-      if (unflushedBytes >= getMaxUnflushedBytes() && generations.size() > 1) {
+      if (unflushedBytes >= getMaxUnflushedBytes() && flushUnits.size() > 1) {
         metrics.stalls().increment();
         break;
       }
-      Generation generation = generations.getLast();
-      applyCommand(next, next.job, generation);
-      if (generation.getSizeBytes() >= settings.getGenerationLimitBytes()
-          || generation.getLargestPartitionBytes() >= settings.generationPartitionBytes()) {
-        closeBacklogGeneration();
+      FlushUnit flushUnit = flushUnits.getLast();
+      applyCommand(next, next.job, flushUnit);
+      if (flushUnit.getSizeBytes() >= settings.getFlushUnitLimitBytes()
+          || flushUnit.getLargestPartitionBytes() >= settings.flushUnitPartitionBytes()) {
+        closeBacklogFlushUnit();
       }
       closeEpochIfDue();
       if (next.isBacklog) {
@@ -328,7 +328,7 @@ public final class ExecutionPipeline {
         });
   }
 
-  private void applyCommand(QueuedCommand queued, CommandJob job, Generation generation) {
+  private void applyCommand(QueuedCommand queued, CommandJob job, FlushUnit flushUnit) {
     AppliedState before = state.getApplied();
     Invariants.check(
         queued.index == before.index() + 1,
@@ -336,13 +336,10 @@ public final class ExecutionPipeline {
         queued.index,
         before.index());
     stages.recordApplicationStart(queued);
-    CommandOutcome outcome = job.commit(generation, metrics);
+    CommandOutcome outcome = job.commit(flushUnit, metrics);
     flusher.getLogger().addCommand(queued.index, before.csn(), queued.command, outcome);
-    // The write log holds the command on the heap until the generation is flushed.
-    queued
-        .command
-        .sections()
-        .forEach(section -> generation.addCleanBytes(section.payload().length));
+    // The write log holds the command on the heap until the flush unit is flushed.
+    queued.command.sections().forEach(section -> flushUnit.addCleanBytes(section.payload().length));
     publishState(queued.index, outcome.csn(), outcome.catalog());
     queue.removeApplied();
     hasLiveChanges |= !queued.isBacklog;
@@ -352,7 +349,7 @@ public final class ExecutionPipeline {
       components.host().acknowledgeDelivery(batchEndIndexes.remove());
     }
     executionDelay.addSample(queued.deliveryNanos, clock.getMonotonicNanos());
-    generationLargeBlockCount += queued.blockDigests.size();
+    flushUnitLargeBlockCount += queued.blockDigests.size();
     metrics.storeReads().add(outcome.storeReadCount());
     metrics.verdicts().add(outcome.verdictCount());
     metrics.duplicates().add(outcome.duplicateCount());
@@ -377,12 +374,12 @@ public final class ExecutionPipeline {
   private AppliedState captureState(long index, long csn, Catalog catalog) {
     RecordCache cache = state.getCache();
     long totalBytes = 0;
-    for (Generation generation : generations) {
-      totalBytes += generation.getSizeBytes();
+    for (FlushUnit flushUnit : flushUnits) {
+      totalBytes += flushUnit.getSizeBytes();
     }
     unflushedBytes = totalBytes;
     return new AppliedState(
-        index, csn, catalog, cache, unflushedAddress, cache.getEndAddress(), generations);
+        index, csn, catalog, cache, unflushedAddress, cache.getEndAddress(), flushUnits);
   }
 
   private void closeEpochIfDue() {
@@ -416,47 +413,47 @@ public final class ExecutionPipeline {
               new Epoch(
                   epochStartAddress,
                   applied,
-                  generations.getLast().getEpochPartitions().takePartitions(applied.endAddress())));
+                  flushUnits.getLast().getEpochPartitions().takePartitions(applied.endAddress())));
       epochStartCsn = applied.csn();
       epochStartMillis = clock.getMonotonicMillis();
     }
     epochStartAddress = applied.endAddress();
   }
 
-  private void closeBacklogGeneration() {
+  private void closeBacklogFlushUnit() {
     flusher.deferCompaction();
-    closeGeneration();
+    closeFlushUnit();
   }
 
-  private void closeAgedGeneration() {
-    if (generationLargeBlockCount >= MIN_BACKLOG_BLOCK_COUNT) {
-      closeBacklogGeneration();
+  private void closeAgedFlushUnit() {
+    if (flushUnitLargeBlockCount >= MIN_BACKLOG_BLOCK_COUNT) {
+      closeBacklogFlushUnit();
     } else {
-      closeGeneration();
+      closeFlushUnit();
     }
-    loop.schedule(settings.generationMillis(), this::closeAgedGeneration);
+    loop.schedule(settings.flushUnitMillis(), this::closeAgedFlushUnit);
   }
 
-  private void closeGeneration() {
-    if (!installing && state.getApplied().index() != generationStartIndex) {
+  private void closeFlushUnit() {
+    if (!installing && state.getApplied().index() != flushUnitStartIndex) {
       closeEpoch();
-      flushOpenGeneration();
+      flushOpenUnit();
     }
   }
 
-  private void flushOpenGeneration() {
+  private void flushOpenUnit() {
     AppliedState end = state.getApplied();
-    flusher.flushGeneration(
-        generations.getLast(), end, () -> loop.execute(() -> releaseGeneration(end)));
-    generations =
-        Stream.concat(generations.stream(), Stream.of(new Generation(SessionRecord.PARTITION)))
+    flusher.flushChanges(
+        flushUnits.getLast(), end, () -> loop.execute(() -> releaseFlushUnit(end)));
+    flushUnits =
+        Stream.concat(flushUnits.stream(), Stream.of(new FlushUnit(SessionRecord.PARTITION)))
             .toList();
-    generationStartIndex = end.index();
-    generationLargeBlockCount = 0;
+    flushUnitStartIndex = end.index();
+    flushUnitLargeBlockCount = 0;
   }
 
-  private void releaseGeneration(AppliedState end) {
-    generations = List.copyOf(generations.subList(1, generations.size()));
+  private void releaseFlushUnit(AppliedState end) {
+    flushUnits = List.copyOf(flushUnits.subList(1, flushUnits.size()));
     unflushedAddress = end.endAddress();
     state.getCache().markFlushed(unflushedAddress);
     AppliedState applied = state.getApplied();
@@ -479,22 +476,22 @@ public final class ExecutionPipeline {
 
     @Override
     public void applyStep(IncrementalCheckpoint.Step step) {
-      Generation generation = generations.getLast();
+      FlushUnit flushUnit = flushUnits.getLast();
       boolean hasSystemChanges = false;
       for (byte[] chunk : step.chunks()) {
         List<Effect> effects = EffectChunks.decode(chunk);
         hasSystemChanges |=
             effects.getFirst().key().getPartition().equals(Catalog.SYSTEM_PARTITION);
-        effects.forEach(effect -> putEffect(effect, generation));
+        effects.forEach(effect -> putEffect(effect, flushUnit));
       }
       flusher.getLogger().addStep(step);
-      step.records().forEach(record -> generation.addCleanBytes(record.bytes().length));
+      step.records().forEach(record -> flushUnit.addCleanBytes(record.bytes().length));
       state.publishImported(
           captureState(step.index(), step.toCsn(), state.getApplied().catalog()), hasSystemChanges);
-      // The next step may be a full generation, so this one ends at half of the limits.
-      if (generation.getSizeBytes() >= settings.getGenerationLimitBytes() / 2
-          || generation.getLargestPartitionBytes() >= settings.generationPartitionBytes() / 2) {
-        flushOpenGeneration();
+      // The next step may be a full flush unit, so this one ends at half of the limits.
+      if (flushUnit.getSizeBytes() >= settings.getFlushUnitLimitBytes() / 2
+          || flushUnit.getLargestPartitionBytes() >= settings.flushUnitPartitionBytes() / 2) {
+        flushOpenUnit();
       }
     }
 
@@ -502,7 +499,7 @@ public final class ExecutionPipeline {
     public void finishImport(long index) {
       AppliedState applied = state.getApplied();
       publishState(index, applied.csn(), applied.catalog());
-      flushOpenGeneration();
+      flushOpenUnit();
       flusher.runInOrder(
           () -> {
             state.getStore().flush();
@@ -510,9 +507,9 @@ public final class ExecutionPipeline {
           });
     }
 
-    private void putEffect(Effect effect, Generation generation) {
+    private void putEffect(Effect effect, FlushUnit flushUnit) {
       long address = state.getCache().put(effect.key(), effect.version(), effect.value(), true);
-      generation.addChange(
+      flushUnit.addChange(
           effect.key(), address, RecordCache.getEntryBytes(effect.key(), effect.value()));
     }
   }

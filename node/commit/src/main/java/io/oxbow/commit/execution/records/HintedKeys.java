@@ -1,7 +1,7 @@
 package io.oxbow.commit.execution.records;
 
 import io.oxbow.commit.cache.CacheWindow;
-import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.FlushUnit;
 import io.oxbow.commit.cache.Prefetching;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.hints.HintFormat;
@@ -216,7 +216,7 @@ public final class HintedKeys {
   }
 
   /** Puts the keys that {@code pass} wrote, and that have no slot, in the cache. */
-  void install(int pass, RecordCache cache, Generation generation) {
+  void install(int pass, RecordCache cache, FlushUnit flushUnit) {
     for (int index = 0; writtenPass == pass && index < slots.length; index++) {
       if (slots[index] == null && isWritten(index, isDiscarded)) {
         KeySlice slice = getSlice(index);
@@ -229,7 +229,7 @@ public final class HintedKeys {
                 getField(index, LAST_VALUE),
                 length,
                 /* mayBeCached= */ true);
-        generation.addChange(slice, address, CacheWindow.getEntryBytes(slice.length(), length));
+        flushUnit.addChange(slice, address, CacheWindow.getEntryBytes(slice.length(), length));
       }
     }
   }

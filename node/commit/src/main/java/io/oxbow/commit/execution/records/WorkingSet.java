@@ -1,7 +1,7 @@
 package io.oxbow.commit.execution.records;
 
 import io.oxbow.commit.cache.CacheWindow;
-import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.FlushUnit;
 import io.oxbow.commit.cache.Prefetching;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.execution.records.Slot.Source;
@@ -376,22 +376,22 @@ public final class WorkingSet implements Predecessor {
   }
 
   /** Puts the last pass's writes in the cache, and the records that it only read as clean ones. */
-  public void install(Generation generation) {
+  public void install(FlushUnit flushUnit) {
     int[] finalPassHashes = listLocalityHashes(slots.subList(localityHashes.length, slots.size()));
     cache.prefetchPuts(finalPassHashes);
-    table.getHintedKeySets().forEach(keys -> keys.install(getPass(), cache, generation));
+    table.getHintedKeySets().forEach(keys -> keys.install(getPass(), cache, flushUnit));
     long agingAddress = cache.getAgingAddress();
     for (Slot slot : slots) {
       boolean mayBeCached = slot.source != Source.STORE;
       if (slot.writtenPass == getPass()) {
         long address = cache.put(slot.key, slot.writtenVersion, slot.writtenValue, mayBeCached);
-        generation.addChange(
+        flushUnit.addChange(
             slot.key, address, RecordCache.getEntryBytes(slot.key, slot.writtenValue));
       } else if (slot.baseValue != null
           && slot.baseVersion != 0
           && (!mayBeCached || (slot.source == Source.CACHE && slot.baseAddress < agingAddress))) {
         cache.put(slot.key, slot.baseVersion, slot.baseValue, mayBeCached);
-        generation.addCleanBytes(RecordCache.getEntryBytes(slot.key, slot.baseValue));
+        flushUnit.addCleanBytes(RecordCache.getEntryBytes(slot.key, slot.baseValue));
       }
     }
   }

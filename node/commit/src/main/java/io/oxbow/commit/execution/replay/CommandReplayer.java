@@ -2,7 +2,7 @@ package io.oxbow.commit.execution.replay;
 
 import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.EntrySorter;
-import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.FlushUnit;
 import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.execution.CommandJob;
@@ -50,13 +50,13 @@ import org.jspecify.annotations.Nullable;
  * the logged one. The write log continues with them. One thread uses it, and every call blocks.
  */
 public final class CommandReplayer implements AutoCloseable {
-  private static final long GENERATION_BYTES = 32 << 20;
+  private static final long FLUSH_UNIT_BYTES = 32 << 20;
 
   private final CommitState state;
   private final StoreFetcher fetcher;
   private final ExecutionMetrics metrics = new ExecutionMetrics(Metrics.DISCARDING);
   private final WriteExecutor executor = WriteExecutor.createForCommitGroup();
-  private Generation generation = new Generation(SessionRecord.PARTITION);
+  private FlushUnit flushUnit = new FlushUnit(SessionRecord.PARTITION);
   private @Nullable BatchWriter batch;
   private long appliedIndex;
   private LongPredicate observedCsns = _ -> false;
@@ -101,7 +101,7 @@ public final class CommandReplayer implements AutoCloseable {
       var _ = replayer.executeCommand(start, Long.MAX_VALUE, /* isObserved= */ false);
       AppliedState end = replayer.state.getApplied();
       SequencedMap<String, List<byte[]>> chunks = new LinkedHashMap<>();
-      for (PartitionChanges changes : replayer.generation.listPartitions()) {
+      for (PartitionChanges changes : replayer.flushUnit.listPartitions()) {
         chunks.put(
             changes.getPartition(),
             ChunkEncoder.encodeChanges(changes, end.cache().getWindow(), 0, end.endAddress()));
@@ -127,7 +127,7 @@ public final class CommandReplayer implements AutoCloseable {
 
   /** Makes everything that has been replayed durable. */
   public void finishReplay() {
-    flushGeneration();
+    flushChanges();
     state.getStore().flush();
   }
 
@@ -161,15 +161,15 @@ public final class CommandReplayer implements AutoCloseable {
                 .formatted(fromCsn));
       }
     }
-    if (generation.getSizeBytes() >= GENERATION_BYTES) {
-      flushGeneration();
+    if (flushUnit.getSizeBytes() >= FLUSH_UNIT_BYTES) {
+      flushChanges();
     }
   }
 
   private List<LoggedSection> executeCommand(Command command, long maxCsn, boolean isObserved) {
     if (isObserved) {
       // The cache drops the versions that the command replaces, and the store keeps them.
-      flushGeneration();
+      flushChanges();
     }
     AppliedState before = state.getApplied();
     CommandJob job =
@@ -180,7 +180,7 @@ public final class CommandReplayer implements AutoCloseable {
             new MemoryBudget(command.memoryBytes(), command.memoryBytes()),
             executor);
     job.speculate(fetcher, () -> {});
-    CommandOutcome outcome = job.commitThrough(maxCsn, generation, metrics);
+    CommandOutcome outcome = job.commitThrough(maxCsn, flushUnit, metrics);
     if (isObserved) {
       try (StateView view = state.openStoredView()) {
         WriteImages.collectImages(view, outcome, observedCsns, Objects.requireNonNull(observer));
@@ -198,7 +198,7 @@ public final class CommandReplayer implements AutoCloseable {
     return samples.isEmpty() ? 0 : samples.getLast().timeMillis();
   }
 
-  private void flushGeneration() {
+  private void flushChanges() {
     if (batch == null) {
       return;
     }
@@ -207,7 +207,7 @@ public final class CommandReplayer implements AutoCloseable {
     state.getWriteLog().commitBatch(batch.finishBatch(), getStoreMillis());
     EffectBatch effects = new EffectBatch(1 << 20);
     CacheWindow window = end.cache().getWindow();
-    for (PartitionChanges changes : generation.listPartitions()) {
+    for (PartitionChanges changes : flushUnit.listPartitions()) {
       for (long address :
           EntrySorter.sortLatest(window, changes.copyAddresses(0, end.endAddress()))) {
         window.copyTo(address, effects);
@@ -225,7 +225,7 @@ public final class CommandReplayer implements AutoCloseable {
             state.getWriteLog().getRange());
     store.apply(effects, position.build(), metadata.encode());
     batch = null;
-    generation = new Generation(SessionRecord.PARTITION);
+    flushUnit = new FlushUnit(SessionRecord.PARTITION);
     state.getCache().markFlushed(end.endAddress());
     publishState(end.csn(), end.catalog(), end.endAddress());
   }
@@ -240,6 +240,6 @@ public final class CommandReplayer implements AutoCloseable {
             cache,
             unflushedAddress,
             cache.getEndAddress(),
-            List.of(generation)));
+            List.of(flushUnit)));
   }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The changes of consecutive commands that are flushed together, indexed by partition. The executor
  * loop adds to it; any thread may call {@link #findPartition}.
  */
-public final class Generation {
+public final class FlushUnit {
   private static final int RECENT_PARTITION_SLOTS = 4096;
 
   private final Map<String, PartitionChanges> partitions = new ConcurrentHashMap<>();
@@ -34,7 +34,7 @@ public final class Generation {
   private long largestPartitionBytes;
 
   /** No frame carries {@code unservedPartition}, so it never counts as the largest partition. */
-  public Generation(String unservedPartition) {
+  public FlushUnit(String unservedPartition) {
     this.unservedPartition = unservedPartition;
   }
 

@@ -2,7 +2,7 @@ package io.oxbow.commit.execution.flush;
 
 import io.oxbow.commit.cache.CacheWindow;
 import io.oxbow.commit.cache.EntrySorter;
-import io.oxbow.commit.cache.Generation;
+import io.oxbow.commit.cache.FlushUnit;
 import io.oxbow.commit.cache.PartitionChanges;
 import io.oxbow.commit.cache.Prefetching;
 import io.oxbow.commit.feed.ChunkEncoder;
@@ -40,15 +40,15 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes closed generations to the write log, the feed log and the store. Workers sort and encode
+ * Writes closed flush units to the write log, the feed log and the store. Workers sort and encode
  * ranges of partitions in parallel; the flush loop, which makes every change to the store,
- * completes the generations in order. Its methods may be called from any thread.
+ * completes the flush units in order. Its methods may be called from any thread.
  */
-public final class GenerationFlusher {
+public final class UnitFlusher {
   /** A table file is written in batches that stay in the processor's cache. */
   private static final int RUN_BATCH_BYTES = 128 << 10;
 
-  /** More parts would flush no faster than execution fills generations, and add table files. */
+  /** More parts would flush no faster than execution fills flush units, and add table files. */
   private static final int MAX_PART_COUNT = 2;
 
   /** Each part adds files to level 0, and their number starts compactions. */
@@ -90,7 +90,7 @@ public final class GenerationFlusher {
     }
   }
 
-  /** Adjacent partitions of a generation. A worker fills it, and the flush loop then reads it. */
+  /** Adjacent partitions of a flush unit. A worker fills it, and the flush loop then reads it. */
   private static final class Part {
     final List<PartitionChanges> partitions = new ArrayList<>();
     final SequencedMap<String, List<byte[]>> chunks = new LinkedHashMap<>();
@@ -99,7 +99,7 @@ public final class GenerationFlusher {
     @Nullable EffectRuns run;
   }
 
-  public GenerationFlusher(
+  public UnitFlusher(
       Environment environment,
       PipelineSettings settings,
       RetentionSettings retention,
@@ -166,7 +166,7 @@ public final class GenerationFlusher {
     return compactionDebtBytes;
   }
 
-  /** Runs {@code action} on the flush loop, after the generations submitted so far. */
+  /** Runs {@code action} on the flush loop, after the flush units submitted so far. */
   public void runInOrder(Runnable action) {
     loop.execute(
         () -> {
@@ -175,7 +175,7 @@ public final class GenerationFlusher {
         });
   }
 
-  /** Leaves the processors to a backlog that is filling generations. */
+  /** Leaves the processors to a backlog that is filling flush units. */
   public void deferCompaction() {
     loop.execute(
         () -> {
@@ -185,15 +185,15 @@ public final class GenerationFlusher {
         });
   }
 
-  /** Flushes {@code generation}, which ends at {@code end}, and calls back on the flush loop. */
-  public void flushGeneration(Generation generation, AppliedState end, Runnable onFlushed) {
+  /** Flushes {@code flushUnit}, which ends at {@code end}, and calls back on the flush loop. */
+  public void flushChanges(FlushUnit flushUnit, AppliedState end, Runnable onFlushed) {
     CompletableFuture<Optional<BatchWriter.Result>> commands = logger.finishBatch();
     loop.execute(
         () -> {
-          boolean ingest = generation.getSizeBytes() >= settings.ingestBytes();
+          boolean ingest = flushUnit.getSizeBytes() >= settings.ingestBytes();
           List<Part> parts =
               splitPartitions(
-                  generation, ingest ? Math.min(MAX_PART_COUNT, settings.flushThreadCount()) : 1);
+                  flushUnit, ingest ? Math.min(MAX_PART_COUNT, settings.flushThreadCount()) : 1);
           Step step =
               new Step(
                   parts.size() + 1,
@@ -241,8 +241,8 @@ public final class GenerationFlusher {
     }
   }
 
-  private static List<Part> splitPartitions(Generation generation, int maxPartCount) {
-    List<PartitionChanges> partitions = generation.listPartitions();
+  private static List<Part> splitPartitions(FlushUnit flushUnit, int maxPartCount) {
+    List<PartitionChanges> partitions = flushUnit.listPartitions();
     long totalBytes = partitions.stream().mapToLong(PartitionChanges::getSizeBytes).sum();
     long partBytes =
         Math.ceilDiv(totalBytes, Math.clamp(totalBytes / MIN_PART_BYTES, 1, maxPartCount));

@@ -39,7 +39,6 @@ import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.FeedReport;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
-import io.oxbow.runtime.Metrics;
 import io.oxbow.service.CallerVerifier;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.ChangeWindow;
@@ -69,7 +68,6 @@ import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.storage.Disk;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -103,9 +101,9 @@ public final class CommitNode implements NodeService {
   private final @Nullable Archiver archiver;
   private final AdminCommands adminCommands;
   private final GapReport gapReport;
-  private final SealMonitor seals;
   private final BackupSchedule backups;
   private final MemberTransfers transfers;
+  private final MemberStatus status;
 
   /** Opens a member of a fleet without witnesses. */
   public CommitNode(
@@ -252,7 +250,7 @@ public final class CommitNode implements NodeService {
     ResubmissionServer resubmissions =
         ResubmissionServer.startServer(environment, settings.link(), state, readers, admission);
     feed.start(settings.link());
-    seals = new SealMonitor(environment.getMainLoop(), readers, state);
+    SealMonitor seals = new SealMonitor(environment.getMainLoop(), readers, state);
     seals.scheduleRefresh();
     new CallScheduler(
             environment,
@@ -268,8 +266,21 @@ public final class CommitNode implements NodeService {
         .startDigests(
             environment, settings.digest(), nodeName, commitNodeNames, pipeline::isDraining);
     CommitRepair.deleteDamagedFilesWhenReady(environment, disk, readiness, readers);
-    registerGauges(environment.getMetrics());
-    MemberProtection.registerGauges(environment.getMetrics(), log);
+    status =
+        new MemberStatus(
+            environment.getClock(),
+            state,
+            feedLog,
+            feed,
+            log,
+            readiness,
+            pipeline,
+            admission,
+            archiver,
+            seals,
+            backups,
+            transfers);
+    status.registerGauges(environment.getMetrics());
     listenerLoop.start();
     probeLoop.start();
   }
@@ -440,34 +451,7 @@ public final class CommitNode implements NodeService {
 
   @Override
   public NodeStatus getStatus() {
-    AppliedState applied = state.getApplied();
-    Map<String, Object> details = new LinkedHashMap<>();
-    details.put(
-        "group",
-        FleetStatus.describeGroup(
-            log.getStatus(), log.getHealth(), readiness.getHistoryId(applied), applied.index()));
-    details.put("protection", MemberProtection.describeProtection(log.getProtection(), state));
-    details.put("upgrade", FleetStatus.describeUpgrade(applied.catalog()));
-    details.put("log_start_csn", feedLog.getStartCsn());
-    details.put("log_bytes", feedLog.getSizeBytes());
-    details.put("log_retention_bytes", feedLog.getRetentionBytes());
-    details.put("log_covered_hours", feedLog.getCoveredMillis() / 3.6e6);
-    backups.describe(details);
-    details.put("operations", transfers.describeOperations());
-    if (archiver != null) {
-      details.put("archived_csn", archiver.getArchivedCsn());
-    }
-    details.put(
-        "sites",
-        FleetStatus.describeSites(
-            environment.getClock(),
-            applied.catalog(),
-            admission.getReports(),
-            feed.getSiteFeeds(),
-            seals));
-    // A blocked member cannot learn that its term has ended.
-    boolean isLeader = admission.isLeader() && log.getHealth() != MemberHealth.BLOCKED;
-    return new NodeStatus(readiness.isReady(), isLeader, applied.csn(), 0, details);
+    return status.getStatus();
   }
 
   @Override
@@ -524,38 +508,6 @@ public final class CommitNode implements NodeService {
 
   private void runAfterFlush(Runnable action) {
     pipeline.runAfterFlush(action);
-  }
-
-  private void registerGauges(Metrics metrics) {
-    FleetStatus.registerSiteGauges(metrics, this::getCatalog, admission.getReports());
-    metrics.registerGauge("commit_csn", "The last executed CSN", () -> state.getApplied().csn());
-    metrics.registerGauge(
-        "commit_unflushed_bytes",
-        "Cached changes that the store lacks",
-        pipeline::getUnflushedBytes);
-    metrics.registerGauge(
-        "commit_compaction_debt_bytes",
-        "Bytes that compaction has to rewrite",
-        pipeline::getCompactionDebtBytes);
-    metrics.registerGauge("commit_feed_log_bytes", "The retained log", feedLog::getSizeBytes);
-    metrics.registerGauge(
-        "commit_feed_log_covered_seconds",
-        "The outage that the retained log currently covers",
-        () -> feedLog.getCoveredMillis() / 1e3);
-    metrics.registerGauge(
-        "commit_write_log_bytes", "The write log", () -> state.getWriteLog().getSizeBytes());
-    metrics.registerGauge(
-        "commit_pipeline_bytes", "Blocks proposed and not executed", admission::getInFlightBytes);
-    metrics.registerGauge(
-        "commit_pipeline_budget_bytes", "The limit on their backlog", admission::getBudgetBytes);
-    metrics.registerGauge(
-        "commit_base_latency_millis",
-        "Proposal to execution, without backlog",
-        admission::getBaseLatencyMillis);
-    metrics.registerGauge(
-        "commit_upload_links", "Uploads at this member", admission::getUploadCount);
-    metrics.registerGauge(
-        "commit_backlog_links", "Uploads in the backlog lane", admission::getBacklogLinkCount);
   }
 
   /** Receives the log's calls on the executor loop, and passes on what concerns the main loop. */

@@ -10,7 +10,7 @@ import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.record.RecordReader;
-import io.oxbow.engine.transaction.Transaction;
+import io.oxbow.engine.transaction.ValueLimits;
 import io.oxbow.engine.transaction.WriteContext;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.InvalidFieldException;
@@ -79,7 +79,7 @@ public final class PutRecords extends BuiltInProcedure {
     if (value.length > ExecutionLimits.MAX_RECORD_BYTES) {
       return "exceeds " + ExecutionLimits.MAX_RECORD_BYTES + " bytes";
     }
-    return Transaction.isNestedTooDeeply(value, 0, value.length)
+    return ValueLimits.isNestedTooDeeply(value, 0, value.length)
         ? "is nested deeper than " + ExecutionLimits.MAX_RECORD_DEPTH
         : null;
   }

@@ -370,7 +370,7 @@ public final class Transaction implements RecordAccess {
                   ? new RecordHead(frame.getBytes(), entry.value).getColdByteCount()
                   : 0;
           values[effectCount] =
-              copyValueOrHead(
+              ValueLimits.copyValueOrHead(
                   frame, entry.value, "record", ExecutionLimits.MAX_RECORD_BYTES - coldBytes);
           writtenBytes += values[effectCount].length + coldBytes;
           if (writtenBytes > ExecutionLimits.MAX_WRITTEN_BYTES) {
@@ -384,58 +384,16 @@ public final class Transaction implements RecordAccess {
     boolean hasResult = frame.getTag(result) != Encoding.NULL;
     return new Execution(
         outcome,
-        hasResult ? copyValue(frame, result, "result", ExecutionLimits.MAX_RESULT_BYTES) : null,
+        hasResult
+            ? ValueLimits.copyValue(frame, result, "result", ExecutionLimits.MAX_RESULT_BYTES)
+            : null,
         keys,
         values);
   }
 
   private Execution createConflict(int reason) {
     return Execution.createConflict(
-        copyValue(frame, reason, "reason", ExecutionLimits.MAX_RESULT_BYTES));
-  }
-
-  static byte[] copyValue(Frame frame, int value, String description, int maxBytes) {
-    frame.checkComplete(value);
-    return copyValueOrHead(frame, value, description, maxBytes);
-  }
-
-  private static byte[] copyValueOrHead(Frame frame, int value, String description, int maxBytes) {
-    int end = frame.getEnd(value);
-    if (end - value > maxBytes) {
-      throw AbortException.createLimitExceeded(description + " size in bytes", maxBytes);
-    }
-    if (isNestedTooDeeply(frame.getBytes(), value, end)) {
-      throw AbortException.createLimitExceeded(
-          description + " depth", ExecutionLimits.MAX_RECORD_DEPTH);
-    }
-    return Arrays.copyOfRange(frame.getBytes(), value, end);
-  }
-
-  /** Tests a valid value against the depth limit of records. */
-  public static boolean isNestedTooDeeply(byte[] buffer, int start, int end) {
-    return exceedsDepth(buffer, start, end, ExecutionLimits.MAX_RECORD_DEPTH);
-  }
-
-  private static boolean exceedsDepth(byte[] buffer, int start, int end, int maxDepth) {
-    // Each level takes two bytes or more, so a short value needs no scan.
-    if (end - start <= 2 * maxDepth
-        || (buffer[start] != Encoding.LIST
-            && buffer[start] != Encoding.MAP
-            && buffer[start] != RecordHead.TAG)) {
-      return false;
-    }
-    if (maxDepth == 0) {
-      return true;
-    }
-    for (int element = RecordHead.getFieldsStart(buffer, start), next;
-        element < end;
-        element = next) {
-      next = Encoding.getEnd(buffer, element);
-      if (exceedsDepth(buffer, element, next, maxDepth - 1)) {
-        return true;
-      }
-    }
-    return false;
+        ValueLimits.copyValue(frame, reason, "reason", ExecutionLimits.MAX_RESULT_BYTES));
   }
 
   private void checkAccess(int partition, boolean isWrite) {

@@ -237,7 +237,7 @@ public final class WriteContext implements WriteAccess {
           "observed byte count", ExecutionLimits.MAX_RESULT_BYTES);
     }
     newObservations.writeRaw(
-        Transaction.copyValue(frame, observed, "observation", ExecutionLimits.MAX_RESULT_BYTES));
+        ValueLimits.copyValue(frame, observed, "observation", ExecutionLimits.MAX_RESULT_BYTES));
     isObserving = false;
     return observed;
   }
@@ -263,7 +263,7 @@ public final class WriteContext implements WriteAccess {
     } else if (!current.getSite().equals(Catalog.HEADQUARTERS)) {
       byte[] idBytes = Values.fromJava(id);
       byte[] bytes =
-          Transaction.copyValue(frame, observed, "observation", ExecutionLimits.MAX_RESULT_BYTES);
+          ValueLimits.copyValue(frame, observed, "observation", ExecutionLimits.MAX_RESULT_BYTES);
       isObserved &=
           newObservations.getLength() + idBytes.length + bytes.length
               <= ExecutionLimits.MAX_RESULT_BYTES;
@@ -299,7 +299,7 @@ public final class WriteContext implements WriteAccess {
 
   @Override
   public void recordChoice(Frame frame, int value) {
-    recordChoice(Transaction.copyValue(frame, value, "choice", ExecutionLimits.MAX_RESULT_BYTES));
+    recordChoice(ValueLimits.copyValue(frame, value, "choice", ExecutionLimits.MAX_RESULT_BYTES));
   }
 
   @Override
@@ -324,7 +324,7 @@ public final class WriteContext implements WriteAccess {
       causes.add(
           new ExceptionCause(
               replicaSet,
-              Transaction.copyValue(frame, reason, "cause", ExecutionLimits.MAX_CAUSE_BYTES)));
+              ValueLimits.copyValue(frame, reason, "cause", ExecutionLimits.MAX_CAUSE_BYTES)));
     }
   }
 
@@ -339,7 +339,7 @@ public final class WriteContext implements WriteAccess {
       throw AbortException.createLimitExceeded("scheduled call count", maxScheduledCalls);
     }
     byte[] arguments =
-        Transaction.copyValue(
+        ValueLimits.copyValue(
             frame, args, "scheduled arguments", ExecutionLimits.MAX_SCHEDULED_ARGUMENT_BYTES);
     if (awaitsSeal) {
       // Headquarters and retired sites have no pending writes.

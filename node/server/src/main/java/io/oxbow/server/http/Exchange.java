@@ -17,7 +17,6 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
@@ -25,7 +24,6 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
 import io.oxbow.engine.write.Caller;
 import io.oxbow.runtime.EventLoop;
-import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
@@ -44,14 +42,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One request and its response, with the session token that passes from one to the other. */
+/** One request and its response. */
 final class Exchange {
-  static final AsciiString SESSION_TOKEN = AsciiString.cached(Protocol.SESSION_TOKEN_HEADER);
 
   private static final AsciiString VALIDATION_SCOPE =
       AsciiString.cached(Protocol.VALIDATION_SCOPE_HEADER);
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
-  private static final int MAX_SESSION_TOKENS = 64;
   private static final AsciiString PROBLEM_JSON = AsciiString.cached("application/problem+json");
   private static final AsciiString EXPOSED_HEADERS =
       AsciiString.cached(Protocol.SESSION_TOKEN_HEADER + ", Retry-After, " + VALIDATION_SCOPE);
@@ -64,7 +60,7 @@ final class Exchange {
   private final ClientConnection connection;
   private final ReceivedRequest request;
   private final HttpHeaders responseHeaders = HEADERS.newHeaders();
-  private final ForkGuard forkGuard = new ForkGuard();
+  private final ExchangeToken token = new ExchangeToken();
   private List<String> pathParameters = List.of();
   private QueryParameters query = QueryParameters.EMPTY;
   private Authenticator.@Nullable Identity identity;
@@ -77,18 +73,6 @@ final class Exchange {
   private @Nullable CompositeByteBuf parts;
 
   private FairBudget.@Nullable Lease pageReservation;
-
-  /** Null if the request's token is unreadable. A response then has none to overwrite it with. */
-  private @Nullable SessionToken token;
-
-  /** The request's token if it is too long, until the parameters say whether to shorten it. */
-  private @Nullable SessionToken oversizedToken;
-
-  /** Moved out of {@link #token} once the caller is known, and returned as they came. */
-  private ForeignMarks foreignMarks = ForeignMarks.NONE;
-
-  private boolean isViewRead;
-  private boolean hasServedRead;
 
   Exchange(HttpContext server, ClientConnection connection, ReceivedRequest request) {
     this.server = server;
@@ -126,25 +110,15 @@ final class Exchange {
 
   RequestContext getContext() {
     return new RequestContext(
-        getCaller(),
-        forkGuard.toServiceToken(Objects.requireNonNull(token)),
-        query.getText(Protocol.VALIDATION_SCOPE_PARAMETER));
+        getCaller(), token.toServiceToken(), query.getText(Protocol.VALIDATION_SCOPE_PARAMETER));
   }
 
   ForkGuard getForkGuard() {
-    return forkGuard;
+    return token.getForkGuard();
   }
 
-  /** Returns the text of the token that covers the request's and every answer so far. */
-  String encodeToken() {
-    return forkGuard
-        .toClientToken(foreignMarks.addTo(Objects.requireNonNull(token), hasServedRead))
-        .encode();
-  }
-
-  /** Marks the request as one whose answer shows the records of a view that covers its token. */
-  void markViewRead() {
-    isViewRead = true;
+  ExchangeToken getToken() {
+    return token;
   }
 
   void setIdentity(Authenticator.Identity identity) {
@@ -154,17 +128,7 @@ final class Exchange {
   void setParameters(List<String> pathParameters, QueryParameters query) {
     this.pathParameters = pathParameters;
     this.query = query;
-    if (oversizedToken != null) {
-      token = shortenToken(oversizedToken);
-    }
-    if (token != null && query.getFlag(QueryParameters.DROP_READ_GUARANTEES)) {
-      token = token.dropReadGuarantees();
-      forkGuard.dropReadGuarantees();
-    }
-    if (token != null && identity != null) {
-      foreignMarks = ForeignMarks.find(token, identity.caller().principal());
-      token = foreignMarks.removeFrom(token);
-    }
+    token.applyParameters(query, identity == null ? null : identity.caller());
   }
 
   void setOnFinish(Runnable onFinish) {
@@ -187,54 +151,6 @@ final class Exchange {
   void refuseForResponseBudget() {
     long limit = server.api().settings().maxResponseBytes();
     sendProblem(HttpBudgets.createRefusal("http.max_response_bytes", limit));
-  }
-
-  /** Merges the request's session tokens. */
-  void readSessionTokens() {
-    HttpRequest head = request.head();
-    if (head.decoderResult().isFailure()) {
-      return;
-    }
-    SessionToken merged = SessionToken.EMPTY;
-    int tokenCount = 0;
-    int textLength = 0;
-    for (String header : head.headers().getAll(SESSION_TOKEN)) {
-      textLength += header.length();
-      for (String text : header.split(",", -1)) {
-        if (text.isBlank()) {
-          continue;
-        }
-        if (++tokenCount > MAX_SESSION_TOKENS) {
-          throw ProblemException.createInvalid(
-              Protocol.SESSION_TOKEN_HEADER, "more than " + MAX_SESSION_TOKENS + " session tokens");
-        }
-        SessionToken decoded = decodeSessionToken(text.strip());
-        forkGuard.addToken(decoded);
-        merged = tokenCount == 1 ? decoded : merged.merge(decoded);
-      }
-    }
-    if (textLength > SessionToken.MAX_REQUEST_TEXT_LENGTH && isTooLong(merged)) {
-      oversizedToken = merged;
-    } else {
-      token = merged;
-    }
-  }
-
-  /** Without its read guarantees a token has only committed marks, of which a merge keeps few. */
-  private SessionToken shortenToken(SessionToken oversized) {
-    SessionToken shortened = SessionToken.EMPTY.merge(oversized.dropReadGuarantees());
-    if (!query.getFlag(QueryParameters.DROP_READ_GUARANTEES) || isTooLong(shortened)) {
-      throw ProblemException.createInvalid(
-          Protocol.SESSION_TOKEN_HEADER,
-          "the merged session token exceeds %d characters; send %s=true to continue"
-              .formatted(
-                  SessionToken.MAX_REQUEST_TEXT_LENGTH, QueryParameters.DROP_READ_GUARANTEES));
-    }
-    return shortened;
-  }
-
-  private static boolean isTooLong(SessionToken merged) {
-    return merged.encode().length() > SessionToken.MAX_REQUEST_TEXT_LENGTH;
   }
 
   NodeService getService() {
@@ -261,8 +177,7 @@ final class Exchange {
             if (refuseAcrossFork(onRefusal) || refuseLongPollOfInvalidToken()) {
               return;
             }
-            token = newToken;
-            hasServedRead = isViewRead;
+            token.recordAnswer(newToken);
             onValue.accept(value);
           }
 
@@ -299,7 +214,7 @@ final class Exchange {
    */
   private boolean refuseAcrossFork(Consumer<Refusal> onRefusal) {
     ForkGuard.Violation violation =
-        forkGuard.checkRequest(server.api().service().getCatalog().getRestores());
+        getForkGuard().checkRequest(server.api().service().getCatalog().getRestores());
     if (violation == null) {
       return false;
     }
@@ -490,8 +405,8 @@ final class Exchange {
   }
 
   private void addCommonHeaders(boolean isLast) {
-    if (token != null) {
-      responseHeaders.add(SESSION_TOKEN, encodeToken());
+    if (token.isReadable()) {
+      responseHeaders.add(ExchangeToken.HEADER, token.encodeToken());
     }
     if (identity != null) {
       ApiContext api = server.api();
@@ -518,14 +433,5 @@ final class Exchange {
   private static Refusal reportDefect(Throwable cause) {
     LOG.error("a request failed unexpectedly", cause);
     return new Refusal(ErrorCode.INTERNAL, "the request failed unexpectedly; see the node's log");
-  }
-
-  private static SessionToken decodeSessionToken(String text) {
-    try {
-      return SessionToken.decode(text);
-    } catch (MalformedDataException e) {
-      throw ProblemException.createInvalid(
-          Protocol.SESSION_TOKEN_HEADER, "invalid session token: " + e.getMessage());
-    }
   }
 }

@@ -69,7 +69,7 @@ final class RequestDispatcher {
   }
 
   private void routeRequest(Exchange exchange) {
-    exchange.readSessionTokens();
+    exchange.getToken().readHeaders(exchange.getRequest().head());
     HttpRequest head = exchange.getRequest().head();
     Refusal refusal = exchange.getRequest().refusal();
     if (refusal != null) {
@@ -177,7 +177,7 @@ final class RequestDispatcher {
       exchange.getForkGuard().requireReadGuarantees(ForkGuard.Requirement.BEFORE_AND_AFTER_SERVING);
     }
     if (route.readsView() && !RecordEndpoints.continuesFleetRead(exchange, route)) {
-      exchange.markViewRead();
+      exchange.getToken().markViewRead();
     }
     switch (route) {
       case SUBMIT_WRITE -> writes.submitWrite(exchange);

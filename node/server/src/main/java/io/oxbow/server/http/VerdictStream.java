@@ -69,7 +69,9 @@ final class VerdictStream {
           json -> ResponseJson.writeWriteStatus(json, exchange.getService(), verdict, false));
     }
     events.writeCharSequence(
-        verdicts.isEmpty() ? ":\n\n" : "event: token\ndata: " + exchange.encodeToken() + "\n\n",
+        verdicts.isEmpty()
+            ? ":\n\n"
+            : "event: token\ndata: " + exchange.getToken().encodeToken() + "\n\n",
         US_ASCII);
     stream.sendPage(events, this::continueStream);
   }

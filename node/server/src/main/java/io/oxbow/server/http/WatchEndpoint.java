@@ -70,7 +70,7 @@ final class WatchEndpoint {
                   request.view(),
                   page.cursor(),
                   EventStream.HEARTBEAT_INTERVAL_MILLIS);
-          String token = exchange.encodeToken();
+          String token = exchange.getToken().encodeToken();
           encoder.encodePage(
               exchange,
               PageEncoder.countBytes(page.records()),

@@ -48,10 +48,4 @@ public record CommitSettings(
         log, writeLog, admission, pipeline, feed, snapshot, retention, requests, consensus, link,
         digest, backup);
   }
-
-  public CommitSettings withLog(LogSettings log) {
-    return new CommitSettings(
-        log, writeLog, admission, pipeline, feed, snapshot, retention, requests, consensus, link,
-        digest, backup);
-  }
 }

@@ -1,6 +1,5 @@
 package io.oxbow.simulator;
 
-import static io.oxbow.simulator.RecoveryCluster.COMMIT_SETTINGS;
 import static io.oxbow.simulator.RecoveryCluster.NODE_A;
 import static io.oxbow.simulator.RecoveryCluster.NODE_B;
 import static io.oxbow.simulator.RecoveryCluster.NODE_C;
@@ -10,8 +9,6 @@ import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
-import io.oxbow.commit.CommitSettings;
-import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.runtime.Channel;
 import io.oxbow.service.ReadView;
@@ -32,16 +29,8 @@ final class ExpiredOrderTest extends RecoveryTestBase {
   private static final WriteRequest RECEIPT = createReceipt("a", 1, 500);
 
   @BeforeEach
-  void startFleetWithShortRetention() {
-    RetentionSettings retention =
-        SettingsRecords.replaceComponents(
-            COMMIT_SETTINGS.retention(),
-            Map.of("acknowledgedVerdictMillis", 5000L, "sweepMillis", 100));
-    CommitSettings settings =
-        SettingsRecords.replaceComponents(COMMIT_SETTINGS, Map.of("retention", retention));
-    runbook = RestoreRunbook.startFleetAndBackUp(1, SETTINGS, settings, backup);
-    fleet = runbook.fleet();
-    network = fleet.simulation.getNetwork();
+  void setUp() {
+    startFleetWithExpiringVerdicts();
   }
 
   @ParameterizedTest
@@ -138,19 +127,7 @@ final class ExpiredOrderTest extends RecoveryTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void lateCommitOfAPeerKeepsTheOrderOfTwoSites(boolean truncatesLog) {
-    network.isolate(List.of(NODE_C));
-    fleet.simulation.runFor(10_000);
-    fleet.submitWrite(NODE_C, createReceipt("backlog", 1, 1), 0);
-    commitFillers("before", 3);
-    fleet.commitWrite(NODE_A, RECEIPT);
-    fleet.waitUntil(() -> fleet.readStock(OTHER_NODE, ReadView.COMMITTED) == 600);
-    WriteRequest reservation = createReservation("b", 1, 600);
-    fleet.commitWrite(OTHER_NODE, reservation);
-
-    network.healAll();
-    fleet.simulation.runFor(45_000);
-
-    fleet.commitWrite(NODE_A, createReservation("rest", 1, 1));
+    WriteRequest reservation = commitReservationBeforeLateBacklog();
     commitFillers("after", truncatesLog ? 200 : 0);
     expireVerdicts(NODE_A, RECEIPT);
     expireVerdicts(OTHER_NODE, reservation);
@@ -160,17 +137,7 @@ final class ExpiredOrderTest extends RecoveryTestBase {
 
   @Test
   void lateCommitOfAPeerKeepsTheOrderAfterTheOtherNodesRestart() {
-    network.isolate(List.of(NODE_C));
-    fleet.simulation.runFor(10_000);
-    fleet.submitWrite(NODE_C, createReceipt("backlog", 1, 1), 0);
-    commitFillers("before", 3);
-    fleet.commitWrite(NODE_A, RECEIPT);
-    fleet.waitUntil(() -> fleet.readStock(OTHER_NODE, ReadView.COMMITTED) == 600);
-    WriteRequest reservation = createReservation("b", 1, 600);
-    fleet.commitWrite(OTHER_NODE, reservation);
-    network.healAll();
-    fleet.simulation.runFor(45_000);
-    fleet.commitWrite(NODE_A, createReservation("rest", 1, 1));
+    WriteRequest reservation = commitReservationBeforeLateBacklog();
     for (List<String> nodes : List.of(List.of(NODE_A, NODE_B), List.of(NODE_B, NODE_A))) {
       fleet.killNodes(nodes);
 
@@ -286,5 +253,22 @@ final class ExpiredOrderTest extends RecoveryTestBase {
     recoverGroup(600);
 
     assertThat(runbook.waitForCommonStock()).isZero();
+  }
+
+  private WriteRequest commitReservationBeforeLateBacklog() {
+    network.isolate(List.of(NODE_C));
+    fleet.simulation.runFor(10_000);
+    fleet.submitWrite(NODE_C, createReceipt("backlog", 1, 1), 0);
+    commitFillers("before", 3);
+    fleet.commitWrite(NODE_A, RECEIPT);
+    fleet.waitUntil(() -> fleet.readStock(OTHER_NODE, ReadView.COMMITTED) == 600);
+    WriteRequest reservation = createReservation("b", 1, 600);
+    fleet.commitWrite(OTHER_NODE, reservation);
+
+    network.healAll();
+    fleet.simulation.runFor(45_000);
+
+    fleet.commitWrite(NODE_A, createReservation("rest", 1, 1));
+    return reservation;
   }
 }

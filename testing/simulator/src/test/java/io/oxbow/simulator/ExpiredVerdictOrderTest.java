@@ -5,8 +5,6 @@ import static io.oxbow.simulator.RecoveryCluster.NODE_B;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.commit.CommitSettings;
-import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.engine.write.WriteRequest;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,7 +16,7 @@ final class ExpiredVerdictOrderTest extends RecoveryTestBase {
   @ParameterizedTest
   @ValueSource(strings = {NODE_B, OTHER_NODE})
   void writeAtAnotherNodeFollowsItsPredecessor(String secondNode) {
-    startFleetWithShortAcknowledgedRetention();
+    startFleetWithExpiringVerdicts();
     fleet.commitWrite(NODE_A, createReceipt("unacknowledged", 1, 1));
     fleet.commitWrite(NODE_A, createReceipt("a", 1, 500));
     runbook.waitForCommonStock();
@@ -39,20 +37,5 @@ final class ExpiredVerdictOrderTest extends RecoveryTestBase {
 
     assertThat(listWrites()).contains("unknown a 1", "unknown a 2");
     assertThat(runbook.waitForCommonStock()).isEqualTo(601 - 9 * 60);
-  }
-
-  private void startFleetWithShortAcknowledgedRetention() {
-    CommitSettings settings = RecoveryCluster.COMMIT_SETTINGS;
-    RetentionSettings retention =
-        SettingsRecords.replaceComponents(
-            settings.retention(), Map.of("acknowledgedVerdictMillis", 5000L, "sweepMillis", 100));
-    runbook =
-        RestoreRunbook.startFleetAndBackUp(
-            1,
-            SETTINGS,
-            SettingsRecords.replaceComponents(settings, Map.of("retention", retention)),
-            backup);
-    fleet = runbook.fleet();
-    network = fleet.simulation.getNetwork();
   }
 }

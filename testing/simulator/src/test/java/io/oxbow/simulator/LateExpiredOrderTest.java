@@ -1,14 +1,11 @@
 package io.oxbow.simulator;
 
-import static io.oxbow.simulator.RecoveryCluster.COMMIT_SETTINGS;
 import static io.oxbow.simulator.RecoveryCluster.NODE_A;
 import static io.oxbow.simulator.RecoveryCluster.NODE_B;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.commit.CommitSettings;
-import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.engine.write.WriteRequest;
 import java.util.List;
 import java.util.Map;
@@ -18,15 +15,7 @@ final class LateExpiredOrderTest extends RecoveryTestBase {
   /** The session's second write runs in the first round, and the other two in a late one. */
   @Test
   void lateWritesKeepTheirOrderAcrossAWriteThatHasRun() throws Exception {
-    RetentionSettings retention =
-        SettingsRecords.replaceComponents(
-            COMMIT_SETTINGS.retention(),
-            Map.of("acknowledgedVerdictMillis", 5000L, "sweepMillis", 100));
-    CommitSettings settings =
-        SettingsRecords.replaceComponents(COMMIT_SETTINGS, Map.of("retention", retention));
-    runbook = RestoreRunbook.startFleetAndBackUp(1, SETTINGS, settings, backup);
-    fleet = runbook.fleet();
-    network = fleet.simulation.getNetwork();
+    startFleetWithExpiringVerdicts();
     List<WriteRequest> writes =
         List.of(
             createReceipt("a", 1, 500), createReceipt("a", 2, 1), createReservation("a", 3, 500));

@@ -6,6 +6,7 @@ import io.oxbow.commit.Backups;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.PendingRestore;
 import io.oxbow.commit.archive.ArchiveReplay;
+import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.ExceptionRecord;
@@ -13,6 +14,7 @@ import io.oxbow.service.WriteStatus;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.testkit.SimulatedNetwork;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,20 @@ abstract class RecoveryTestBase {
     network = fleet.simulation.getNetwork();
   }
 
+  /** Acknowledged verdicts expire after 5 seconds. */
+  void startFleetWithExpiringVerdicts() {
+    RetentionSettings retention =
+        SettingsRecords.replaceComponents(
+            RecoveryCluster.COMMIT_SETTINGS.retention(),
+            Map.of("acknowledgedVerdictMillis", 5000L, "sweepMillis", 100));
+    CommitSettings settings =
+        SettingsRecords.replaceComponents(
+            RecoveryCluster.COMMIT_SETTINGS, Map.of("retention", retention));
+    runbook = RestoreRunbook.startFleetAndBackUp(1, SETTINGS, settings, backup);
+    fleet = runbook.fleet();
+    network = fleet.simulation.getNetwork();
+  }
+
   void startFleetWithArchive(Path archive) {
     startFleetWithArchive(archive, Map.of());
   }
@@ -70,6 +86,28 @@ abstract class RecoveryTestBase {
     PendingRestore restore = restoreGroup(replay);
     confirmGap(600);
     return restore;
+  }
+
+  /** Reserves the whole stock of 100 at headquarters, for {@code site}. */
+  void reserveStockForSite(String reservationId, String site, long lifetimeMillis) {
+    long nowMillis =
+        fleet.simulation.getNode("hq-1").getEnvironment().getClock().getWallClockMillis();
+    commitCall(
+        "hq-1",
+        "reserve_stock",
+        Map.of(
+            "partition",
+            "global",
+            "sku",
+            "bolt",
+            "quantity",
+            100,
+            "reservation_id",
+            reservationId,
+            "for_site",
+            site,
+            "expires_at",
+            Instant.ofEpochMilli(nowMillis + lifetimeMillis).toString()));
   }
 
   void recoverGroup(long waitSeconds) {

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.ReadView;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -64,24 +63,7 @@ final class RetiredPeerExpiryRecoveryTest extends RecoveryTestBase {
             THIRD_SITE);
     fleet.startNodes(RestoreRunbook.SITE_NODES);
     fleet.commitWrite(NODE_A, createReceipt("s", 1, 100));
-    long nowMillis =
-        fleet.simulation.getNode("hq-1").getEnvironment().getClock().getWallClockMillis();
-    commitCall(
-        "hq-1",
-        "reserve_stock",
-        Map.of(
-            "partition",
-            "global",
-            "sku",
-            "bolt",
-            "quantity",
-            100,
-            "reservation_id",
-            "r1",
-            "for_site",
-            THIRD_SITE,
-            "expires_at",
-            Instant.ofEpochMilli(nowMillis + LIFETIME_MILLIS).toString()));
+    reserveStockForSite("r1", THIRD_SITE, LIFETIME_MILLIS);
     runbook = RestoreRunbook.takeBackup(fleet, backup);
   }
 }

@@ -74,24 +74,7 @@ final class RetiredSiteExpiryRecoveryTest extends RecoveryTestBase {
     fleet.waitUntil(() -> fleet.readStock("hq-1", ReadView.LATEST) == 100);
 
     confirmGap(120);
-    long nowMillis =
-        fleet.simulation.getNode("hq-1").getEnvironment().getClock().getWallClockMillis();
-    commitCall(
-        "hq-1",
-        "reserve_stock",
-        Map.of(
-            "partition",
-            "global",
-            "sku",
-            "bolt",
-            "quantity",
-            100,
-            "reservation_id",
-            "r2",
-            "for_site",
-            RecoveryCluster.SITE,
-            "expires_at",
-            Instant.ofEpochMilli(nowMillis + 5000).toString()));
+    reserveStockForSite("r2", RecoveryCluster.SITE, 5000);
 
     assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isZero();
     fleet.waitUntil(() -> fleet.readStock("hq-1", ReadView.LATEST) == 100);

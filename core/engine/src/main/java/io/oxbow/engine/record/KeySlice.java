@@ -20,17 +20,6 @@ public record KeySlice(
     return RecordKey.wrap(Arrays.copyOfRange(buffer, offset, offset + length));
   }
 
-  public boolean isSameKey(KeySlice other) {
-    return hash == other.hash
-        && Arrays.equals(
-            buffer,
-            offset,
-            offset + length,
-            other.buffer,
-            other.offset,
-            other.offset + other.length);
-  }
-
   /** See {@link RecordKey#isInternal}. */
   public boolean isInternal() {
     return buffer[offset] == RecordKey.INTERNAL_PREFIX;

@@ -157,11 +157,6 @@ public record Command(
     return new Command(timeMillis, memoryBytes, List.of(sections.get(index)), formatVersion);
   }
 
-  /** Returns whether all sections are uploads, of whose results only the leader needs any. */
-  public boolean isUploadOnly() {
-    return sections.stream().allMatch(section -> section.kind() == Kind.UPLOAD);
-  }
-
   public byte[] encode() {
     ByteWriter output = new ByteWriter(computeEncodedLength());
     writeTo(output);

@@ -29,8 +29,6 @@ public final class PeerState {
   /** The time left until the peer counts as failed. Only this node's own ticks consume it. */
   private long leaseMillis;
 
-  private long linkCount;
-
   PeerState(SiteIdentity.Peer identity, boolean sameSite) {
     this.identity = identity;
     this.sameSite = sameSite;
@@ -129,14 +127,8 @@ public final class PeerState {
     return durableVector;
   }
 
-  /** Returns how many links to the peer have opened. It may have restarted before each. */
-  public long getLinkCount() {
-    return linkCount;
-  }
-
   /** Forgets the vectors before a link's first status, since the peer may have lost its disk. */
   void clearVectors() {
-    linkCount++;
     receivedVector = VersionVector.EMPTY;
     durableVector = VersionVector.EMPTY;
   }

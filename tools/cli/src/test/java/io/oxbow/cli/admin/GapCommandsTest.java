@@ -1,19 +1,11 @@
 package io.oxbow.cli.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import io.oxbow.api.ApiJson;
-import io.oxbow.cli.main.OxbowCommand;
+import io.oxbow.cli.admin.MockNode.Reply;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
@@ -60,44 +52,17 @@ class GapCommandsTest {
 
   private int runConfirmGap(String option, String... statusReplies) throws IOException {
     statuses.addAll(List.of(statusReplies));
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext("/", this::answerRequest);
-    server.start();
-    String[] arguments = {
-      "admin",
-      "confirm-gap",
-      option,
-      "--url=http://localhost:" + server.getAddress().getPort(),
-      "--token-file=" + Files.writeString(directory.resolve("token"), "token")
-    };
-    try (PrintWriter writer = new PrintWriter(output)) {
-      return OxbowCommand.createCommandLine(arguments)
-          .setOut(writer)
-          .setErr(writer)
-          .execute(arguments);
-    } finally {
-      server.stop(0);
-    }
+    return MockNode.runCommand(
+        this::answerRequest, directory, output, output, "admin", "confirm-gap", option);
   }
 
-  private void answerRequest(HttpExchange exchange) throws IOException {
-    String path = exchange.getRequestURI().getPath();
-    JsonNode request = ApiJson.MAPPER.readTree(exchange.getRequestBody());
-    String reply = "{}";
+  private Reply answerRequest(String path, JsonNode request) {
     if (path.startsWith("/v1/writes")) {
       confirmationCount.incrementAndGet();
-      reply =
-          """
-          {"results": [{"session": %s, "sequence": 1, "status": "committed", "outcome": "applied", "csn": 1}]}
-          """
-              .formatted(request.findValue("session"));
+      return Reply.createCommit(request, 1);
     } else if (path.endsWith("gap-status")) {
-      reply = statuses.size() > 1 ? statuses.remove() : statuses.element();
+      return Reply.createSuccess(statuses.size() > 1 ? statuses.remove() : statuses.element());
     }
-    byte[] body = reply.getBytes(UTF_8);
-    exchange.sendResponseHeaders(200, body.length);
-    exchange.getResponseBody().write(body);
-    exchange.close();
+    return Reply.createSuccess("{}");
   }
 }

@@ -1,19 +1,11 @@
 package io.oxbow.cli.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import io.oxbow.api.ApiJson;
-import io.oxbow.cli.main.OxbowCommand;
+import io.oxbow.cli.admin.MockNode.Reply;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -66,54 +58,23 @@ class UpgradeCommandsTest {
   }
 
   private int runCommand(String command) throws IOException {
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext("/", this::answerRequest);
-    server.start();
-    String[] arguments =
-        "%s --url=http://localhost:%d --token-file=%s"
-            .formatted(
-                command,
-                server.getAddress().getPort(),
-                Files.writeString(directory.resolve("token"), "token"))
-            .split(" ");
-    try (PrintWriter writer = new PrintWriter(output)) {
-      return OxbowCommand.createCommandLine(arguments)
-          .setOut(writer)
-          .setErr(writer)
-          .execute(arguments);
-    } finally {
-      server.stop(0);
-    }
+    return MockNode.runCommand(this::answerRequest, directory, output, output, command.split(" "));
   }
 
-  private void answerRequest(HttpExchange exchange) throws IOException {
-    String path = exchange.getRequestURI().getPath();
-    JsonNode request = ApiJson.MAPPER.readTree(exchange.getRequestBody());
-    String reply;
-    int status = 200;
+  private Reply answerRequest(String path, JsonNode request) {
     if (path.startsWith("/v1/writes")) {
       sentProcedures.addAll(request.findValuesAsText("procedure"));
-      reply =
-          """
-          {"results": [{"session": %s, "sequence": 1, "status": "committed", "outcome": "applied", "csn": 2}]}
-          """
-              .formatted(request.findValue("session"));
+      return Reply.createCommit(request, 2);
     } else if (path.endsWith("gap-status") && lostCatalogKey == null) {
-      status = 409;
-      exchange.getResponseHeaders().set("Content-Type", "application/problem+json");
-      reply =
-          "{\"title\": \"Conflict\", \"status\": 409, \"code\": \"failed_precondition\", \"detail\": \"no gap\"}";
+      return new Reply(
+          409,
+          "{\"title\": \"Conflict\", \"status\": 409, \"code\": \"failed_precondition\", \"detail\": \"no gap\"}");
     } else if (path.endsWith("gap-status")) {
-      reply = "{\"catalog_changes\": [{\"key\": \"%s\"}]}".formatted(lostCatalogKey);
+      return Reply.createSuccess(
+          "{\"catalog_changes\": [{\"key\": \"%s\"}]}".formatted(lostCatalogKey));
     } else if (path.equals("/v1/status")) {
-      reply = "{\"name\": \"hq-1\", \"details\": {\"sites\": []}}";
-    } else {
-      reply = CATALOG;
+      return Reply.createSuccess("{\"name\": \"hq-1\", \"details\": {\"sites\": []}}");
     }
-    byte[] body = reply.getBytes(UTF_8);
-    exchange.sendResponseHeaders(status, body.length);
-    exchange.getResponseBody().write(body);
-    exchange.close();
+    return Reply.createSuccess(CATALOG);
   }
 }

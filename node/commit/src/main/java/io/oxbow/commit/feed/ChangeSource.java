@@ -21,6 +21,13 @@ final class ChangeSource {
   private final Clock clock;
   private final EventLoop loop;
   private final Executor readers;
+
+  /**
+   * For subscribers that are behind. Returning sites queue seconds of work here, for which no
+   * query, new upload or subscriber that keeps up may wait.
+   */
+  private final Executor catchUpReaders;
+
   private final FeedSettings settings;
   private final FeedLog log;
   private RecentChanges recent;
@@ -29,12 +36,14 @@ final class ChangeSource {
       Clock clock,
       EventLoop loop,
       Executor readers,
+      Executor catchUpReaders,
       FeedSettings settings,
       FeedLog log,
       AppliedState state) {
     this.clock = clock;
     this.loop = loop;
     this.readers = readers;
+    this.catchUpReaders = catchUpReaders;
     this.settings = settings;
     this.log = log;
     this.recent = new RecentChanges(state);
@@ -73,7 +82,7 @@ final class ChangeSource {
       onRead.accept(recentRange);
       return;
     }
-    readers.execute(
+    catchUpReaders.execute(
         () -> {
           ChangeRange range =
               log.read(partitions, afterCsn, Long.MAX_VALUE, maxBytes, MAX_FLUSH_UNITS_PER_READ);
@@ -93,7 +102,9 @@ final class ChangeSource {
       Function<ChangeRange, T> transform,
       Consumer<@Nullable T> onRead) {
     ChangeRange recentRange = recent.read(partitions, afterCsn, maxBytes);
-    readers.execute(
+    boolean keepsUp = recentRange != null && recentRange.getToCsn() >= getState().csn();
+    Executor executor = keepsUp ? readers : catchUpReaders;
+    executor.execute(
         () -> {
           ChangeRange range =
               recentRange != null

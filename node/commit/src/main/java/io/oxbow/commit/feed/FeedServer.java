@@ -105,6 +105,7 @@ public final class FeedServer implements FeedPlacement {
             environment.getClock(),
             loop,
             components.readers(),
+            environment.createWorkerPool("commit-catch-up", settings.readerThreadCount()),
             settings,
             components.feedLog(),
             components.state().getApplied());

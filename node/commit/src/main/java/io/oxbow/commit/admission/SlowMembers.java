@@ -45,6 +45,12 @@ final class SlowMembers {
   static final int MIN_LIMITING_TICK_COUNT = 30;
 
   /**
+   * The same count for the first follower in a storm. The other four then lose less by preparing
+   * its share of the backlog than by waiting for it.
+   */
+  static final int MIN_FIRST_LIMITING_TICK_COUNT = 3;
+
+  /**
    * A leader with this multiple of the median delay, and this much more, is on a slow machine. It
    * then also replicates slowly, which delays every write although the budget does not wait for it.
    */
@@ -172,7 +178,7 @@ final class SlowMembers {
           member.moveSites(targetNames);
         }
       }
-      updateRelease(member);
+      updateRelease(member, readyMembers.size());
       if (sparesLeader && name.equals(busyLeaderName) && tickCount >= nextLeaderMoveTick) {
         nextLeaderMoveTick = tickCount + MOVE_INTERVAL_TICK_COUNT;
         member.moveSites(targetNames);
@@ -192,14 +198,20 @@ final class SlowMembers {
     return delays.isEmpty() ? Integer.MAX_VALUE : delays.get(skipsSlowest ? 1 : 0);
   }
 
-  private void updateRelease(Member member) {
+  private void updateRelease(Member member, int readyCount) {
     String name = member.getMemberName();
+    boolean isFirstInStorm =
+        busyLeaderName != null
+            && !name.equals(busyLeaderName)
+            && !member.isFlushLagging()
+            && readyCount - releasedNames.size() > MIN_FAST_MEMBER_COUNT + 1;
     if (!slowNames.contains(name)) {
       limitingTickCounts.remove(name);
       releasedNames.remove(name);
     } else if (member.getExecutionDelayMicros() < MIN_LIMITING_DELAY_MICROS) {
       limitingTickCounts.computeIfPresent(name, (_, count) -> Math.max(0, count - 1));
-    } else if (limitingTickCounts.merge(name, 1, Integer::sum) >= MIN_LIMITING_TICK_COUNT) {
+    } else if (limitingTickCounts.merge(name, 1, Integer::sum)
+        >= (isFirstInStorm ? MIN_FIRST_LIMITING_TICK_COUNT : MIN_LIMITING_TICK_COUNT)) {
       releasedNames.add(name);
     }
   }

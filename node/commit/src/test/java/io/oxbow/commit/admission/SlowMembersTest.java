@@ -57,6 +57,18 @@ final class SlowMembersTest {
   }
 
   @Test
+  void aStormSoonStopsWaitingForOneFollowerButNotForASecond() {
+    isFlushLagging = false;
+    slowMembers.setBusyLeader("0");
+    runTicks(10, 10, 10, 10, 10, 200);
+    assertThat(slowMembers.getReleasedNames()).containsExactly("4");
+
+    runTicks(SlowMembers.MIN_LIMITING_TICK_COUNT, 10, 10, 10, 200, 200);
+    assertThat(slowMembers.getNames()).containsExactlyInAnyOrder("3", "4");
+    assertThat(slowMembers.getReleasedNames()).containsExactly("4");
+  }
+
+  @Test
   void briefSmallAndCommonDelaysDemoteNobody() {
     runTicks(SlowMembers.MIN_SLOW_TICK_COUNT - 1, 10, 10, 10, 10, 200);
     runTicks(100, 1, 1, 2, 8, 9);

@@ -8,6 +8,7 @@ import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.Entry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +40,29 @@ final class AdmissionTest {
     group.waitUntil(() -> backlogSites.getLast().isDrained());
     assertThat(backlogSites.getFirst().getCommittedTimestamp())
         .isGreaterThan(2 * BACKLOG_WRITE_COUNT);
+  }
+
+  @Test
+  void earlyBacklogsEndLongBeforeLaterOnes() {
+    int writeCount = BACKLOG_WRITE_COUNT / 2;
+    settings.maxPreparedBlockBytes = 1;
+    group = new TestGroup(7, settings);
+    for (int index = 0; index < 120; index++) {
+      backlogSites.add(group.addSite("site-" + index));
+    }
+    TestGroup.MEMBERS.forEach(name -> group.simulation.getNode(name).setBackgroundDelayMillis(1));
+    for (ScriptedSite site : backlogSites) {
+      site.addBacklog(writeCount);
+      group.simulation.runFor(1);
+    }
+
+    group.waitUntil(() -> backlogSites.subList(0, 20).stream().allMatch(ScriptedSite::isDrained));
+    LongSummaryStatistics committedCounts =
+        backlogSites.subList(100, 120).stream()
+            .mapToLong(ScriptedSite::getCommittedTimestamp)
+            .summaryStatistics();
+    assertThat(committedCounts.getMin()).isPositive();
+    assertThat(committedCounts.getAverage()).isLessThan(writeCount / 3.0);
   }
 
   @Test

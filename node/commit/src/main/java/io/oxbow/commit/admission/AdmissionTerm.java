@@ -12,7 +12,10 @@ import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.Invariants;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
 
@@ -77,6 +80,11 @@ final class AdmissionTerm {
                 status == CommandResult.Status.COMPLETED, "a resubmission step is %s", status);
             resubmissionCallbacks.remove().run();
           });
+
+  /** When each site node's backlog arrived. Its upload may have moved between members since. */
+  private final Map<String, Long> backlogStartMillisByNode = new HashMap<>();
+
+  private final DrainEstimator drainEstimator = new DrainEstimator();
   private boolean hasEnded;
   private boolean isStorm;
   private int backlogLinkCount;
@@ -140,6 +148,21 @@ final class AdmissionTerm {
   void updateBacklog(long oldWriteCount, long newWriteCount) {
     backlogLinkCount += Long.signum(newWriteCount) - Long.signum(oldWriteCount);
     backlogWriteCount += newWriteCount - oldWriteCount;
+  }
+
+  /** Returns the age of the backlog of {@code nodeName}, which is 0 unless it has moved here. */
+  long recordBacklogStart(String nodeName) {
+    long nowMillis = environment.getClock().getMonotonicMillis();
+    return nowMillis - backlogStartMillisByNode.computeIfAbsent(nodeName, _ -> nowMillis);
+  }
+
+  void recordBacklogEnd(String nodeName) {
+    backlogStartMillisByNode.remove(nodeName);
+  }
+
+  /** Returns the time until all backlogs have ended, or nothing unless their sum has fallen. */
+  OptionalLong estimateDrainMillis() {
+    return drainEstimator.estimateMillis(environment.getClock().getMonotonicMillis());
   }
 
   /**
@@ -265,6 +288,7 @@ final class AdmissionTerm {
           backlogLinkCount >= MIN_STORM_LINK_COUNT
               && (isStorm
                   || backlogWriteCount >= MIN_STORM_FACTOR * settings.liveMaxUnsentWrites());
+      drainEstimator.recordCount(environment.getClock().getMonotonicMillis(), backlogWriteCount);
       slowMembers.setBusyLeader(isStorm ? nodeName : null);
       slowMembers.handleTick(readySessions, backlogLinkCount > 0);
       balancer.moveUpload(readySessions);

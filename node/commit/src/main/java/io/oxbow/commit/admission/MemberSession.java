@@ -3,6 +3,7 @@ package io.oxbow.commit.admission;
 import io.oxbow.commit.admission.SubmissionQueue.Submission;
 import io.oxbow.commit.execution.CommandResult.Status;
 import io.oxbow.commit.log.Command;
+import io.oxbow.replication.wire.BacklogAge;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.ForwardedBlock;
 import io.oxbow.replication.wire.LeaderReply;
@@ -19,6 +20,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -73,6 +75,7 @@ final class MemberSession implements SlowMembers.Member, SiteBalancer.Member {
 
     private long arrivedBytes;
     private boolean isSilent;
+    private boolean hasWaited;
 
     /** The member's CSN when the last of those writes arrived. */
     private long arrivalCsn;
@@ -119,6 +122,18 @@ final class MemberSession implements SlowMembers.Member, SiteBalancer.Member {
           0, Math.min(report.getTotalWriteCount() - arrivedWriteCount, report.getTentativeCount()));
     }
 
+    /**
+     * Returns the time until its backlog ends, given the estimate from its own recent progress. An
+     * upload that waits for its turn progresses far more slowly than it will.
+     */
+    OptionalLong limitDrainEstimate(OptionalLong ownMillis) {
+      if (!hasWaited || ownMillis.isEmpty()) {
+        return ownMillis;
+      }
+      OptionalLong fleetMillis = leadership.estimateDrainMillis();
+      return fleetMillis.orElse(0) > ownMillis.getAsLong() ? ownMillis : fleetMillis;
+    }
+
     /** Makes the member close the link. The site tries {@code nextMemberName}, unless empty. */
     void closeLink(String nextMemberName) {
       withdrawBlocks();
@@ -147,7 +162,18 @@ final class MemberSession implements SlowMembers.Member, SiteBalancer.Member {
       return uploadsById.containsKey(id);
     }
 
+    private boolean hasQueuedBacklog() {
+      return backlogWriteCount > 0 && !queue.isEmpty() && !queue.isCostly();
+    }
+
     private void queueBlock(ForwardedBlock block) {
+      if (block.getBacklogWriteCount() == 0 && (backlogWriteCount > 0 || arrivedBytes == 0)) {
+        leadership.recordBacklogEnd(getNodeName());
+      } else if (block.getBacklogWriteCount() > 0 && backlogWriteCount == 0) {
+        long ageMillis = leadership.recordBacklogStart(getNodeName());
+        reply.addBacklogAges(BacklogAge.newBuilder().setUploadId(id).setAgeMillis(ageMillis));
+      }
+      hasWaited = block.getHasWaited();
       leadership.updateBacklog(backlogWriteCount, block.getBacklogWriteCount());
       backlogWriteCount = block.getBacklogWriteCount();
       arrivalCsn = hasUnsentWrites ? memberCsn : arrivalCsn;
@@ -348,6 +374,8 @@ final class MemberSession implements SlowMembers.Member, SiteBalancer.Member {
     isReplyScheduled = false;
     if (!isClosed) {
       reply.setPacing(leadership.createPacing());
+      reply.setQueuedUploadCount(
+          (int) uploadsById.values().stream().filter(Upload::hasQueuedBacklog).count());
       Envelope.Builder message = Envelope.newBuilder().setLeaderReply(reply);
       reply = LeaderReply.newBuilder();
       sender.accept(message);

@@ -81,7 +81,9 @@ public final class SiteReports {
               .setUploadBytesPerSecond(isConnected ? bytesPerSecond : 0)
               .setBacklogCount(getBacklogCount());
       if (isConnected && summary.getInBacklogLane()) {
-        estimator.estimateMillis(nowMillis).ifPresent(summary::setDrainEstimateMillis);
+        upload
+            .limitDrainEstimate(estimator.estimateMillis(nowMillis))
+            .ifPresent(summary::setDrainEstimateMillis);
       }
       return summary.build();
     }

@@ -94,8 +94,11 @@ final class UploadBalancer {
     }
   }
 
+  /** Prefers the longest backlog, which has probably not had its turn, and so no cached records. */
   private boolean tryMoveUpload(MemberSession source, String targetName) {
-    for (MemberSession.Upload upload : source.listUploads()) {
+    List<MemberSession.Upload> uploads = new ArrayList<>(source.listUploads());
+    uploads.sort(Comparator.comparingLong(upload -> -upload.getBacklogWriteCount()));
+    for (MemberSession.Upload upload : uploads) {
       if (upload.getBacklogWriteCount() > minBacklogWriteCount
           && targetsByNodeName.putIfAbsent(upload.getNodeName(), targetName) == null) {
         upload.closeLink(targetName);
@@ -133,7 +136,10 @@ final class UploadBalancer {
           session,
           new Load(
               session.countBacklogUploads(),
-              Math.max(session.getPreparationMicros(), defaultMicros),
+              // A released member's hints build on an outdated state.
+              slowMembers.getReleasedNames().contains(session.getMemberName())
+                  ? MAX_PREPARATION_MICROS
+                  : Math.max(session.getPreparationMicros(), defaultMicros),
               slowMembers.isStrained(session.getMemberName())));
     }
     return loads;

@@ -6,6 +6,7 @@ import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
+import io.oxbow.replication.wire.BacklogAge;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.FeedReport;
 import io.oxbow.replication.wire.LeaderReply;
@@ -173,6 +174,13 @@ final class UploadForwarder implements LeaderLink.Listener {
         upload.recordExecution();
       }
     }
+    for (BacklogAge age : reply.getBacklogAgesList()) {
+      UploadLink upload = uploadsById.get(age.getUploadId());
+      if (upload != null) {
+        upload.setBacklogAgeMillis(age.getAgeMillis());
+      }
+    }
+    components.preparer().setQueuedUploadCount(reply.getQueuedUploadCount());
     for (UploadEvent event : reply.getEndsList()) {
       UploadLink upload = uploadsById.get(event.getUploadId());
       if (upload != null && event.getEnd().getIsOffer()) {
@@ -280,7 +288,7 @@ final class UploadForwarder implements LeaderLink.Listener {
     }
     UploadLink upload =
         new UploadLink(
-            ++lastUploadId, link, site.replicaSet(), settings, this, components.preparer());
+            clock, ++lastUploadId, link, site.replicaSet(), settings, this, components.preparer());
     uploadsById.put(upload.getId(), upload);
     upload.forwardStart();
     SetRecords set = new SetRecords(site.replicaSet());

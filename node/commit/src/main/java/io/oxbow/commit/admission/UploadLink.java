@@ -16,6 +16,7 @@ import io.oxbow.replication.wire.Upload;
 import io.oxbow.replication.wire.UploadEvent;
 import io.oxbow.replication.wire.UploadRedirect;
 import io.oxbow.replication.wire.UploadStart;
+import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -35,6 +36,10 @@ final class UploadLink {
   /** Credit is granted in steps of at least this fraction of the window. */
   private static final int GRANTS_PER_WINDOW = 8;
 
+  /** A block that is released this long after its arrival has waited for other backlogs. */
+  private static final long MIN_WAIT_MILLIS = 1_000;
+
+  private final Clock clock;
   private final long id;
   private final MessageLink link;
   private final String replicaSet;
@@ -53,12 +58,14 @@ final class UploadLink {
   private boolean hadUnsentWrites;
 
   UploadLink(
+      Clock clock,
       long id,
       MessageLink link,
       String replicaSet,
       AdmissionSettings settings,
       UploadForwarder forwarder,
       BlockPreparer preparer) {
+    this.clock = clock;
     this.id = id;
     this.link = link;
     this.replicaSet = replicaSet;
@@ -165,8 +172,10 @@ final class UploadLink {
     hadUnsentWrites = upload.getUnsentWriteCount() != 0;
     receivedBytes += rawBytes;
     heldBytes += getHeldBytes(block);
+    stream.getBacklog().setUnsentWriteCount(block.getBacklogWriteCount());
     if (settings.enabled()) {
-      stream.addBlock(payload, isLive, () -> forwardBlock(block));
+      long arrivalMillis = clock.getMonotonicMillis();
+      stream.addBlock(payload, isLive, () -> forwardPreparedBlock(block, arrivalMillis));
     } else {
       forwardBlock(block);
     }
@@ -184,8 +193,17 @@ final class UploadLink {
     grantCredit();
   }
 
+  void setBacklogAgeMillis(long ageMillis) {
+    stream.getBacklog().setAgeMillis(ageMillis);
+  }
+
   void stopPreparation() {
     stream.close();
+  }
+
+  private void forwardPreparedBlock(ForwardedBlock block, long arrivalMillis) {
+    boolean hasWaited = clock.getMonotonicMillis() - arrivalMillis >= MIN_WAIT_MILLIS;
+    forwardBlock(hasWaited ? block.toBuilder().setHasWaited(true).build() : block);
   }
 
   private void forwardBlock(ForwardedBlock block) {

@@ -118,6 +118,18 @@ final class BlockPreparerTest {
   }
 
   @Test
+  void noBlockIsPreparedWhileEnoughAreQueuedAtTheLeader() {
+    preparer.setQueuedUploadCount(20);
+    range(0, 20).forEach(_ -> addBlock(preparer.openStream("a"), createLargePayload()));
+    simulation.runFor(1_000);
+    assertThat(releasedNumbers).hasSize(8);
+
+    preparer.setQueuedUploadCount(0);
+    simulation.runFor(1_000);
+    assertThat(releasedNumbers).hasSize(20);
+  }
+
+  @Test
   void aSmallHintStoreShortensTheLookahead() {
     TestMember diskMember =
         new TestMember(new SimulatedDisk(2), TestBlocks.CATALOG, Runnable::run, Runnable::run);

@@ -36,7 +36,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The further ahead a block is prepared, the more of its reads change before its turn. A stale
  * key also stays so for as long as each block is prepared on the previous one's speculation. So the
  * link with the fewest unapplied blocks goes first, and a link gets a second one only if the other
- * links' do not keep the group busy. Owned by the main loop.
+ * links' do not keep the group busy. Among equals, the {@link BacklogOrder} decides. It can take
+ * effect only here, so no block is prepared while enough others are queued at the leader. Owned by
+ * the main loop.
  */
 public final class BlockPreparer {
   /** Beyond this many unapplied blocks, only a link that has none gets a block prepared. */
@@ -67,8 +69,11 @@ public final class BlockPreparer {
 
   private static final long TIMEOUT_CHECK_MILLIS = 500;
 
-  private static final Comparator<UploadStream> BY_LOOKAHEAD =
-      Comparator.comparingInt(stream -> stream.unapplied.size());
+  /**
+   * The blocks that may be in preparation or queued at the leader, unless there are more workers.
+   * Fewer would leave the leader without a block whenever a preparation is slow.
+   */
+  private static final int MAX_UNPROPOSED_BLOCK_COUNT = 8;
 
   private record WaitingBlock(Command.Section section, boolean isLive, Runnable onPrepared) {}
 
@@ -76,6 +81,7 @@ public final class BlockPreparer {
   private enum Limit {
     UPLOADS,
     LOOKAHEAD,
+    LEADER,
     THREADS
   }
 
@@ -104,6 +110,7 @@ public final class BlockPreparer {
   private final Metrics.Counter bypassedBlocks;
   private final Metrics.Histogram preparationLatency;
   private final StateDurations<Limit> limits;
+  private final BacklogOrder order;
   private final PreparationPace pace = new PreparationPace();
   private final Set<UploadStream> streams = new LinkedHashSet<>();
 
@@ -115,6 +122,10 @@ public final class BlockPreparer {
 
   private int runningCount;
   private int unappliedCount;
+
+  /** The leader's last count, and one for each block that has been released since. */
+  private int queuedUploadCount;
+
   private long retainedBytes;
 
   /** The applied blocks, decayed exponentially by {@link #LOOKAHEAD_MILLIS}, and as of when. */
@@ -134,6 +145,7 @@ public final class BlockPreparer {
     this.clock = environment.getClock();
     this.loop = environment.getMainLoop();
     this.producer = producer;
+    order = new BacklogOrder(clock);
     maxRunningCount = settings.workerThreadCount();
     workers =
         producer.readsOnCallingThread()
@@ -167,6 +179,7 @@ public final class BlockPreparer {
   /** The blocks of one upload link, in order. */
   public final class UploadStream {
     private final String replicaSet;
+    private final BacklogOrder.Backlog backlog = order.createBacklog();
     private final Queue<WaitingBlock> waiting = new ArrayDeque<>();
     private final Deque<UnappliedBlock> unapplied = new ArrayDeque<>();
 
@@ -175,6 +188,10 @@ public final class BlockPreparer {
 
     private UploadStream(String replicaSet) {
       this.replicaSet = replicaSet;
+    }
+
+    public BacklogOrder.Backlog getBacklog() {
+      return backlog;
     }
 
     /**
@@ -196,6 +213,7 @@ public final class BlockPreparer {
 
     /** Drops the waiting blocks, whose callbacks then never run. */
     public void close() {
+      backlog.setUnsentWriteCount(0);
       waiting.clear();
       running = null;
       while (!unapplied.isEmpty()) {
@@ -245,6 +263,7 @@ public final class BlockPreparer {
     private void startPreparation() {
       WaitingBlock block = waiting.element();
       boolean keepsChanges = needsLookahead();
+      backlog.recordPreparation();
       runningCount++;
       running = block;
       List<Predecessor> predecessors =
@@ -277,6 +296,7 @@ public final class BlockPreparer {
       unapplied.add(block);
       streamsByDigest.put(block.digest(), this);
       unappliedCount++;
+      queuedUploadCount++;
       retainedBytes += block.retainedBytes();
       running = null;
       waiting.remove().onPrepared().run();
@@ -301,6 +321,15 @@ public final class BlockPreparer {
     UploadStream stream = new UploadStream(replicaSet);
     streams.add(stream);
     return stream;
+  }
+
+  /** Sets the number of this member's uploads that have backlog queued at the leader. */
+  public void setQueuedUploadCount(int count) {
+    boolean hasFallen = count < queuedUploadCount;
+    queuedUploadCount = count;
+    if (hasFallen) {
+      startPreparations();
+    }
   }
 
   /** Returns the time that recent preparations took for each MiB of blocks, or 0 without any. */
@@ -335,8 +364,18 @@ public final class BlockPreparer {
 
   private void startPreparations() {
     while (runningCount < maxRunningCount && !isStalled()) {
+      // Uploads of small blocks are queued too, and must not stop the preparation.
+      if (runningCount + Math.min(queuedUploadCount, unappliedCount)
+          >= Math.max(maxRunningCount, MAX_UNPROPOSED_BLOCK_COUNT)) {
+        limits.enterState(Limit.LEADER);
+        return;
+      }
       Optional<UploadStream> next =
-          startable.stream().filter(UploadStream::mayStartPreparation).min(BY_LOOKAHEAD);
+          startable.stream()
+              .filter(UploadStream::mayStartPreparation)
+              .min(
+                  Comparator.<UploadStream>comparingInt(stream -> stream.unapplied.size())
+                      .thenComparing(UploadStream::getBacklog, order.createComparator()));
       if (next.isEmpty()) {
         limits.enterState(startable.isEmpty() ? Limit.UPLOADS : Limit.LOOKAHEAD);
         return;

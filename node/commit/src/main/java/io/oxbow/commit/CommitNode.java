@@ -190,7 +190,7 @@ public final class CommitNode implements NodeService {
                         nodeName,
                         log,
                         settings.pipeline(),
-                        state.getSuppliedValues()),
+                        state),
                     environment.getMetrics()),
                 stateMachine::reportResult));
     admission =

@@ -79,6 +79,21 @@ final class HintTest {
   }
 
   @Test
+  void aRestartedMemberGetsTheHintsThatItMissed() {
+    startGroup(Integer.MAX_VALUE);
+    String restarted = group.getLeader().equals("hq-2") ? "hq-3" : "hq-2";
+    group.simulation.getNode(restarted).crash();
+    group.simulation.runFor(4_000);
+    addBacklogs();
+    sites.forEach(ScriptedSite::waitUntilDrained);
+    group.startMember(restarted);
+    assertBacklogsRanOnce();
+
+    assertThat(getCount(restarted, "commit_used_hints"))
+        .isGreaterThan(4 * getCount(restarted, "commit_missing_hints"));
+  }
+
+  @Test
   void lateHintsChangeNoRecord() {
     startGroup(Integer.MAX_VALUE);
     AtomicInteger hintCount = new AtomicInteger();

@@ -79,6 +79,7 @@ public final class SimulationRun {
           "commit_installed_writes",
           "commit_hinted_executions",
           "commit_spilled_hints",
+          "commit_resent_hints",
           "commit_decoded_blocks",
           "commit_previewed_commands",
           "site_frame_parts",

@@ -5,7 +5,9 @@ import io.oxbow.commit.cache.SuppliedValues;
 import io.oxbow.commit.cache.ValueBatch;
 import io.oxbow.commit.hints.HintStore.HeldHint;
 import io.oxbow.commit.settings.PipelineSettings;
+import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.MemberLinks;
+import io.oxbow.consensus.LogStatus;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;
@@ -16,11 +18,13 @@ import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.storage.Disk;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Sends this member's hints and supplied values to every other member, and stores theirs. Nothing
- * is acknowledged or repeated, since a member that lacks a hint executes the block. It runs on its
- * own loop.
+ * is acknowledged, since a member that lacks a hint executes the block. Only a member that has
+ * started asks each of the others for its {@link HintHistory}. It runs on its own loop.
  */
 public final class HintExchange {
 
@@ -43,7 +47,12 @@ public final class HintExchange {
   private final HintStore store;
   private final Metrics.Counter publishedBytes;
   private final MemberLinks members;
+  private final CommitState state;
   private final SuppliedValues values;
+  private final HintHistory history;
+
+  /** The members that this one has asked for their history. */
+  private final Set<String> requestedNames = new HashSet<>();
 
   /** Values have links of their own, since they would be late behind a backlog's hints. */
   private final MemberLinks valueLinks;
@@ -57,8 +66,9 @@ public final class HintExchange {
       String nodeName,
       ReplicatedLog log,
       PipelineSettings settings,
-      SuppliedValues values) {
-    this.values = values;
+      CommitState state) {
+    this.state = state;
+    this.values = state.getSuppliedValues();
     this.environment = environment;
     this.loop = environment.createLinkLoop("commit-hints");
     this.nodeName = nodeName;
@@ -72,6 +82,7 @@ public final class HintExchange {
             environment.createWorkerPool("commit-hint-spill", 1),
             environment.getMetrics());
     Metrics metrics = environment.getMetrics();
+    history = new HintHistory(environment.getClock(), loop, settings.getHintStoreBytes(), metrics);
     publishedBytes =
         metrics.getCounter("commit_hint_bytes", "Compressed hints that this member made");
     metrics.registerGauge(
@@ -79,6 +90,7 @@ public final class HintExchange {
     members =
         new MemberLinks(
             environment, loop, timeouts, Channel.HINTS, nodeName, log, this::receiveMessage);
+    members.setOpenListener(this::requestHistory);
     MessageLink.listen(environment, loop, timeouts, Channel.HINTS, _ -> members);
     members.start();
     valueLinks =
@@ -97,11 +109,16 @@ public final class HintExchange {
 
   /** Gives {@code hint} to every member, this one included. Any thread may call this. */
   public void publishHint(Hint.Builder hint) {
-    Hint message = hint.setHistoryId(log.getStatus().historyId()).build();
+    LogStatus status = log.getStatus();
+    Hint message = hint.setHistoryId(status.historyId()).setLogIndex(status.lastIndex()).build();
     store.addHint(new HeldHint(message, nodeName, /* isAudited= */ false));
     byte[] envelope = Envelope.newBuilder().setHint(message).build().toByteArray();
     publishedBytes.add(envelope.length);
-    loop.execute(() -> members.broadcastEnvelope(envelope, MAX_QUEUED_BYTES));
+    loop.execute(
+        () -> {
+          members.broadcastEnvelope(envelope, MAX_QUEUED_BYTES);
+          history.addHint(envelope, status.lastIndex());
+        });
   }
 
   /** Gives {@code batch} to every member, this one included. Any thread may call this. */
@@ -116,7 +133,17 @@ public final class HintExchange {
     loop.execute(() -> valueLinks.broadcastEnvelope(envelope, MAX_QUEUED_VALUE_BYTES));
   }
 
+  private void requestHistory(MessageLink link) {
+    if (requestedNames.add(link.getPeerName())) {
+      link.send(Envelope.newBuilder().setHintsAfterIndex(state.getApplied().index()));
+    }
+  }
+
   private void receiveMessage(MessageLink link, Envelope message) {
+    if (message.hasHintsAfterIndex()) {
+      history.resendHints(link, message.getHintsAfterIndex());
+      return;
+    }
     if (message.hasSuppliedValues()) {
       ValueBatch batch =
           ValueBatch.decode(message.getSuppliedValues().toByteArray(), log.getStatus().historyId());

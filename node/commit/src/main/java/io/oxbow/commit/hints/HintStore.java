@@ -87,7 +87,9 @@ public final class HintStore {
     if (sizeBytes + held.getSizeBytes() > maxBytes) {
       return;
     }
-    hintsByDigest.put(digest, new StoredHint(held, lastLogIndex.getAsLong(), null));
+    // The log of a member that has just returned ends long before the hint's block.
+    long arrivalIndex = Math.max(lastLogIndex.getAsLong(), held.hint().getLogIndex());
+    hintsByDigest.put(digest, new StoredHint(held, arrivalIndex, null));
     sizeBytes += held.getSizeBytes();
     if (isNearlyFull()) {
       writer.execute(() -> spillHint(digest));

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Keeps a link of one channel open to every other member. Owned by one loop. */
@@ -24,6 +25,7 @@ public final class MemberLinks implements MessageLink.Handler {
   private final Function<String, MessageLink> connector;
   private final BiConsumer<MessageLink, Envelope> receiver;
   private final Map<String, MessageLink> outgoingLinks = new LinkedHashMap<>();
+  private Consumer<MessageLink> openListener = _ -> {};
 
   /** {@code receiver} gets the messages of every link that has this object as its handler. */
   public MemberLinks(
@@ -41,6 +43,11 @@ public final class MemberLinks implements MessageLink.Handler {
     connector = name -> MessageLink.connect(environment, loop, timeouts, name, channel, this);
   }
 
+  /** Call it before {@link #start}, and before this object handles a link. */
+  public void setOpenListener(Consumer<MessageLink> listener) {
+    openListener = listener;
+  }
+
   /** Starts to connect. Any thread may call it. */
   public void start() {
     loop.execute(this::updateLinks);
@@ -56,7 +63,9 @@ public final class MemberLinks implements MessageLink.Handler {
   }
 
   @Override
-  public void onOpen(MessageLink link) {}
+  public void onOpen(MessageLink link) {
+    openListener.accept(link);
+  }
 
   @Override
   public void onMessage(MessageLink link, Envelope message) {

@@ -68,6 +68,19 @@ final class HintStoreTest {
     assertThat(takeHint(store, 1)).isNull();
   }
 
+  @Test
+  void aHintThatArrivesLongBeforeItsPartOfTheLogIsKept() {
+    HintStore store = createStore(Runnable::run);
+    long firstIndex = 10 * HintStore.MAX_ORDERING_ENTRY_COUNT;
+    for (long index = firstIndex; index < firstIndex + 2 * CAPACITY; index++) {
+      Hint hint = createHint(index).hint().toBuilder().setLogIndex(index - 1).build();
+      store.addHint(new HeldHint(hint, "hq-1", /* isAudited= */ false));
+    }
+    assertThat(takeHint(store, firstIndex - 1)).isNull();
+
+    assertThat(takeHint(store, firstIndex)).isNotNull();
+  }
+
   private HintStore createStore(Executor writer) {
     return new HintStore(MAX_BYTES, () -> lastLogIndex, disk, writer, Metrics.DISCARDING);
   }

@@ -6,6 +6,7 @@ import io.oxbow.commit.settings.BackupSettings;
 import io.oxbow.commit.settings.FeedSettings;
 import io.oxbow.commit.settings.LogSettings;
 import io.oxbow.commit.settings.PipelineSettings;
+import io.oxbow.commit.settings.PlacementSettings;
 import io.oxbow.commit.settings.RequestSettings;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.commit.settings.WriteLogSettings;
@@ -67,7 +68,7 @@ final class RandomSettings {
         1L << random.nextInt(6));
   }
 
-  CommitSettings drawCommitSettings(RequestSettings requests) {
+  CommitSettings drawCommitSettings(RequestSettings requests, PlacementSettings placement) {
     CommitSettings defaults = CommitSettings.DEFAULTS;
 
     return new CommitSettings(
@@ -79,7 +80,7 @@ final class RandomSettings {
             drawLimit(2 << 10, defaults.writeLog().retentionBytes()),
             drawLimit(2_000, defaults.writeLog().retentionMillis()),
             drawLimit(16, defaults.writeLog().minRunBytes())),
-        drawAdmissionSettings(),
+        drawAdmissionSettings(placement),
         drawPipelineSettings(),
         drawFeedSettings(),
         drawSnapshotSettings(),
@@ -107,6 +108,18 @@ final class RandomSettings {
         drawLimit(8 << 10, defaults.maxFleetChangeBytes()));
   }
 
+  /** Half of the draws make one backlog a storm, and keep the three sites moving. */
+  PlacementSettings drawPlacementSettings() {
+    return random.nextBoolean()
+        ? PlacementSettings.DEFAULTS
+        : new PlacementSettings(
+            /* stormBacklogCount= */ 1,
+            /* stormWriteFactor= */ 0,
+            random.nextInt(100, 2_000),
+            random.nextInt(2),
+            random.nextInt(1_000, 6_000));
+  }
+
   private RetentionSettings drawRetentionSettings() {
     RetentionSettings defaults = RetentionSettings.DEFAULTS;
     boolean verdictsExpire = random.nextInt(3) == 0;
@@ -130,7 +143,7 @@ final class RandomSettings {
     return defaults.withChunkBytes(drawLimit(256, defaults.chunkBytes()));
   }
 
-  private AdmissionSettings drawAdmissionSettings() {
+  private AdmissionSettings drawAdmissionSettings(PlacementSettings placement) {
     AdmissionSettings defaults = AdmissionSettings.DEFAULTS;
     int liveWindowBytes = drawLimit(500, defaults.liveWindowBytes());
     int minPipelineBytes = drawLimit(500, (int) defaults.minPipelineBytes());
@@ -145,7 +158,8 @@ final class RandomSettings {
         drawLimit(random.nextBoolean() ? 2 << 10 : 16 << 10, defaults.commandMemoryBytes()),
         minPipelineBytes,
         16L * minPipelineBytes,
-        defaults.targetLatencyMillis());
+        defaults.targetLatencyMillis(),
+        placement);
   }
 
   private PipelineSettings drawPipelineSettings() {

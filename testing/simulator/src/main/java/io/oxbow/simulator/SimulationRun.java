@@ -4,6 +4,7 @@ import io.oxbow.checker.Check;
 import io.oxbow.checker.history.GoodsCounter;
 import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.CommitSettings;
+import io.oxbow.commit.settings.PlacementSettings;
 import io.oxbow.commit.settings.RequestSettings;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.consensus.GateSettings;
@@ -94,6 +95,8 @@ public final class SimulationRun {
           "commit_resent_blocks",
           "commit_moved_uploads",
           "commit_demoted_members",
+          "commit_storms",
+          "commit_offered_moves",
           "commit_witness_timeouts",
           "witness_repairs",
           "commit_skipped_blocks");
@@ -131,14 +134,16 @@ public final class SimulationRun {
     RandomSettings settings = new RandomSettings(simulation.getRandom());
     // These have a source of their own, since few seeds draw the other limits that a rare path
     // needs.
-    RequestSettings requests = new RandomSettings(new SplittableRandom(seed)).drawRequestSettings();
-    CommitSettings commitSettings = settings.drawCommitSettings(requests);
+    RandomSettings separateSettings = new RandomSettings(new SplittableRandom(seed));
+    RequestSettings requests = separateSettings.drawRequestSettings();
+    PlacementSettings placement = separateSettings.drawPlacementSettings();
+    CommitSettings commitSettings = settings.drawCommitSettings(requests, placement);
     SiteSettings siteSettings = settings.drawSiteSettings();
     // A recovery keeps the exact order only within the retention of the verdicts.
     while (scenario == Scenario.EQUIVALENCE
         && commitSettings.retention().acknowledgedVerdictMillis()
             < RetentionSettings.DEFAULTS.acknowledgedVerdictMillis()) {
-      commitSettings = settings.drawCommitSettings(requests);
+      commitSettings = settings.drawCommitSettings(requests, placement);
     }
     // It promises nothing beyond the sites' retained writes.
     while (hasRestores

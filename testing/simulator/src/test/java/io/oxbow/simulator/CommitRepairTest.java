@@ -3,6 +3,7 @@ package io.oxbow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitSettings;
+import io.oxbow.commit.settings.PlacementSettings;
 import io.oxbow.commit.settings.RequestSettings;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.storage.DamageMarker;
@@ -26,7 +27,8 @@ class CommitRepairTest {
 
   private final Simulation simulation = new Simulation(1);
   private final CommitSettings settings =
-      new RandomSettings(simulation.getRandom()).drawCommitSettings(RequestSettings.DEFAULTS);
+      new RandomSettings(simulation.getRandom())
+          .drawCommitSettings(RequestSettings.DEFAULTS, PlacementSettings.DEFAULTS);
   private final SimulatedCluster cluster =
       new SimulatedCluster(simulation, SiteSettings.DEFAULTS, settings, false);
   private final SimulatedNode node = simulation.getNode(NAME);

@@ -4,12 +4,14 @@ import io.oxbow.commit.admission.SubmissionQueue.Submission;
 import io.oxbow.commit.execution.CommandResult;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.AdmissionSettings;
+import io.oxbow.commit.settings.PlacementSettings;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.UploadPacing;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.Invariants;
+import io.oxbow.runtime.Metrics;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,13 +50,7 @@ final class AdmissionTerm {
 
   private static final double MAX_BACKLOG_WEIGHT = 4;
 
-  /** A storm's backlogs are this multiple of the live lane's limit, or seconds of work. */
-  private static final long MIN_STORM_FACTOR = 1_000;
-
-  /** With fewer backlogs, the followers' preparers could not saturate the leader's network. */
-  private static final int MIN_STORM_LINK_COUNT = 10;
-
-  private static final long TICK_MILLIS = 100;
+  static final long TICK_MILLIS = 100;
 
   private final Environment environment;
   private final long term;
@@ -68,6 +64,7 @@ final class AdmissionTerm {
   private final UploadBalancer balancer;
   private final SiteBalancer siteBalancer;
   private final SlowMembers slowMembers;
+  private final Metrics.Counter storms;
   private final List<MemberSession> sessions = new ArrayList<>();
   private final SubmissionQueue memberQueue = new SubmissionQueue(_ -> {});
   private boolean hasPendingExpiry;
@@ -104,6 +101,10 @@ final class AdmissionTerm {
 
     this.reports = reports;
     slowMembers = new SlowMembers(environment.getMetrics());
+    storms =
+        environment
+            .getMetrics()
+            .getCounter("commit_storms", "Drains large enough to move the leader's sites");
     followers = new FollowerProgress(environment.getClock());
     proposer =
         new Proposer(
@@ -116,7 +117,7 @@ final class AdmissionTerm {
                 components.isStorageLagging().getAsBoolean()
                     || followers.isAnyFlushLagging(slowMembers.getReleasedNames()),
             commands -> components.log().propose(term, commands));
-    siteBalancer = new SiteBalancer(environment.getMetrics());
+    siteBalancer = new SiteBalancer(settings.placement(), environment.getMetrics());
     balancer = new UploadBalancer(settings, slowMembers, environment.getMetrics());
     environment.getMainLoop().schedule(TICK_MILLIS, this::runTick);
   }
@@ -275,6 +276,16 @@ final class AdmissionTerm {
     proposer.withdrawCostlyLane();
   }
 
+  private void updateStorm() {
+    PlacementSettings placement = settings.placement();
+    long minWriteCount = (long) placement.stormWriteFactor() * settings.liveMaxUnsentWrites();
+    boolean wasStorm = isStorm;
+    isStorm =
+        backlogLinkCount >= placement.stormBacklogCount()
+            && (wasStorm || backlogWriteCount >= minWriteCount);
+    storms.add(isStorm && !wasStorm ? 1 : 0);
+  }
+
   private void runTick() {
     if (!hasEnded) {
       proposer.setFleetRoundIntervalMillis(
@@ -284,10 +295,7 @@ final class AdmissionTerm {
           followers.findProgress(slowMembers.getNames(), slowMembers.getReleasedNames()));
       List<MemberSession> readySessions =
           sessions.stream().filter(session -> followers.isReady(session.getMemberName())).toList();
-      isStorm =
-          backlogLinkCount >= MIN_STORM_LINK_COUNT
-              && (isStorm
-                  || backlogWriteCount >= MIN_STORM_FACTOR * settings.liveMaxUnsentWrites());
+      updateStorm();
       drainEstimator.recordCount(environment.getClock().getMonotonicMillis(), backlogWriteCount);
       slowMembers.setBusyLeader(isStorm ? nodeName : null);
       slowMembers.handleTick(readySessions, backlogLinkCount > 0);

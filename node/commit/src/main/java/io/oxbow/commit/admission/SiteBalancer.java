@@ -1,5 +1,6 @@
 package io.oxbow.commit.admission;
 
+import io.oxbow.commit.settings.PlacementSettings;
 import io.oxbow.runtime.Metrics;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,19 +17,7 @@ import java.util.function.Predicate;
  * one. Owned by the main loop.
  */
 final class SiteBalancer {
-  /** A member that has just recovered may be fast only because it has no sites. */
-  static final int MIN_HEALTHY_TICK_COUNT = 200;
-
-  /** A smaller difference between two members does not repay a move. */
-  static final int TOLERATED_LINK_COUNT = 4;
-
   private static final int LINKS_PER_TOLERATED_LINK = 20;
-
-  /**
-   * A move delays a site's verdicts for about 0.1 s. With one in each tick for this many links, it
-   * delays 0.2% of the fleet's.
-   */
-  private static final int LINK_TICKS_PER_MOVE = 500;
 
   enum LinkKind {
     FEED,
@@ -45,15 +34,21 @@ final class SiteBalancer {
     void offerMove(LinkKind kind, String memberName);
   }
 
+  private final int minHealthyTickCount;
+  private final int toleratedLinkCount;
+  private final int linkTicksPerMove;
   private final Metrics.Counter offeredMoves;
 
-  /** The sum of each tick's links, less {@link #LINK_TICKS_PER_MOVE} for each move that was due. */
+  /** The sum of each tick's links, less {@link #linkTicksPerMove} for each move that was due. */
   private final Map<LinkKind, Integer> linkTickCounts = new EnumMap<>(LinkKind.class);
 
   /** The consecutive ticks in which each member has been ready and not strained. */
   private Map<String, Integer> healthyTickCounts = Map.of();
 
-  SiteBalancer(Metrics metrics) {
+  SiteBalancer(PlacementSettings settings, Metrics metrics) {
+    minHealthyTickCount = (int) (settings.healthyMillis() / AdmissionTerm.TICK_MILLIS);
+    toleratedLinkCount = settings.toleratedLinkCount();
+    linkTicksPerMove = (int) (settings.linkMoveIntervalMillis() / AdmissionTerm.TICK_MILLIS);
     offeredMoves =
         metrics.getCounter("commit_offered_moves", "Links asked to move to a member with fewer");
   }
@@ -64,8 +59,8 @@ final class SiteBalancer {
     for (Member member : readyMembers) {
       String name = member.getMemberName();
       int count = isStrained.test(name) ? 0 : healthyTickCounts.getOrDefault(name, 0) + 1;
-      tickCounts.put(name, Math.min(count, MIN_HEALTHY_TICK_COUNT));
-      if (count >= MIN_HEALTHY_TICK_COUNT) {
+      tickCounts.put(name, Math.min(count, minHealthyTickCount));
+      if (count >= minHealthyTickCount) {
         targets.add(member);
       }
     }
@@ -80,13 +75,13 @@ final class SiteBalancer {
   private void offerMoves(LinkKind kind, List<? extends Member> sources, List<Member> targets) {
     int totalCount = sources.stream().mapToInt(member -> member.countLinks(kind)).sum();
     int linkTickCount = linkTickCounts.getOrDefault(kind, 0) + totalCount;
-    linkTickCounts.put(kind, linkTickCount % LINK_TICKS_PER_MOVE);
+    linkTickCounts.put(kind, linkTickCount % linkTicksPerMove);
     Comparator<Member> byLoad = Comparator.comparingInt(member -> member.countLinks(kind));
     Member source = Collections.max(sources, byLoad);
     Member target = Collections.min(targets, byLoad);
-    int toleratedCount = Math.max(TOLERATED_LINK_COUNT, totalCount / LINKS_PER_TOLERATED_LINK);
+    int toleratedCount = Math.max(toleratedLinkCount, totalCount / LINKS_PER_TOLERATED_LINK);
     if (source.countLinks(kind) - target.countLinks(kind) > toleratedCount) {
-      for (int count = linkTickCount / LINK_TICKS_PER_MOVE; count > 0; count--) {
+      for (int count = linkTickCount / linkTicksPerMove; count > 0; count--) {
         source.offerMove(kind, target.getMemberName());
         offeredMoves.increment();
       }

@@ -32,7 +32,8 @@ public record AdmissionSettings(
     @Setting("admission.command_memory_bytes") long commandMemoryBytes,
     @Setting("admission.min_pipeline_bytes") long minPipelineBytes,
     @Setting("admission.max_pipeline_bytes") long maxPipelineBytes,
-    @Setting("admission.target_latency_millis") int targetLatencyMillis) {
+    @Setting("admission.target_latency_millis") int targetLatencyMillis,
+    PlacementSettings placement) {
 
   public static final AdmissionSettings DEFAULTS =
       new AdmissionSettings(
@@ -48,5 +49,31 @@ public record AdmissionSettings(
     checkRange("admission.min_pipeline_bytes", minPipelineBytes, 1, 1L << 32);
     checkRange("admission.max_pipeline_bytes", maxPipelineBytes, minPipelineBytes, 1L << 32);
     checkRange("admission.target_latency_millis", targetLatencyMillis, 1, 600_000);
+  }
+
+  /** Has the default {@link PlacementSettings}. */
+  public AdmissionSettings(
+      boolean enabled,
+      int liveWindowBytes,
+      int liveMaxUnsentWrites,
+      int backlogWindowBytes,
+      long backlogTotalBytes,
+      int commandBytes,
+      long commandMemoryBytes,
+      long minPipelineBytes,
+      long maxPipelineBytes,
+      int targetLatencyMillis) {
+    this(
+        enabled,
+        liveWindowBytes,
+        liveMaxUnsentWrites,
+        backlogWindowBytes,
+        backlogTotalBytes,
+        commandBytes,
+        commandMemoryBytes,
+        minPipelineBytes,
+        maxPipelineBytes,
+        targetLatencyMillis,
+        PlacementSettings.DEFAULTS);
   }
 }

@@ -3,6 +3,7 @@ package io.oxbow.commit.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.admission.SiteBalancer.LinkKind;
+import io.oxbow.commit.settings.PlacementSettings;
 import io.oxbow.testkit.SimulatedMetrics;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -11,7 +12,11 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 final class SiteBalancerTest {
-  private final SiteBalancer balancer = new SiteBalancer(new SimulatedMetrics());
+  private static final PlacementSettings SETTINGS = PlacementSettings.DEFAULTS;
+  private static final int MIN_HEALTHY_TICK_COUNT =
+      (int) (SETTINGS.healthyMillis() / AdmissionTerm.TICK_MILLIS);
+
+  private final SiteBalancer balancer = new SiteBalancer(SETTINGS, new SimulatedMetrics());
   private final List<FakeMember> members = new ArrayList<>();
   private final Set<String> strainedNames = new HashSet<>();
 
@@ -41,7 +46,7 @@ final class SiteBalancerTest {
   @Test
   void aFiftiethOfTheSitesMoveEachSecondUntilTheCountsAreClose() {
     addMembers(500, 500, 0, 0, 0);
-    runTicks(SiteBalancer.MIN_HEALTHY_TICK_COUNT - 1);
+    runTicks(MIN_HEALTHY_TICK_COUNT - 1);
     assertThat(listFeedCounts()).containsExactly(500, 500, 0, 0, 0);
 
     runTicks(10);
@@ -58,7 +63,7 @@ final class SiteBalancerTest {
       strainedNames.add("4");
       runTicks(1);
       strainedNames.clear();
-      runTicks(SiteBalancer.MIN_HEALTHY_TICK_COUNT - 1);
+      runTicks(MIN_HEALTHY_TICK_COUNT - 1);
     }
 
     assertThat(members.get(3).feedCount).isGreaterThan(35);
@@ -67,11 +72,11 @@ final class SiteBalancerTest {
 
   @Test
   void aSmallFleetStaysWhereItIs() {
-    addMembers(SiteBalancer.TOLERATED_LINK_COUNT, 0, 0);
+    addMembers(SETTINGS.toleratedLinkCount(), 0, 0);
 
-    runTicks(10 * SiteBalancer.MIN_HEALTHY_TICK_COUNT);
+    runTicks(10 * MIN_HEALTHY_TICK_COUNT);
 
-    assertThat(listFeedCounts()).containsExactly(SiteBalancer.TOLERATED_LINK_COUNT, 0, 0);
+    assertThat(listFeedCounts()).containsExactly(SETTINGS.toleratedLinkCount(), 0, 0);
   }
 
   private void addMembers(int... feedCounts) {

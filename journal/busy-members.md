@@ -112,5 +112,5 @@ The preparers run in the kernel's idle class, while other processes use under 35
 | --- | --- |
 | `commit_admission_STATE_micros`, at the leader | `blocks`: none is prepared. `budget`, `round`, `probe`, `slowest_member`: the [budget's](../docs/internals/commit-group.md#admission) rules. `storage`: a flush, compaction or the witnesses lag |
 | `commit_executor_STATE_micros` | `empty`, `awaiting_live`, `awaiting_backlog`, `awaiting_flush`, `applying_live`, `applying_backlog` |
-| `commit_preparer_STATE_micros` | `uploads`: no block has arrived. `lookahead`: earlier blocks are unapplied. `threads`: all preparers are busy |
+| `commit_preparer_STATE_micros` | `uploads`: no block has arrived. `lookahead`: earlier blocks are unapplied. `leader`: enough blocks are queued at the leader. `threads`: all preparers are busy |
 | `thread_cpu_seconds`, `thread_run_queue_seconds` | Each group of threads runs, or waits for a processor |

@@ -1,5 +1,7 @@
 package io.oxbow.bench.commit;
 
+import java.util.TreeSet;
+import java.util.Set;
 import io.oxbow.bench.load.ParallelTasks;
 import io.oxbow.bench.load.ProgressLog;
 import io.oxbow.bench.measure.Measurements.ResourceUse;
@@ -29,6 +31,7 @@ final class Drain {
   private static final String COMMIT_ROLE = "commit";
   private static final String WITNESS_ROLE = "witness";
   private static final String DRIVER_ROLE = "driver";
+  private static final Duration COMPACTION_POLL_INTERVAL = Duration.ofSeconds(1);
 
   private final DrainPlan plan;
   private final CommitGroup group;
@@ -36,6 +39,8 @@ final class Drain {
   private final List<RunningSite> backlogSites;
   private final BenchmarkReport report;
   private final List<Double> healSeconds = new ArrayList<>();
+  private final List<Double> compactionSeconds = new ArrayList<>();
+  private int unsettledStormCount;
 
   /** The members' work under the live load alone. */
   private MemberCounters liveWork = new MemberCounters(Map.of(), 1);
@@ -124,7 +129,7 @@ final class Drain {
     if (plan.settleTime().isPositive()) {
       Path file = timelineFile.resolveSibling("settle-" + timelineFile.getFileName());
       try (var _ = new DrainTimeline(file, fleet::findHighestCsn, liveLatencyMicros)) {
-        Thread.sleep(plan.settleTime());
+        measureCompaction(countersBefore);
       }
       MemberCounters settled = MemberCounters.fetchCounters(group);
       settled
@@ -133,6 +138,29 @@ final class Drain {
           .reportCosts("deferred", writeCount, report);
       settled.reportGauges("settled_", report);
     }
+  }
+
+  /** Waits for the settle time, and reports when the members had compacted the drain's files. */
+  private void measureCompaction(MemberCounters beforeDrain) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    long endNanos = startNanos + plan.settleTime().toNanos();
+    Set<String> compactingNames = new TreeSet<>(beforeDrain.valuesByMember().keySet());
+    while (!compactingNames.isEmpty() && System.nanoTime() < endNanos) {
+      Thread.sleep(COMPACTION_POLL_INTERVAL);
+      compactingNames.retainAll(
+          MemberCounters.fetchCounters(group).listCompactingMembers(beforeDrain));
+    }
+    compactionSeconds.add((System.nanoTime() - startNanos) / 1e9);
+    ProgressLog.printMessage(
+        String.format(
+            Locale.ROOT,
+            "%s after %.0f s",
+            compactingNames.isEmpty() ? "compacted" : compactingNames + " still compacting",
+            compactionSeconds.getLast()));
+    unsettledStormCount += compactingNames.isEmpty() ? 0 : 1;
+    report.putField("storm_compaction_seconds", List.copyOf(compactionSeconds));
+    report.putField("unsettled_storms", unsettledStormCount);
+    Thread.sleep(Duration.ofNanos(Math.max(0, endNanos - System.nanoTime())));
   }
 
   private CompletableFuture<Void> scheduleRestart() {

@@ -37,6 +37,9 @@ record MemberCounters(Map<String, Map<String, Double>> valuesByMember, double se
   /** A stage with less of the CPU time counts as {@code other}. */
   private static final double MIN_STAGE_SHARE = 0.005;
 
+  /** The files in level 0 at which a member starts a compaction. */
+  private static final int COMPACTION_FILE_COUNT = 32;
+
   /** A member that was killed may still be starting. */
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(60);
 
@@ -89,6 +92,23 @@ record MemberCounters(Map<String, Map<String, Double>> valuesByMember, double se
       report.putField(name, work.computeMean("commit_" + name));
     }
     reportGauges("", report);
+  }
+
+  /** Returns the members that have more to compact than at {@code earlier}. */
+  List<String> listCompactingMembers(MemberCounters earlier) {
+    return earlier.valuesByMember.keySet().stream()
+        .filter(
+            member ->
+                !valuesByMember.containsKey(member)
+                    || exceedsValue(earlier, member, "commit_compaction_debt_bytes", 0)
+                    || exceedsValue(earlier, member, "commit_level0_files", COMPACTION_FILE_COUNT))
+        .toList();
+  }
+
+  private boolean exceedsValue(
+      MemberCounters earlier, String member, String metric, double toleratedValue) {
+    return getValue(valuesByMember, member, metric)
+        > Math.max(toleratedValue, getValue(earlier.valuesByMember, member, metric));
   }
 
   void reportGauges(String prefix, BenchmarkReport report) {

@@ -90,6 +90,7 @@ public final class SimulationRun {
           "commit_restarted_passes",
           "commit_audited_hints",
           "commit_supplied_reads",
+          "commit_deferred_value_batches",
           "commit_audited_records",
           "commit_duplicates",
           "commit_resent_blocks",

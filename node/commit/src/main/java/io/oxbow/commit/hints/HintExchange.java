@@ -49,6 +49,7 @@ public final class HintExchange {
   private final MemberLinks members;
   private final CommitState state;
   private final SuppliedValues values;
+  private final DeferredValues deferredValues;
   private final HintHistory history;
 
   /** The members that this one has asked for their history. */
@@ -83,6 +84,13 @@ public final class HintExchange {
             environment.getMetrics());
     Metrics metrics = environment.getMetrics();
     history = new HintHistory(environment.getClock(), loop, settings.getHintStoreBytes(), metrics);
+    deferredValues =
+        new DeferredValues(
+            environment.getClock(),
+            loop,
+            () -> state.getApplied().csn(),
+            settings.getSuppliedValueBytes(),
+            metrics);
     publishedBytes =
         metrics.getCounter("commit_hint_bytes", "Compressed hints that this member made");
     metrics.registerGauge(
@@ -145,11 +153,7 @@ public final class HintExchange {
       return;
     }
     if (message.hasSuppliedValues()) {
-      ValueBatch batch =
-          ValueBatch.decode(message.getSuppliedValues().toByteArray(), log.getStatus().historyId());
-      if (batch != null) {
-        values.addBatch(batch, link.getPeerName());
-      }
+      receiveValues(message.getSuppliedValues().toByteArray(), link.getPeerName());
       return;
     }
     if (!message.hasHint()) {
@@ -158,6 +162,23 @@ public final class HintExchange {
     // A hint's indexes and CSNs mean nothing in another history.
     if (message.getHint().getHistoryId() == log.getStatus().historyId()) {
       store.addHint(new HeldHint(message.getHint(), link.getPeerName(), drawAudit()));
+    }
+  }
+
+  private void receiveValues(byte[] encoded, String supplierName) {
+    ValueBatch batch = ValueBatch.decode(encoded, log.getStatus().historyId());
+    if (batch != null && deferredValues.isDue(batch.toCsn())) {
+      values.addBatch(batch, supplierName);
+    } else if (batch != null) {
+      deferredValues.deferBatch(
+          batch.toCsn(), encoded.length, () -> addDeferredValues(encoded, supplierName));
+    }
+  }
+
+  private void addDeferredValues(byte[] encoded, String supplierName) {
+    ValueBatch batch = ValueBatch.decode(encoded, log.getStatus().historyId());
+    if (batch != null) {
+      values.addBatch(batch, supplierName);
     }
   }
 

@@ -91,12 +91,14 @@ final class FollowerProgress {
 
   /** Returns the progress of the members that count. */
   Progress findProgress(Set<String> slowNames, Set<String> releasedNames) {
-    long[] csns =
-        reportsByMember.values().stream()
-            .filter(this::isRecent)
-            .mapToLong(Report::csn)
-            .sorted()
-            .toArray();
+    if (slowNames.size() == 1 && releasedNames.equals(slowNames)) {
+      // Like an absent member, it must not take the lag that one of the others is allowed.
+      long[] otherCsns = listRecentCsns(releasedNames);
+      if (otherCsns.length > SlowMembers.MIN_FAST_MEMBER_COUNT) {
+        return new Progress(otherCsns[isFarBehind(otherCsns[0]) ? 1 : 0], otherCsns[1], false);
+      }
+    }
+    long[] csns = listRecentCsns(Set.of());
     if (csns.length == 0) {
       return new Progress(NO_LIMIT, NO_LIMIT, false);
     }
@@ -119,6 +121,15 @@ final class FollowerProgress {
         csns[Math.min(maxIgnoredCount, Math.max(releasedCount, isFarBehind(csns[0]) ? 1 : 0))],
         pacingCsn,
         slowCount > 0);
+  }
+
+  /** Returns the recently reported CSNs in ascending order. */
+  private long[] listRecentCsns(Set<String> excludedNames) {
+    return reportsByMember.entrySet().stream()
+        .filter(entry -> !excludedNames.contains(entry.getKey()) && isRecent(entry.getValue()))
+        .mapToLong(entry -> entry.getValue().csn())
+        .sorted()
+        .toArray();
   }
 
   private boolean isRecent(Report report) {

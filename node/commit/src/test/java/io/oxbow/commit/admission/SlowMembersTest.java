@@ -157,6 +157,9 @@ final class SlowMembersTest {
     assertThat(followers.findProgress(Set.of("hq-0", "hq-4"), Set.of()).pacingCsn())
         .as("a demoted member that is ahead")
         .isEqualTo(1);
+    assertThat(followers.findProgress(Set.of("hq-0"), Set.of("hq-0")))
+        .as("one of the other four may lag")
+        .isEqualTo(new FollowerProgress.Progress(1, 2, false));
     followers.removeMember("hq-4");
     assertThat(followers.findProgress(Set.of("hq-0", "hq-1"), Set.of("hq-0", "hq-1")))
         .isEqualTo(new FollowerProgress.Progress(1, 1, true));

@@ -21,7 +21,11 @@ final class DeferredValuesTest {
   private long appliedCsn;
   private final DeferredValues deferred =
       new DeferredValues(
-          environment.getClock(), environment.getMainLoop(), () -> appliedCsn, MAX_DECODED_BYTES, Metrics.DISCARDING);
+          environment.getClock(),
+          environment.getMainLoop(),
+          () -> appliedCsn,
+          MAX_DECODED_BYTES,
+          Metrics.DISCARDING);
 
   @Test
   void aLaggingMemberKeepsTheBatchesThatItNeedsNext() {

@@ -1,7 +1,5 @@
 package io.oxbow.bench.commit;
 
-import java.util.TreeSet;
-import java.util.Set;
 import io.oxbow.bench.load.ParallelTasks;
 import io.oxbow.bench.load.ProgressLog;
 import io.oxbow.bench.measure.Measurements.ResourceUse;
@@ -17,6 +15,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;

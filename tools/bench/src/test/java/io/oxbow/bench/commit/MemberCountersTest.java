@@ -11,10 +11,30 @@ final class MemberCountersTest {
     Map<String, Double> idle = createGauges(0, 5);
     MemberCounters before =
         new MemberCounters(
-            Map.of("files", idle, "debt", idle, "silent", idle, "idle", idle, "large", createGauges(900, 40)), 0);
+            Map.of(
+                "files",
+                idle,
+                "debt",
+                idle,
+                "silent",
+                idle,
+                "idle",
+                idle,
+                "large",
+                createGauges(900, 40)),
+            0);
     MemberCounters after =
         new MemberCounters(
-            Map.of("files", createGauges(0, 33), "debt", createGauges(1, 5), "idle", createGauges(0, 31), "large", createGauges(800, 40)), 1);
+            Map.of(
+                "files",
+                createGauges(0, 33),
+                "debt",
+                createGauges(1, 5),
+                "idle",
+                createGauges(0, 31),
+                "large",
+                createGauges(800, 40)),
+            1);
 
     assertThat(after.listCompactingMembers(before))
         .containsExactlyInAnyOrder("files", "debt", "silent");

@@ -155,6 +155,16 @@ export class Freight {
     return this.#createCall<GrantedPallet>("redirect_shipment", args);
   }
 
+  /** Needs a supervisor. No write can then claim or ship the pallet. */
+  placeQuarantine(args: { pallet_id: string; reason: string }) {
+    return this.#createCall<GrantedPallet>("place_quarantine", args);
+  }
+
+  /** Needs a supervisor. */
+  liftQuarantine(args: { pallet_id: string; reason?: string }) {
+    return this.#createCall<GrantedPallet>("lift_quarantine", args);
+  }
+
   claimPallet(args: PalletRequest & ForSite) {
     return this.#createCall<GrantedPallet>("claim_pallet", args);
   }

@@ -41,6 +41,8 @@ public final class FreightPack {
           "announce_expiry",
           "reservation_rule",
           "pallet_rule",
+          "pallet_guard",
+          "title_guard",
           "booking_rule",
           "dock_rule_hours_00",
           "dock_rule_hours_04",
@@ -76,7 +78,9 @@ public final class FreightPack {
           "redirect_shipment",
           "ship_pallet",
           "receive_pallet",
-          "set_docks");
+          "set_docks",
+          "lift_quarantine",
+          "place_quarantine");
 
   private static final Caller ADMIN =
       new Caller("admin", "freight-pack", Role.ADMIN, Caller.ANY_SITE);

@@ -50,6 +50,7 @@ final class FreightStore {
   private final List<Write> acceptedWrites = new ArrayList<>();
   private final Caller caller;
   private Catalog catalog;
+  private long acceptedCsn;
 
   FreightStore() {
     this(CATALOG, new TreeMap<>(), "site", Role.SCANNER);
@@ -75,11 +76,23 @@ final class FreightStore {
     return new FreightStore(catalog, new TreeMap<>(records), site, Role.SCANNER);
   }
 
+  /** Like {@link #cutSite}, but its writes name the CSN that it had applied before the cut. */
+  FreightStore cutSiteAtCurrentCsn(String site) {
+    FreightStore cut = cutSite(site);
+    cut.acceptedCsn = SEQUENCE.get();
+    return cut;
+  }
+
+  /** Returns the executions of what {@code cut} has accepted, and commits them. */
+  List<Execution> commitExecutions(FreightStore cut) {
+    return cut.acceptedWrites.stream()
+        .map(write -> applyWrite(Write.wrap(write.getEncoded())))
+        .toList();
+  }
+
   /** Commits what {@code cut} has accepted, and returns the verdicts as {@link #formatVerdict}. */
   List<String> commitWrites(FreightStore cut) {
-    return cut.acceptedWrites.stream()
-        .map(write -> formatVerdict(applyWrite(Write.wrap(write.getEncoded()))))
-        .toList();
+    return commitExecutions(cut).stream().map(FreightStore::formatVerdict).toList();
   }
 
   /** Returns the outcome or the rejection's code, and then CODE@REPLICA_SET for each cause. */
@@ -110,7 +123,9 @@ final class FreightStore {
   }
 
   Execution executeRequest(WriteRequest request) throws WriteRefusedException {
-    Write write = validator.validate(catalog, request, caller, caller.sites().getFirst(), 0);
+    Write write =
+        validator.validate(
+            catalog, request.withCsns(acceptedCsn, 0), caller, caller.sites().getFirst(), 0);
     Execution execution = applyWrite(write);
     acceptedWrites.add(write.withPrediction(execution));
     return execution;

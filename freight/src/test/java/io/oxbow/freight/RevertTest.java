@@ -51,6 +51,27 @@ final class RevertTest {
     site.assertRecord("site", "stock/A", "{'available':6}");
   }
 
+  @Test
+  void revertNeitherClaimsNorRemovesAQuarantinedPallet() throws Exception {
+    Commit creation = commit("create_pallet", "'pallet_id':'P','location':'A'");
+    commit("create_pallet", "'pallet_id':'Q','location':'A'");
+    commit("claim_pallet", "'pallet_id':'Q','holder':'x'");
+    Commit release = commit("release_pallet", "'pallet_id':'Q','holder':'x'");
+    commit("create_pallet", "'pallet_id':'R','location':'A'");
+    Commit quarantine =
+        record(admin, () -> admin.execute("place_quarantine", "'pallet_id':'R','reason':'wet'"));
+    admin.executeRequest(
+        WriteRequest.createCall(
+            "admin",
+            1,
+            "place_restriction",
+            Map.of("name", "n", "reason", "r", "keys", List.of("pallet/P", "pallet/Q"))));
+
+    assertThat(revert(creation)).isEqualTo("pallet_quarantined");
+    assertThat(revert(release)).isEqualTo("pallet_quarantined");
+    assertThat(revert(quarantine)).isEqualTo("pallet_quarantined");
+  }
+
   /** Such is a retired site's partition. */
   @Test
   void receiptIsRevertedInAPartitionOfNoSite() throws Exception {

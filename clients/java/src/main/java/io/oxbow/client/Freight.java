@@ -92,6 +92,16 @@ public final class Freight {
     return createCall("set_attributes", Map.of("key", key, "attributes", attributes));
   }
 
+  /** Needs a supervisor. No write can then claim or ship the pallet. */
+  public ProcedureCall placeQuarantine(String palletId, String reason) {
+    return createCall("place_quarantine", Map.of("pallet_id", palletId, "reason", reason));
+  }
+
+  /** Needs a supervisor. */
+  public ProcedureCall liftQuarantine(String palletId) {
+    return createCall("lift_quarantine", Map.of("pallet_id", palletId));
+  }
+
   public ProcedureCall movePallet(String palletId, String from, String to) {
     return createCall("move_pallet", Map.of("pallet_id", palletId, "from", from, "to", to));
   }

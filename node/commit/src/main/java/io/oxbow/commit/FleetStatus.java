@@ -6,6 +6,7 @@ import io.oxbow.consensus.LogStatus;
 import io.oxbow.consensus.MemberHealth;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.FeatureVersion;
+import io.oxbow.engine.catalog.Restriction;
 import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.replication.wire.SiteNodeState;
 import io.oxbow.replication.wire.SiteReport;
@@ -54,6 +55,10 @@ final class FleetStatus {
         catalog.getFeatureVersion(),
         "supported_feature_version",
         FeatureVersion.CURRENT);
+  }
+
+  static List<Map<String, Object>> describeRestrictions(Catalog catalog) {
+    return catalog.getRestrictions().listActive().stream().map(Restriction::describe).toList();
   }
 
   static List<Map<String, Object>> describeSites(

@@ -40,6 +40,7 @@ record MemberStatus(
             log.getStatus(), log.getHealth(), readiness.getHistoryId(applied), applied.index()));
     details.put("protection", MemberProtection.describeProtection(log.getProtection(), state));
     details.put("upgrade", FleetStatus.describeUpgrade(applied.catalog()));
+    details.put("restrictions", FleetStatus.describeRestrictions(applied.catalog()));
     details.put("log_start_csn", feedLog.getStartCsn());
     details.put("log_bytes", feedLog.getSizeBytes());
     details.put("log_retention_bytes", feedLog.getRetentionBytes());

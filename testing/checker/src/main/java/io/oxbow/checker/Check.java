@@ -14,6 +14,8 @@ public enum Check {
   SESSION_GUARANTEES("SessionGuarantees"),
   CONSISTENT_VIEW("ConsistentView"),
   OWNED_OUTCOME_STANDS("OwnedOutcomeStands"),
+  /** In a history, the model of {@link #SERIAL_EXECUTION} checks it. */
+  QUARANTINE_BINDS("QuarantineBinds"),
   CHOICE_IS_KEPT("ChoiceIsKept"),
   CHANGE_IS_REPORTED("ChangeIsReported"),
   /** The devices check it themselves. */

@@ -7,6 +7,7 @@ import io.oxbow.checker.history.HistoryEvent.ReadRecord;
 import io.oxbow.checker.history.HistoryEvent.ReplicaDigest;
 import io.oxbow.checker.history.HistoryEvent.Resend;
 import io.oxbow.checker.history.HistoryEvent.SessionSite;
+import io.oxbow.checker.history.HistoryEvent.SubmissionCsn;
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import io.oxbow.checker.history.HistoryEvent.Write;
 import io.oxbow.checker.history.RecordDigest;
@@ -45,6 +46,7 @@ final class CommitOrderCheck implements AutoCloseable {
   private final Set<WriteId> idsResentAfterConflict = new HashSet<>();
   private final ModelState state;
   private final FreightModel model;
+  private final Map<WriteId, Long> submissionCsns = new HashMap<>();
   private @Nullable Write currentWrite;
   private @Nullable Verdict lastVerdict;
 
@@ -87,6 +89,10 @@ final class CommitOrderCheck implements AutoCloseable {
     if (resend.followsConflict()) {
       idsResentAfterConflict.add(new WriteId(resend.session(), resend.sequence()));
     }
+  }
+
+  void addSubmissionCsn(SubmissionCsn event) {
+    submissionCsns.merge(new WriteId(event.session(), event.sequence()), event.csn(), Math::min);
   }
 
   void addObservation(long csn, EncodedEvent observation) {
@@ -148,7 +154,14 @@ final class CommitOrderCheck implements AutoCloseable {
     ModelResult expected =
         rejection != null
             ? rejection
-            : model.executeOperation(write.operation(), sessionSites.get(write.session()), verdict);
+            : model.executeOperation(
+                write.operation(),
+                sessionSites.get(write.session()),
+                verdict,
+                submissionCsns.getOrDefault(new WriteId(write.session(), write.sequence()), 0L));
+    if ("pallet_quarantined".equals(verdict.detail().get("code"))) {
+      result.incrementCount(Counter.QUARANTINE_REJECTIONS);
+    }
     goodsCheck.visitVerdict(write, verdict);
     boolean isBoundByResend =
         expected.outcome() == RecordedOutcome.CONFLICT

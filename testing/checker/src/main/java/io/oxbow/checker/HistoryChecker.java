@@ -137,6 +137,7 @@ public final class HistoryChecker implements Consumer<HistoryEvent>, AutoCloseab
         goodsCheck.addResend(resend);
         commitOrderCheck.addResend(resend);
       }
+      case HistoryEvent.SubmissionCsn event -> commitOrderCheck.addSubmissionCsn(event);
       case HistoryEvent.Skip skip -> linkCheck.addSkip(skip);
       case HistoryEvent.SessionSite site -> commitOrderCheck.addSessionSite(site);
       case HistoryEvent.Submission submission -> {

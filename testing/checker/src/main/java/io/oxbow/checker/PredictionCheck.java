@@ -121,7 +121,7 @@ final class PredictionCheck {
     Map<?, ?> details = verdict.detail().get("details") instanceof Map<?, ?> map ? map : Map.of();
     return switch (String.valueOf(verdict.detail().get("code"))) {
       case "no_free_pallet", "no_free_slot" -> false;
-      case "pallet_held", "unknown_pallet", "choice_unavailable" ->
+      case "pallet_held", "unknown_pallet", "choice_unavailable", "pallet_quarantined" ->
           ("pallet/" + choice.get("pallet_id")).equals(details.get("key"));
       case "dock_unavailable" ->
           String.valueOf(choice.get("dock")).equals(details.get("dock"))

@@ -15,6 +15,7 @@ import io.oxbow.service.WriteSubmission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A supervisor who writes at the commit nodes, and so replaces holdings and counts stock while
@@ -29,11 +30,16 @@ final class HeadquartersSupervisor implements Participant {
 
   private final RunContext run;
   private final ContendedWorkload workload;
+  private final @Nullable QuarantineWorkload quarantines;
   private final List<WriteRequest> outbox = new ArrayList<>();
   private long lastSequence;
   private boolean stopped;
 
-  HeadquartersSupervisor(RunContext run) {
+  /**
+   * {@code drawsQuarantines} must be false if a gap can lose a recall, which is a catalog change.
+   */
+  HeadquartersSupervisor(RunContext run, boolean drawsQuarantines) {
+    quarantines = drawsQuarantines ? new QuarantineWorkload(run) : null;
     this.run = run;
     workload = new ContendedWorkload(run.getRandom(), SESSION);
     run.recorder().recordEvent(new HistoryEvent.SessionSite(SESSION, Catalog.HEADQUARTERS, true));
@@ -68,6 +74,9 @@ final class HeadquartersSupervisor implements Participant {
         operations.add(
             workload.drawRedirection(
                 SimulatedCluster.SITES.stream().map(run.cluster()::getReplicaSet).toList()));
+      }
+      if (quarantines != null && run.getRandom().nextInt(3) == 0) {
+        operations.add(quarantines.drawOperation());
       }
       if (run.hasHotKey()) {
         operations.add(workload.drawHotKeyOperation());

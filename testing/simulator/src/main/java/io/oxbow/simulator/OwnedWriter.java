@@ -19,12 +19,17 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks {@code OwnedOutcomeStands}. A replica set's only writer of its <em>depot</em>, a partition
  * that it comes to own, mixes writes there with writes to a pool that all sets share, while
  * headquarters tries to take the depot's stock. One session orders all of the set's own writes, so
  * every prediction of site scope must equal its verdict.
+ *
+ * <p>A second writer claims pallets of the depot that headquarters recalls. It uses one node, since
+ * copies of a write at two nodes differ if only one node has learned of a recall.
  */
 final class OwnedWriter implements Participant {
   static final String POOL_PARTITION = "pool";
@@ -38,15 +43,22 @@ final class OwnedWriter implements Participant {
   private final RunContext run;
   private final String site;
   private final String depot;
+  private final String session;
+
+  /** The node of the second writer. Null for the first, which uses all nodes. */
+  private final @Nullable String pinnedNode;
+
   private final RequestContext context;
   private final NavigableMap<Long, PendingWrite> pendingWrites = new TreeMap<>();
   private long lastSequence;
   private boolean isStopped;
 
-  private OwnedWriter(RunContext run, String replicaSet) {
+  private OwnedWriter(RunContext run, String replicaSet, @Nullable String pinnedNode) {
     this.run = run;
+    this.pinnedNode = pinnedNode;
     site = replicaSet;
     depot = getDepotPartition(replicaSet);
+    session = pinnedNode == null ? depot : "recalled-" + depot;
     context = new RequestContext(RunContext.createCaller(depot), SessionToken.EMPTY);
     sendPendingWrites();
   }
@@ -57,12 +69,20 @@ final class OwnedWriter implements Participant {
     return SimulatedCluster.SITES.stream()
         .map(run.cluster()::getReplicaSet)
         .distinct()
-        .map(replicaSet -> new OwnedWriter(run, replicaSet))
+        .flatMap(
+            replicaSet ->
+                Stream.of(
+                    new OwnedWriter(run, replicaSet, null),
+                    new OwnedWriter(run, replicaSet, run.drawSiteNode(replicaSet))))
         .toList();
   }
 
   static String getDepotPartition(String replicaSet) {
     return "depot-" + replicaSet;
+  }
+
+  static String drawRecalledId(RandomGenerator random) {
+    return "recalled-" + random.nextInt(3);
   }
 
   @Override
@@ -77,14 +97,16 @@ final class OwnedWriter implements Participant {
 
   @Override
   public String toString() {
-    return "the writer of " + depot + " with sequences " + pendingWrites.keySet();
+    return "the writer " + session + " with sequences " + pendingWrites.keySet();
   }
 
   /** A repeated write gets its current prediction, or its verdict. */
   private void sendPendingWrites() {
     if (!isStopped && pendingWrites.size() < MAX_PENDING_COUNT) {
       addWrite();
-      sendHeadquartersWrite();
+      if (pinnedNode == null) {
+        sendHeadquartersWrite();
+      }
     }
     if (pendingWrites.isEmpty()) {
       return;
@@ -94,7 +116,7 @@ final class OwnedWriter implements Participant {
         sent.stream().map(write -> new WriteSubmission(write.request())).toList();
     run.cluster()
         .<List<WriteResult>>sendRequest(
-            run.drawSiteNode(site),
+            pinnedNode == null ? run.drawSiteNode(site) : pinnedNode,
             WriteApi.TIMEOUT_MILLIS,
             (service, responder) -> service.submitWrites(context, submissions, 0, responder),
             answer -> {
@@ -107,14 +129,35 @@ final class OwnedWriter implements Participant {
   }
 
   private void addWrite() {
-    Operation operation = drawOperation();
+    Operation operation = pinnedNode == null ? drawOperation() : drawClaimOperation();
     WriteRequest request =
         WriteRequest.createCall(
-            depot, ++lastSequence, operation.procedure(), operation.arguments());
+            session, ++lastSequence, operation.procedure(), operation.arguments());
     if (lastSequence > 1 && run.getRandom().nextInt(5) == 0) {
       request = request.withRequires(List.of(lastSequence - 1));
     }
     pendingWrites.put(lastSequence, new PendingWrite(request, new ArrayList<>()));
+  }
+
+  private Operation drawClaimOperation() {
+    RandomGenerator random = run.getRandom();
+    String id = drawRecalledId(random);
+    return switch (random.nextInt(5)) {
+      case 0 ->
+          ContendedWorkload.create("create_pallet", depot, "pallet_id", id, "location", "bay");
+      case 1, 2 ->
+          ContendedWorkload.create("release_pallet", depot, "pallet_id", id, "holder", "x");
+      default ->
+          ContendedWorkload.create(
+              "claim_pallet",
+              depot,
+              "pallet_id",
+              id,
+              "holder",
+              "x",
+              "alternatives",
+              List.of(drawRecalledId(random)));
+    };
   }
 
   private Operation drawOperation() {
@@ -177,7 +220,7 @@ final class OwnedWriter implements Participant {
   }
 
   private void sendHeadquartersWrite() {
-    String session = Catalog.HEADQUARTERS + "-" + depot + "-" + lastSequence;
+    String writeSession = Catalog.HEADQUARTERS + "-" + depot + "-" + lastSequence;
     Operation operation =
         ContendedWorkload.create(
             "reserve_stock",
@@ -187,10 +230,10 @@ final class OwnedWriter implements Participant {
             "quantity",
             1L,
             "reservation_id",
-            session);
+            writeSession);
     WriteSubmission submission =
         new WriteSubmission(
-            WriteRequest.createCall(session, 1, operation.procedure(), operation.arguments()));
+            WriteRequest.createCall(writeSession, 1, operation.procedure(), operation.arguments()));
     run.cluster()
         .<List<WriteResult>>sendRequest(
             run.drawElement(run.cluster().getMemberNames()),
@@ -202,7 +245,10 @@ final class OwnedWriter implements Participant {
 
   private void recordResult(PendingWrite write, WriteResult result) {
     if (result instanceof WriteStatus status && status.isTentative()) {
-      write.predictions().add(status);
+      // A write on a single disk may be lost with it, and be predicted again after a recall.
+      if (pinnedNode == null || !status.singleDisk()) {
+        write.predictions().add(status);
+      }
     } else if (result instanceof WriteStatus verdict) {
       pendingWrites.remove(verdict.sequence());
       write.predictions().forEach(prediction -> checkPrediction(write, prediction, verdict));
@@ -231,7 +277,7 @@ final class OwnedWriter implements Participant {
                   .formatted(
                       write.request().procedure(),
                       verdict.sequence(),
-                      depot,
+                      session,
                       prediction.outcome(),
                       Recorder.getDetail(prediction),
                       verdict.outcome(),

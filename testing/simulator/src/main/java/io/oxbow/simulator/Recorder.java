@@ -144,6 +144,7 @@ final class Recorder implements AutoCloseable {
     counts.put("changed_holdings", result.getCount(CheckResult.Counter.CHANGED_HOLDINGS));
     counts.put("kept_choices", result.getCount(CheckResult.Counter.KEPT_CHOICES));
     counts.put("lost_choices", result.getCount(CheckResult.Counter.LOST_CHOICES));
+    counts.put("quarantine_rejections", result.getCount(CheckResult.Counter.QUARANTINE_REJECTIONS));
     counts.put("changed_results", result.getCount(CheckResult.Counter.CHANGED_RESULTS));
     counts.put("exclusive_reads", result.getCount(CheckResult.Counter.EXCLUSIVE_READS));
   }

@@ -151,7 +151,7 @@ final class RecoveryEquivalence {
     participants.add(new PermissionChanges(run, administrator));
     participants.add(new ExpiringHolds(run));
     if (mode != Mode.BACKUP) {
-      participants.add(new HeadquartersSupervisor(run));
+      participants.add(new HeadquartersSupervisor(run, /* drawsQuarantines= */ false));
       participants.add(new LargeRecordEditor(run, administrator));
       participants.add(new QueueConsumer(run, administrator));
       participants.add(new IndexAudit(run, administrator));

@@ -229,6 +229,10 @@ public final class SimulationRun {
     SimulatedCluster.SITES.forEach(site -> administrator.putSite(site, false));
     FreightPack.getIndexArgs()
         .forEach(index -> administrator.submitCall("register_index", index, _ -> {}));
+    if (scenario == Scenario.FAULTS) {
+      administrator.submitCall(
+          "register_index", QuarantineWorkload.CARRIER_INDEX_ARGUMENTS, _ -> {});
+    }
     simulation.getNodes().forEach(node -> cluster.startNode(node.getName()));
     if (!waitUntil(
         () ->
@@ -332,7 +336,8 @@ public final class SimulationRun {
           ScannerDevice.startDevice(
               run, audit, "roamer-" + index, run.drawSite(), /* isRoaming= */ true));
     }
-    participants.add(new HeadquartersSupervisor(run));
+    participants.add(
+        new HeadquartersSupervisor(run, /* drawsQuarantines= */ simulation.getSeed() % 5 != 4));
     participants.addAll(ExceptionResolver.startResolvers(run));
     participants.add(new SimulatedObserver(run, oracle));
     participants.add(new ChangeFeedConsumer(run, /* meanPauseMillis= */ 150));

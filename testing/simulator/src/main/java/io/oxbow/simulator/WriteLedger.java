@@ -11,6 +11,7 @@ import io.oxbow.engine.write.WriteId;
 import io.oxbow.engine.write.WriteLink;
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.Verdict;
+import io.oxbow.service.NodeService;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
@@ -107,7 +108,10 @@ final class WriteLedger {
   }
 
   SentWrite recordSubmission(String node, Caller caller, WriteSubmission submission) {
-    SentWrite write = recordSubmission(caller, submission.request());
+    NodeService service = cluster.findService(node);
+    long recallCsn =
+        service == null ? 0 : service.getCatalog().getRestrictions().computeCutoffCsn();
+    SentWrite write = recordSubmission(caller, submission.request(), recallCsn);
     write.replicaSets.add(cluster.getReplicaSet(getSite(node)));
     boolean hasObservations = submission.firstAcceptance() != null;
     boolean followsConflict = submission.attempt() == WriteSubmission.Attempt.AFTER_CONFLICT;
@@ -122,6 +126,10 @@ final class WriteLedger {
   }
 
   SentWrite recordSubmission(Caller caller, WriteRequest request) {
+    return recordSubmission(caller, request, /* appliedCsn= */ 0);
+  }
+
+  private SentWrite recordSubmission(Caller caller, WriteRequest request, long appliedCsn) {
     WriteId id = new WriteId(request.session(), request.sequence());
     long contentHash = Write.computeContentHash(request);
     SentWrite write = findContent(id, contentHash);
@@ -134,6 +142,7 @@ final class WriteLedger {
     }
     write.sendCount++;
     recorder.recordEvent(new HistoryEvent.Submission(id.session(), id.sequence(), getNowMicros()));
+    recorder.recordEvent(new HistoryEvent.SubmissionCsn(id.session(), id.sequence(), appliedCsn));
     acknowledgedSequences.merge(request.session(), request.acknowledgedSequence(), Math::max);
     WriteLink link = request.link();
     if (link != null) {

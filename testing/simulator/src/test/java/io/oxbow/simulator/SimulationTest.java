@@ -75,6 +75,7 @@ class SimulationTest {
             "observed_holdings",
             "kept_choices",
             "lost_choices",
+            "quarantine_rejections",
             "changed_results",
             "changed_holdings",
             "oracle_predictions",

@@ -89,6 +89,11 @@ public final class ArgumentPartitions implements RecordAccess {
     throw createAccessError();
   }
 
+  @Override
+  public int findRestriction(int key, int record) {
+    throw createAccessError();
+  }
+
   private static AbortException createAccessError() {
     return new AbortException(Execution.FORBIDDEN, "a precondition must not access records");
   }

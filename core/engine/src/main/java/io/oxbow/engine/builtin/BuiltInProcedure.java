@@ -134,6 +134,8 @@ public abstract class BuiltInProcedure {
               new IndexProcedures.DropIndex(),
               new CatalogProcedures.Revoke(),
               new CatalogProcedures.Reinstate(),
+              new RestrictionProcedures.Place(),
+              new RestrictionProcedures.Lift(),
               new TopologyProcedures.ApplyTopology(),
               new TopologyProcedures.PutSite(),
               new TopologyProcedures.RemoveSite(),

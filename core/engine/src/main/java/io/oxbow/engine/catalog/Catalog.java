@@ -1,6 +1,7 @@
 package io.oxbow.engine.catalog;
 
 import io.oxbow.engine.procedure.Footprint;
+import io.oxbow.engine.procedure.RuleScope;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.NameIndex;
 import io.oxbow.engine.record.RecordKey;
@@ -9,6 +10,7 @@ import io.oxbow.engine.write.AcceptanceKey;
 import io.oxbow.engine.write.Caller;
 import io.oxbow.engine.write.Write;
 import io.oxbow.engine.write.WriteRequest;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -38,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code index/NAME}: an {@link IndexRecord}.
  *   <li>{@code revocation/credential/ID} and {@code revocation/principal/NAME}: a {@link
  *       Revocation}.
+ *   <li>{@code restriction/ID} and {@code lifted_restriction/ID}: the {@link Restrictions}.
  * </ul>
  */
 public final class Catalog {
@@ -74,6 +77,8 @@ public final class Catalog {
   private final NameIndex<NavigableMap<Integer, ProcedureRecord>> procedureVersions;
   private final List<ProcedureRecord> latestProcedures;
   private final List<IndexRecord> maintainedIndexes;
+  private final List<Guard> guards = new ArrayList<>();
+  private final Restrictions restrictions;
   private final NameIndex<VersionState[]> versionStates;
   private final NameIndex<Revocation> revokedCredentials;
   private final NameIndex<Revocation> revokedPrincipals;
@@ -81,7 +86,7 @@ public final class Catalog {
   private final Map<String, String> sitesByNode = new HashMap<>();
   private final Set<String> partitions = new HashSet<>();
 
-  /** The last CSN that revoked a credential or closed a procedure version, or 0. */
+  /** The last CSN that revoked a credential, closed a version or changed a restriction, or 0. */
   private final long fleetCutoffCsn;
 
   private final String versionTag;
@@ -99,6 +104,13 @@ public final class Catalog {
     }
     procedureVersions = new NameIndex<>(versions);
     latestProcedures = versions.values().stream().map(each -> each.lastEntry().getValue()).toList();
+    for (ProcedureRecord record : latestProcedures) {
+      RuleScope scope = record.procedure().getRule();
+      if (scope != null && scope.guard() != null) {
+        guards.add(new Guard(record, scope, scope.guard()));
+      }
+    }
+    restrictions = records.restrictions.build();
     maintainedIndexes =
         records.indexes.values().stream()
             .filter(index -> index.state() != IndexRecord.State.DROPPING)
@@ -117,8 +129,7 @@ public final class Catalog {
                         records.revokedCredentials.values().stream(),
                         records.revokedPrincipals.values().stream())
                     .mapToLong(Revocation::cutoffCsn))
-            .max()
-            .orElse(0);
+            .reduce(restrictions.computeCutoffCsn(), Math::max);
     sitesByReplicaSet =
         sites.stream()
             .collect(
@@ -273,6 +284,15 @@ public final class Catalog {
 
   public Owners getOwners() {
     return owners;
+  }
+
+  public Restrictions getRestrictions() {
+    return restrictions;
+  }
+
+  /** Returns the guards, ordered by name. The caller must not modify the list. */
+  public List<Guard> getGuards() {
+    return guards;
   }
 
   public Restores getRestores() {
@@ -481,6 +501,7 @@ public final class Catalog {
     private final Map<String, Revocation> revokedPrincipals = new TreeMap<>();
     private final Map<String, IndexRecord> indexes = new TreeMap<>();
     private final Map<String, Long> recordVersions = new TreeMap<>();
+    private final Restrictions.Builder restrictions = new Restrictions.Builder();
     private TopologyRecord topology = TopologyRecord.EMPTY;
     private Restores restores = Restores.NONE;
     private int featureVersion = FeatureVersion.PREVIOUS;
@@ -527,6 +548,8 @@ public final class Catalog {
             value == null ? null : SiteRecord.decode(value, version));
       } else if (RestoreRecord.isKeyName(name) && value != null) {
         restores = restores.withRecord(value);
+      } else if (Restrictions.isRecordName(name)) {
+        restrictions.applyRecord(name, version, value);
       } else if (name.equals(FeatureVersion.KEY)) {
         featureVersion = FeatureVersion.decode(value);
       } else if (name.equals(AcceptanceKey.RECORD_NAME)) {
@@ -588,6 +611,7 @@ public final class Catalog {
       copy.versionStates.putAll(versionStates);
       copy.indexes.putAll(indexes);
       copy.recordVersions.putAll(recordVersions);
+      copy.restrictions.copyFrom(restrictions);
       copy.topology = topology;
       copy.restores = restores;
       copy.featureVersion = featureVersion;

@@ -47,7 +47,9 @@ public final class LostCatalogChanges {
           ? OptionalLong.empty()
           : computeHash(Values.fromJava(List.of(index.prefix(), index.fields())));
     }
-    if (name.startsWith(Catalog.VERSION_STATE_PREFIX) || name.equals(FeatureVersion.KEY)) {
+    if (name.startsWith(Catalog.VERSION_STATE_PREFIX)
+        || Restrictions.isRecordName(name)
+        || name.equals(FeatureVersion.KEY)) {
       return computeHash(value);
     }
     if (isRevocation(name)) {

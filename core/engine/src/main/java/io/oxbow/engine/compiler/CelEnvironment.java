@@ -66,6 +66,7 @@ final class CelEnvironment {
           declareFunction("is_name", BOOL, DYN),
           declareFunction("is_partition", BOOL, DYN),
           declareFunction("was_deleted", BOOL, STRING, STRING),
+          declareFunction("find_restriction", DYN, STRING, DYN),
           declareFunction("min", INT, INT, INT),
           declareFunction("max", INT, INT, INT),
           declareFunction("accept_time", STRING),

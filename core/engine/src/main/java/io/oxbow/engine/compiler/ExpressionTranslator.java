@@ -106,6 +106,10 @@ final class ExpressionTranslator {
         requireFeature.accept(ProgramFeature.INDEX_RANGES);
         yield createOperation(name, operands);
       }
+      case "find_restriction" -> {
+        requireFeature.accept(ProgramFeature.GUARDS);
+        yield createOperation(name, operands);
+      }
       case "is_name", "is_partition", "was_deleted" -> {
         requireFeature.accept(ProgramFeature.RULE_FUNCTIONS);
         yield createOperation(name, operands);

@@ -24,6 +24,7 @@ enum Inputs {
           "is_retry",
           "is_partition",
           "was_deleted",
+          "find_restriction",
           "is_name");
   private static final Set<String> CALLER_FUNCTIONS =
       Set.of("principal", "site", "first_site", "role", "write_id");

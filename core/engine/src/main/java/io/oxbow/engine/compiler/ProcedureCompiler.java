@@ -107,7 +107,19 @@ public final class ProcedureCompiler {
     if (rule != null && rule.parameters().contains(RuleScope.IS_REVERT)) {
       compiler.expressions.requireFeature(ProgramFeature.REVERT_PARAMETER);
     }
-    return compiler.compileProgram();
+    if (rule == null || rule.guard() == null) {
+      return compiler.compileProgram();
+    }
+    compiler.expressions.requireFeature(ProgramFeature.GUARDS);
+    byte[] program = compiler.compileProgram();
+    Procedure guard = Procedure.link(program);
+    if (guard.getFootprint().getTargets().iterator().hasNext()
+        || !guard.listScheduledProcedures().isEmpty()) {
+      throw definition
+          .getField("rule")
+          .createError("has guard, so it cannot put, delete or schedule");
+    }
+    return program;
   }
 
   public static byte[] compileInline(ValueNode body) {

@@ -23,6 +23,7 @@ import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.record.RecordReader;
 import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.engine.schedule.ScheduledCalls;
+import io.oxbow.engine.transaction.GuardRunner;
 import io.oxbow.engine.transaction.NestedCall;
 import io.oxbow.engine.transaction.RangeCandidates;
 import io.oxbow.engine.transaction.RangeChoice;
@@ -63,8 +64,9 @@ public final class WriteExecutor {
   private static final byte[] HEADQUARTERS = Catalog.HEADQUARTERS.getBytes(StandardCharsets.UTF_8);
 
   private final WriteContext context = new WriteContext(/* isValidation= */ false);
-  private final Transaction transaction = new Transaction(context);
   private final RowMapper rows = new RowMapper();
+  private final GuardRunner guards;
+  private final Transaction transaction;
   private final boolean isCommitGroup;
 
   /** The record whose {@link CounterRange} the current execution finds, if any. */
@@ -75,6 +77,8 @@ public final class WriteExecutor {
 
   private WriteExecutor(boolean isCommitGroup) {
     this.isCommitGroup = isCommitGroup;
+    guards = new GuardRunner(rows, isCommitGroup);
+    transaction = new Transaction(context, guards);
   }
 
   /** Creates an executor for a site, which defers the writes that it cannot decide. */
@@ -89,7 +93,9 @@ public final class WriteExecutor {
 
   /** Returns the cost of all executions so far. That of one is the same on every node. */
   public long getTotalCostSteps() {
-    return transaction.getFrame().getTotalCostSteps() + rows.getTotalCostSteps();
+    return transaction.getFrame().getTotalCostSteps()
+        + rows.getTotalCostSteps()
+        + guards.getTotalCostSteps();
   }
 
   /**
@@ -192,7 +198,9 @@ public final class WriteExecutor {
    * execution, further calls return none.
    */
   public List<RecordKey> takeUsedKeys() {
-    return transaction.takeUsedKeys();
+    List<RecordKey> keys = transaction.takeUsedKeys();
+    guards.drainUsedKeys(keys);
+    return keys;
   }
 
   private Execution executeAfterChange(
@@ -222,17 +230,20 @@ public final class WriteExecutor {
     rows.reset(reader);
     counterKey = isCommitGroup ? null : findCounterKey(catalog, write, reader);
     try {
+      Execution execution;
       try {
-        Execution execution = runAttempt(catalog, write, site);
-        CounterRange range = transaction.findCounterRange();
+        execution = runAttempt(catalog, write, site, GuardRunner.Waiver.NONE);
+        CounterRange range = guards.hasRun() ? null : transaction.findCounterRange();
         if (range != null) {
           ((CounterReader) reader).acceptCounterRange(range);
         }
-        return execution;
       } catch (BodyRequiredException e) {
         rows.enableJoins();
-        return runAttempt(catalog, write, site);
+        execution = runAttempt(catalog, write, site, GuardRunner.Waiver.NONE);
       }
+      return guards.hasFoundRestriction() && write.differsFromPrediction(execution)
+          ? keepPrediction(catalog, write, site, execution)
+          : execution;
     } catch (SplitRecords.MissingBodyException e) {
       return Execution.DEFERRED;
     } finally {
@@ -240,7 +251,24 @@ public final class WriteExecutor {
     }
   }
 
-  private Execution runAttempt(Catalog catalog, Write write, @Nullable SiteRecord site) {
+  /** Returns the first run with a waiver that equals the prediction, or else {@code execution}. */
+  private Execution keepPrediction(
+      Catalog catalog, Write write, @Nullable SiteRecord site, Execution execution) {
+    rows.enableJoins();
+    counterKey = null;
+    for (GuardRunner.Waiver waiver :
+        List.of(GuardRunner.Waiver.LATER_RESTRICTIONS, GuardRunner.Waiver.FIELDS)) {
+      Execution waived = runAttempt(catalog, write, site, waiver);
+      if (!write.differsFromPrediction(waived)) {
+        return waived.isSuccess() ? waived.withCauses(guards.listCauses()) : waived;
+      }
+    }
+    return execution;
+  }
+
+  private Execution runAttempt(
+      Catalog catalog, Write write, @Nullable SiteRecord site, GuardRunner.Waiver waiver) {
+    guards.reset(catalog, write, waiver);
     context.reset(catalog, write);
     transaction.reset(catalog, site, rows);
     return completeExecution(rows.mapEffects(catalog, write, tryDispatch(catalog, write, rows)));
@@ -271,7 +299,8 @@ public final class WriteExecutor {
 
   private Execution tryDispatch(Catalog catalog, Write write, RecordReader reader) {
     try {
-      return dispatch(catalog, write, reader);
+      Execution execution = dispatch(catalog, write, reader);
+      return guards.checkEffects(write, execution, transaction.getRights());
     } catch (InvalidFieldException e) {
       rows.checkNoHeadReturned();
       readRightsAtSite(write, reader);

@@ -28,6 +28,7 @@ final class FunctionCall extends Expression {
     IS_NAME(1),
     IS_PARTITION(1),
     WAS_DELETED(2),
+    FIND_RESTRICTION(2),
     SIZE(1),
     STRING(1),
     PLACEHOLDER(1),
@@ -82,6 +83,7 @@ final class FunctionCall extends Expression {
       case IS_NAME -> toReference(Names.isName(frame.getBytes(), first));
       case IS_PARTITION -> toReference(frame.getRecords().isPartition(first));
       case WAS_DELETED -> toReference(frame.getRecords().wasDeleted(first, second));
+      case FIND_RESTRICTION -> frame.getRecords().findRestriction(first, second);
       case SIZE -> frame.appendInt(computeSize(frame, first));
       case STRING -> convertToString(frame, first);
       case PLACEHOLDER -> formatPlaceholder(frame, first);

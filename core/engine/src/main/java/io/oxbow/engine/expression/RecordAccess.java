@@ -28,4 +28,9 @@ public interface RecordAccess {
    * Returns whether this is a record rule, and the write that it follows has deleted the record.
    */
   boolean wasDeleted(int partition, int key);
+
+  /**
+   * Returns the restriction that applies if {@code key} has {@code record}, or {@link Frame#NULL}.
+   */
+  int findRestriction(int key, int record);
 }

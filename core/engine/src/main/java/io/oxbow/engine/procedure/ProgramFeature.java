@@ -20,7 +20,9 @@ public enum ProgramFeature {
   /** The function {@code lookup_range}. */
   INDEX_RANGES(6),
   /** The parameter {@code is_revert} of a record rule. */
-  REVERT_PARAMETER(6);
+  REVERT_PARAMETER(6),
+  /** The field {@code guard} of a record rule, and the function {@code find_restriction}. */
+  GUARDS(6);
 
   private final int firstVersion;
 

@@ -10,10 +10,39 @@ import org.jspecify.annotations.Nullable;
  *
  * @param generatedFields the fields that the rule sets or removes to identify the importing write
  * @param parameters the arguments that the rule declares
+ * @param guard if not null, the rule runs for the changes of every write instead
  */
 public record RuleScope(
-    String prefix, List<String> procedures, List<String> generatedFields, List<String> parameters) {
+    String prefix,
+    List<String> procedures,
+    List<String> generatedFields,
+    List<String> parameters,
+    @Nullable GuardOptions guard) {
   public static final String IS_REVERT = "is_revert";
+
+  /**
+   * The options of a rule that is a guard.
+   *
+   * @param field the field that restricts its own record; if not null, the guard runs only for
+   *     restricted records
+   * @param exceptionCode the cause of a write that commits in spite of a restriction
+   */
+  public record GuardOptions(@Nullable String field, String exceptionCode) {
+    private static final int MAX_CODE_LENGTH = 64;
+
+    private static @Nullable GuardOptions parse(ValueNode guard) {
+      if (!guard.isPresent()) {
+        return null;
+      }
+      guard.checkFieldNames("field", "exception_code");
+      ValueNode field = guard.getField("field");
+      ValueNode code = guard.getField("exception_code").withDefault("record_restricted");
+      if (code.getString().isEmpty() || code.getString().length() > MAX_CODE_LENGTH) {
+        throw code.createError("must have 1 to " + MAX_CODE_LENGTH + " characters");
+      }
+      return new GuardOptions(field.isPresent() ? field.getString() : null, code.getString());
+    }
+  }
 
   /** Reads a definition or a program, and returns null unless it is a rule. */
   public static @Nullable RuleScope parse(ValueNode definition) {
@@ -21,7 +50,7 @@ public record RuleScope(
     if (!rule.isPresent()) {
       return null;
     }
-    rule.checkFieldNames("prefix", "procedures", "generated_fields");
+    rule.checkFieldNames("prefix", "procedures", "generated_fields", "guard");
     ValueNode parameters = definition.getField("parameters");
     parameters.checkFieldNames(
         "partition",
@@ -37,7 +66,8 @@ public record RuleScope(
         rule.getField("prefix").getString(),
         listStrings(rule.getField("procedures")),
         listStrings(rule.getField("generated_fields")),
-        List.copyOf(parameters.getFields().keySet()));
+        List.copyOf(parameters.getFields().keySet()),
+        GuardOptions.parse(rule.getField("guard")));
   }
 
   private static List<String> listStrings(ValueNode list) {

@@ -96,7 +96,8 @@ final class IndexMaintainer {
     }
   }
 
-  private @Nullable RecordKey evaluateFields(IndexRecord index, RecordKey key, byte[] row) {
+  /** Like {@link #computeEntryKey}, but throws {@link BodyRequiredException} to get the body. */
+  @Nullable RecordKey evaluateFields(IndexRecord index, RecordKey key, byte[] row) {
     Procedure program = index.program();
     try {
       program.bindRecord(frame, row);

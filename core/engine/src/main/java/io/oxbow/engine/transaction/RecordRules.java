@@ -50,15 +50,26 @@ public final class RecordRules implements RecordReader {
   private final Map<RecordKey, byte @Nullable []> previousValues;
   private final ByteWriter argumentFields = new ByteWriter(256);
   private final byte[] header = new byte[Encoding.MAX_HEADER_BYTES];
+  private final Transaction transaction;
+  private final long maxCostSteps;
   private long byteCount;
 
-  private RecordRules(Catalog catalog, Write write, RecordReader reader, int effectCount) {
+  RecordRules(
+      Catalog catalog,
+      Write write,
+      RecordReader reader,
+      Execution execution,
+      Transaction transaction) {
+    int effectCount = execution.getEffectCount();
     effects = LinkedHashMap.newLinkedHashMap(effectCount);
     // A rule usually reads its record and one other.
     previousValues = HashMap.newHashMap(2 * effectCount);
     this.catalog = catalog;
     this.write = write;
     this.reader = reader;
+    this.transaction = transaction;
+    maxCostSteps = transaction.getFrame().getTotalCostSteps() + ExecutionLimits.MAX_RULE_STEPS;
+    addEffects(execution);
   }
 
   public static boolean hasRules(Catalog catalog) {
@@ -80,6 +91,7 @@ public final class RecordRules implements RecordReader {
     for (ProcedureRecord record : catalog.getLatestProcedures()) {
       RuleScope scope = record.procedure().getRule();
       if (scope != null
+          && scope.guard() == null
           && (write.getProcedureVersion() == 0
               || scope.procedures().contains(write.getProcedure()))) {
         rules.add(record);
@@ -87,14 +99,11 @@ public final class RecordRules implements RecordReader {
     }
     return rules.isEmpty()
         ? execution
-        : new RecordRules(catalog, write, reader, execution.getEffectCount())
-            .runRules(rules, execution, transaction);
+        : new RecordRules(catalog, write, reader, execution, transaction)
+            .runRules(rules, execution);
   }
 
-  private Execution runRules(
-      List<ProcedureRecord> rules, Execution execution, Transaction transaction) {
-    addEffects(execution);
-    long maxCostSteps = transaction.getFrame().getTotalCostSteps() + ExecutionLimits.MAX_RULE_STEPS;
+  private Execution runRules(List<ProcedureRecord> rules, Execution execution) {
     for (int index = 0; index < execution.getEffectCount(); index++) {
       RecordKey key = execution.getEffectKey(index);
       String keyName = key.getKey();
@@ -103,14 +112,9 @@ public final class RecordRules implements RecordReader {
         if (!keyName.startsWith(scope.prefix())) {
           continue;
         }
-        Execution ruleExecution =
-            runRule(rule, createArguments(scope, key, keyName), key, transaction);
+        Execution ruleExecution = runRule(rule, key);
         if (ruleExecution.getOutcome() == Outcome.CONFLICT) {
           return ruleExecution;
-        }
-        if (transaction.getFrame().getTotalCostSteps() > maxCostSteps) {
-          throw AbortException.createLimitExceeded(
-              "the record rules' step count", ExecutionLimits.MAX_RULE_STEPS);
         }
         if (rule.procedure().hasFeature(ProgramFeature.REFUNDED_RULE_BYTES)) {
           refundReplacedEffects(ruleExecution);
@@ -121,9 +125,20 @@ public final class RecordRules implements RecordReader {
     return Execution.createSuccess(execution.getOutcome(), execution.getResult(), effects);
   }
 
-  private Execution runRule(
-      ProcedureRecord record, byte[] arguments, RecordKey key, Transaction transaction) {
+  /** Runs one rule for the record {@code key}, and does not apply its effects. */
+  Execution runRule(ProcedureRecord rule, RecordKey key) {
+    Execution execution = bindAndRunRule(rule, key);
+    if (execution.getOutcome() != Outcome.CONFLICT
+        && transaction.getFrame().getTotalCostSteps() > maxCostSteps) {
+      throw AbortException.createLimitExceeded(
+          "the record rules' step count", ExecutionLimits.MAX_RULE_STEPS);
+    }
+    return execution;
+  }
+
+  private Execution bindAndRunRule(ProcedureRecord record, RecordKey key) {
     Procedure rule = record.procedure();
+    byte[] arguments = createArguments(Objects.requireNonNull(rule.getRule()), key, key.getKey());
     transaction.restart(this);
     rule.bindArguments(transaction.getFrame(), arguments, 0, arguments.length);
     if (!rule.hasFeature(ProgramFeature.RULE_CONTEXT)) {

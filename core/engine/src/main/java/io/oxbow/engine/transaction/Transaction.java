@@ -69,6 +69,10 @@ public final class Transaction implements RecordAccess {
   private final Frame frame;
   private final WriteContext context;
   private final RangeReads rangeReads;
+
+  /** Null outside an executor, where no restriction applies. */
+  private final @Nullable GuardRunner guards;
+
   private Entry[] entries = {};
   private int entryCount;
 
@@ -107,6 +111,11 @@ public final class Transaction implements RecordAccess {
   private @Nullable CounterRange counterRange;
 
   public Transaction(WriteContext context) {
+    this(context, null);
+  }
+
+  public Transaction(WriteContext context, @Nullable GuardRunner guards) {
+    this.guards = guards;
     this.context = context;
     frame = new Frame(this, context);
     rangeReads = new RangeReads(frame, this, context);
@@ -460,6 +469,11 @@ public final class Transaction implements RecordAccess {
     checkAccess(partition, false);
     frame.chargeSteps(MAX_SEARCHED_ENTRIES);
     return reader instanceof RecordRules rules && rules.wasDeleted(createRecordKey(partition, key));
+  }
+
+  @Override
+  public int findRestriction(int key, int record) {
+    return guards == null ? Frame.NULL : guards.findRestriction(frame, key, record);
   }
 
   private boolean containsPartition(PartitionSet partitions, int partition) {

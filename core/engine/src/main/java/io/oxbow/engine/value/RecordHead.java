@@ -147,15 +147,21 @@ public final class RecordHead {
 
   /** Returns false only if no cold field has the string at offset {@code name} as its name. */
   public boolean mayHaveColdField(int name) {
-    int nameStart = Encoding.getContentStart(buffer, name);
-    int nameLength = Encoding.getEnd(buffer, name) - nameStart;
+    return mayHaveColdField(buffer, name);
+  }
+
+  /** Like {@link #mayHaveColdField(int)}, for the string at {@code nameBuffer[name]}. */
+  public boolean mayHaveColdField(byte[] nameBuffer, int name) {
+    int nameStart = Encoding.getContentStart(nameBuffer, name);
+    int nameLength = Encoding.getEnd(nameBuffer, name) - nameStart;
     for (int end = prefixesStart; end < descriptorEnd; ) {
       int start = end + 1;
       end = start + buffer[end];
       boolean isWholeName = buffer[end - 1] == FieldNames.TERMINATOR;
       int length = end - start - (isWholeName ? 1 : 0);
       if ((isWholeName ? length == nameLength : length <= nameLength)
-          && Arrays.equals(buffer, start, start + length, buffer, nameStart, nameStart + length)) {
+          && Arrays.equals(
+              buffer, start, start + length, nameBuffer, nameStart, nameStart + length)) {
         return true;
       }
     }

@@ -83,7 +83,9 @@ final class RecordEndpoints {
                 json -> json.writeNumberField("csn", record.csn()));
           } else {
             exchange.sendJson(
-                HttpResponseStatus.OK, json -> ResponseJson.writeRecord(json, record));
+                HttpResponseStatus.OK,
+                json ->
+                    ResponseJson.writeRecord(json, record, service.getCatalog().getRestrictions()));
           }
         });
   }
@@ -128,7 +130,15 @@ final class RecordEndpoints {
     }
     exchange.<RecordPage>callService(
         responder -> service.getFleetReads().readRecords(exchange.getContext(), request, responder),
-        page -> sendPage(exchange, page.records(), json -> RecordJson.writeFleetPage(json, page)));
+        page ->
+            sendPage(
+                exchange,
+                page.records(),
+                json ->
+                    RecordJson.writeFleetPage(
+                        json,
+                        page,
+                        request.isExactKey() ? service.getCatalog().getRestrictions() : null)));
   }
 
   private void serveScan(Exchange exchange, ScanRequest request) {

@@ -61,6 +61,7 @@ public final class EventCodec {
   private static final int FINAL_GOODS = 21;
   private static final int EXACT_DIGEST = 22;
   private static final int RESEND = 23;
+  private static final int SUBMISSION_CSN = 24;
   private static final int PREDICTION = 30;
   private static final int VERDICT_WITH_CHANGE = 31;
   private static final int RESTORE = 40;
@@ -125,6 +126,10 @@ public final class EventCodec {
       case Submission(String session, long sequence, long micros) -> {
         writeHeader(output, SUBMISSION, session, sequence);
         output.writeVarint(micros);
+      }
+      case HistoryEvent.SubmissionCsn(String session, long sequence, long csn) -> {
+        writeHeader(output, SUBMISSION_CSN, session, sequence);
+        output.writeVarint(csn);
       }
       case PredictedSuccess(String session, long sequence, long micros) -> {
         writeHeader(output, PREDICTED_SUCCESS, session, sequence);
@@ -238,6 +243,8 @@ public final class EventCodec {
               type == VERDICT ? null : readChange(input));
       case SESSION_SITE -> new SessionSite(name, input.readString(), readFlag(input));
       case SUBMISSION -> new Submission(name, input.readVarint(), input.readVarint());
+      case SUBMISSION_CSN ->
+          new HistoryEvent.SubmissionCsn(name, input.readVarint(), input.readVarint());
       case PREDICTED_SUCCESS -> new PredictedSuccess(name, input.readVarint(), input.readVarint());
       case FINAL_GOODS -> new FinalGoods(name, ValueCodec.readMap(input));
       case READ -> readRead(name, input);

@@ -59,6 +59,12 @@ public sealed interface HistoryEvent {
   record Resend(String session, long sequence, boolean hasObservations, boolean followsConflict)
       implements HistoryEvent {}
 
+  /**
+   * The node that got a {@link Submission} had applied {@code csn}. Optional, but if one sending of
+   * a write has it, all must.
+   */
+  record SubmissionCsn(String session, long sequence, long csn) implements HistoryEvent {}
+
   /** A node that accepted a write predicted that it is applied or merged. Optional. */
   record PredictedSuccess(String session, long sequence, long micros) implements HistoryEvent {}
 

@@ -28,6 +28,10 @@ public final class RecordDigest {
           "holder_principal",
           "holder_site");
 
+  /** The fields that lead to a quarantine in a pallet, a title or a handover. */
+  private static final Set<String> QUARANTINE_PATH_FIELDS =
+      Set.of("quarantine", "pallet", "shipments");
+
   /** The records with the entries that no longer fit into {@code deferred_writes}. */
   private static final String OPAQUE_KEY_PREFIX = "defer~";
 
@@ -90,11 +94,32 @@ public final class RecordDigest {
 
   /** Returns the fields of a record that the digest covers and the model reproduces. */
   public static Map<String, Object> removeOpaqueFields(Map<String, Object> value) {
-    if (Collections.disjoint(OPAQUE_FIELDS, value.keySet())) {
+    if (Collections.disjoint(OPAQUE_FIELDS, value.keySet())
+        && Collections.disjoint(QUARANTINE_PATH_FIELDS, value.keySet())) {
       return value;
     }
     Map<String, Object> fields = new HashMap<>(value);
     fields.keySet().removeAll(OPAQUE_FIELDS);
+    fields.replaceAll(RecordDigest::reduceQuarantines);
+    return fields;
+  }
+
+  /** Of a quarantine in the field {@code name}, a history determines only the reason. */
+  private static @Nullable Object reduceQuarantines(Object name, @Nullable Object value) {
+    if (!QUARANTINE_PATH_FIELDS.contains(name)) {
+      return value;
+    }
+    if (value instanceof List<?> list) {
+      return list.stream().map(element -> reduceQuarantines(name, element)).toList();
+    }
+    if (!(value instanceof Map<?, ?> map)) {
+      return value;
+    }
+    Map<Object, @Nullable Object> fields = new HashMap<>(map);
+    if (name.equals("quarantine")) {
+      fields.keySet().retainAll(Set.of("reason"));
+    }
+    fields.replaceAll(RecordDigest::reduceQuarantines);
     return fields;
   }
 

@@ -17,19 +17,24 @@ public final class FreightModel {
    */
   public static final String DETAILS_MARKER = "has_intact_details";
 
+  /** An index on {@code value.attributes.carrier}, by which a recall may select pallets. */
+  public static final String CARRIER_INDEX = "pallets_by_carrier";
+
   private final ModelState state;
   private final HolderModel holders;
   private final StockModel stock;
   private final PalletModel pallets;
   private final HandoverModel handovers;
   private final DockModel docks;
+  private final QuarantineModel quarantines;
 
   public FreightModel(ModelState state) {
     this.state = state;
     this.holders = new HolderModel(state);
     this.stock = new StockModel(state, holders);
-    this.handovers = new HandoverModel(state);
-    this.pallets = new PalletModel(state, holders, handovers);
+    this.quarantines = new QuarantineModel(state, holders);
+    this.handovers = new HandoverModel(state, quarantines);
+    this.pallets = new PalletModel(state, holders, handovers, quarantines);
     this.docks = new DockModel(state, holders);
   }
 
@@ -52,17 +57,26 @@ public final class FreightModel {
    */
   public ModelResult executeOperation(Operation operation, long csn) {
     holders.beginWrite(null, null);
+    quarantines.beginWrite(null, 0);
     return runProcedure(operation, csn);
+  }
+
+  /** Like the next method, for a write whose accepting nodes may have applied no commit. */
+  public ModelResult executeOperation(
+      Operation operation, @Nullable SessionSite session, Verdict verdict) {
+    return executeOperation(operation, session, verdict, /* appliedCsn= */ 0);
   }
 
   /**
    * Executes a write that the store gave {@code verdict}, which {@link HolderModel} may consult.
    *
    * @param session null if any site but headquarters may have accepted the write
+   * @param appliedCsn a CSN that every node had applied when it accepted the write, or 0
    */
   public ModelResult executeOperation(
-      Operation operation, @Nullable SessionSite session, Verdict verdict) {
+      Operation operation, @Nullable SessionSite session, Verdict verdict, long appliedCsn) {
     holders.beginWrite(session, verdict);
+    quarantines.beginWrite(verdict, appliedCsn);
     return runProcedure(operation, verdict.csn());
   }
 
@@ -88,6 +102,10 @@ public final class FreightModel {
       case "receive_pallet" -> handovers.receivePallet(arguments);
       case "redirect_shipment" -> handovers.redirectShipment(arguments);
       case "set_attributes" -> setAttributes(arguments);
+      case "place_quarantine" -> quarantines.changeField(arguments, handovers, true);
+      case "lift_quarantine" -> quarantines.changeField(arguments, handovers, false);
+      case "place_restriction" -> quarantines.placeRecall(arguments, csn);
+      case "lift_restriction" -> quarantines.liftRecall(arguments, csn);
       case "set_docks" -> docks.setDocks(arguments);
       case "reserve_oldest_pallet" -> pallets.reserveOldestPallet(arguments);
       case "book_next_slot" -> docks.bookNextSlot(arguments);
@@ -115,9 +133,13 @@ public final class FreightModel {
     if (titled == null) {
       return HandoverModel.rejectProvisional(partition, key, record);
     }
-    handovers.deleteTitle(partition, key, record);
     Map<String, Object> changed = titled.copyMap();
     changed.put("attributes", arguments.getObject("attributes").copyMap());
+    rejection = quarantines.findEscapeRejection(partition, key, titled, new Fields(changed));
+    if (rejection != null) {
+      return rejection;
+    }
+    handovers.deleteTitle(partition, key, record);
     state.putValue(partition, key, changed);
     return ModelResult.createApplied(Map.of());
   }

@@ -20,8 +20,10 @@ final class HandoverModel {
   private static final int MAX_UNMATCHED_COUNT = 16;
 
   private final ModelState state;
+  private final QuarantineModel quarantines;
 
-  HandoverModel(ModelState state) {
+  HandoverModel(ModelState state, QuarantineModel quarantines) {
+    this.quarantines = quarantines;
     this.state = state;
   }
 
@@ -59,6 +61,9 @@ final class HandoverModel {
     shipment.put("pallet", titled == null ? null : titled.map());
     handover.shipments.add(shipment);
     ModelResult rejection = handover.settle();
+    if (rejection == null) {
+      rejection = quarantines.findRejection(partition, key, titled == null ? pallet : titled);
+    }
     if (rejection != null) {
       return rejection;
     }

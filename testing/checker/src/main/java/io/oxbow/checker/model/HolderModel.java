@@ -32,6 +32,10 @@ final class HolderModel {
     reported = verdict == null ? Map.of() : verdict.detail();
   }
 
+  boolean isHeadquartersWrite() {
+    return site.equals(HEADQUARTERS);
+  }
+
   /** Returns whether the store gave this rejection to a write that can have seen an older state. */
   boolean isSiteRejection(String code) {
     return !site.equals(HEADQUARTERS) && code.equals(reported.get("code"));
@@ -100,7 +104,8 @@ final class HolderModel {
         "already_exists", partition, key, "site", getWinningSite(partition, key));
   }
 
-  private Fields getReportedFields() {
+  /** Returns the result or the reason's details of the store's verdict. */
+  Fields getReportedFields() {
     return new Fields(reported.get("details") instanceof Map<?, ?> details ? details : reported);
   }
 }

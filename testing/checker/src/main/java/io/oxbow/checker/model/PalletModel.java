@@ -22,8 +22,11 @@ final class PalletModel {
   private final ModelState state;
   private final HolderModel holders;
   private final HandoverModel handovers;
+  private final QuarantineModel quarantines;
 
-  PalletModel(ModelState state, HolderModel holders, HandoverModel handovers) {
+  PalletModel(
+      ModelState state, HolderModel holders, HandoverModel handovers, QuarantineModel quarantines) {
+    this.quarantines = quarantines;
     this.handovers = handovers;
     this.state = state;
     this.holders = holders;
@@ -67,6 +70,10 @@ final class PalletModel {
       if (titled == null) {
         return HandoverModel.rejectProvisional(partition, key, pallet);
       }
+      rejection = quarantines.findRejection(partition, key, titled);
+      if (rejection != null) {
+        return rejection;
+      }
       handovers.deleteTitle(partition, key, pallet);
       pallet = titled;
       state.putValue(partition, key, null);
@@ -93,7 +100,10 @@ final class PalletModel {
       String key = PALLET_PREFIX + palletId;
       Fields pallet = findPallet(partition, key);
       Fields titled = pallet == null ? null : handovers.findTitledPallet(partition, key, pallet);
-      if (pallet != null && titled != null && pallet.findText("holder") == null) {
+      if (pallet != null
+          && titled != null
+          && pallet.findText("holder") == null
+          && !quarantines.isSkipped(key, titled)) {
         handovers.deleteTitle(partition, key, pallet);
         putPallet(
             partition,
@@ -108,9 +118,19 @@ final class PalletModel {
     }
     String key = PALLET_PREFIX + candidates.getFirst();
     Fields pallet = findPallet(partition, key);
-    return pallet != null && pallet.findText("holder") == null
+    if (pallet == null || pallet.findText("holder") != null) {
+      return rejectUnavailable(partition, key);
+    }
+    Fields titled = handovers.findTitledPallet(partition, key, pallet);
+    ModelResult rejection =
+        quarantines.findRejection(partition, key, titled == null ? pallet : titled);
+    if (rejection != null) {
+      return rejection;
+    }
+    // Only a verdict that the model cannot explain skips a titled pallet without this rejection.
+    return titled == null
         ? HandoverModel.rejectProvisional(partition, key, pallet)
-        : rejectUnavailable(partition, key);
+        : createGrant(candidates, candidates.getFirst());
   }
 
   /**
@@ -130,6 +150,9 @@ final class PalletModel {
           }
         });
     String key = findChosenKey();
+    if (key == null) {
+      removeQuarantined(partition, receiptTimes);
+    }
     if (key == null && receiptTimes.isEmpty()) {
       return createRejection("no_free_pallet", partition, PALLET_PREFIX, "sku", sku);
     }
@@ -146,8 +169,27 @@ final class PalletModel {
     return claimPallet(new Fields(claim));
   }
 
+  /** If all of {@code pallets} are quarantined, the confirmed ones stay, and reject the write. */
+  private void removeQuarantined(String partition, Map<String, Instant> pallets) {
+    List<String> skippedKeys = new ArrayList<>();
+    List<String> provisionalKeys = new ArrayList<>();
+    for (String key : pallets.keySet()) {
+      Fields pallet = Objects.requireNonNull(findPallet(partition, key));
+      Fields titled = Objects.requireNonNull(handovers.findTitledPallet(partition, key, pallet));
+      if (quarantines.isSkipped(key, titled)) {
+        skippedKeys.add(key);
+      }
+      if (!titled.equals(pallet)) {
+        provisionalKeys.add(key);
+      }
+    }
+    (skippedKeys.size() < pallets.size() ? skippedKeys : provisionalKeys).forEach(pallets::remove);
+  }
+
   private @Nullable String findChosenKey() {
-    Fields choice = holders.findChoice("pallet_held", "unknown_pallet", "choice_unavailable");
+    Fields choice =
+        holders.findChoice(
+            "pallet_held", "unknown_pallet", "choice_unavailable", QuarantineModel.CODE);
     if (choice == null) {
       return null;
     }
@@ -277,7 +319,7 @@ final class PalletModel {
     if (previous.map().containsKey(FreightModel.DETAILS_MARKER)) {
       value.put(FreightModel.DETAILS_MARKER, true);
     }
-    for (String name : List.of("sku", "received_at", "attributes")) {
+    for (String name : List.of("sku", "received_at", "attributes", QuarantineModel.FIELD)) {
       value.compute(name, (_, _) -> previous.map().get(name));
     }
     HandoverModel.copyReceipt(previous, value);

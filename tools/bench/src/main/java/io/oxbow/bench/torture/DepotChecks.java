@@ -26,10 +26,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Runs a {@link DepotWriter} at the first site of each replica set, and a watcher of each of its
- * views. Every copy that a watcher gets must be the state after some prefix of the writes, and its
- * last one the final state. The depots are outside the history, whose model has no scheduled calls.
- * Thread-safe.
+ * Runs a {@link RecallWriter} and a {@link DepotWriter} at the first site of each replica set, and
+ * a watcher of each of the depot's views. Every copy that a watcher gets must be the state after
+ * some prefix of the writes, and its last one the final state. The depots are outside the history,
+ * whose model has no scheduled calls. Thread-safe.
  */
 final class DepotChecks {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
@@ -63,11 +63,20 @@ final class DepotChecks {
             "fields",
             List.of("value.location")));
     indexes.forEach(index -> admin.commitCall("register_index", index));
-    for (Topology.Site site : cluster.getTopology().sites()) {
-      if (site.name().equals(site.replicaSet())) {
-        awaitIndexes(site.name(), indexes);
-        startDepot(site.name(), directory, random.split());
-      }
+    List<String> sites =
+        cluster.getTopology().sites().stream()
+            .filter(site -> site.name().equals(site.replicaSet()))
+            .map(Topology.Site::name)
+            .toList();
+    for (String site : sites) {
+      awaitIndexes(site, indexes);
+      startDepot(site, directory, random.split());
+    }
+    for (int index = 0; index < sites.size(); index++) {
+      String destination = sites.get((index + 1) % sites.size());
+      RecallWriter writer =
+          new RecallWriter(this, cluster, sites.get(index), destination, random.split());
+      var _ = startTask(() -> writer.runChecks(directory, () -> isStopped));
     }
   }
 

@@ -65,6 +65,7 @@ public record TortureScript(LoadPlan load, Duration duration, int restoreCount)
     for (int index = 0; index < siteCount; index++) {
       String site = WorkloadShape.getSiteName(index);
       options.addOwnedPartition(site, DepotChecks.getDepotPartition(site));
+      options.addOwnedPartition(site, RecallWriter.getPartition(site));
     }
     return options.addPeerGroup(
         List.of(

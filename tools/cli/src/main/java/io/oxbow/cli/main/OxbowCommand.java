@@ -20,6 +20,7 @@ import io.oxbow.cli.data.LookupCommand;
 import io.oxbow.cli.data.MirrorCommand;
 import io.oxbow.cli.data.PartitionsCommand;
 import io.oxbow.cli.data.ProcedureCommand;
+import io.oxbow.cli.data.RecallCommand;
 import io.oxbow.cli.data.ScanCommand;
 import io.oxbow.cli.data.VerdictCommand;
 import io.oxbow.cli.data.WatchCommand;
@@ -68,6 +69,7 @@ public final class OxbowCommand {
           HistoryCommand.class,
           ExceptionsCommand.class,
           DevicesCommand.class,
+          RecallCommand.class,
           ImportCommand.class,
           ExportCommand.class,
           MirrorCommand.class,

@@ -22,9 +22,10 @@ function listQuarantineFacts({ quarantine }) {
   return [["quarantine", formatValue(reason ?? quarantine)], ["placed by", principal && `${principal} at ${site}, ${formatTime(String(time))}`]];
 }
 
-/** Returns the row of a pallet's `value`, with its quarantine first. */
-function describePalletValue(title, badge, value, otherFacts) {
-  const quarantineFacts = listQuarantineFacts(value);
+/** Returns the row of a pallet's `value`, with its quarantine and its recall (`restriction`) first. */
+function describePalletValue(title, badge, value, otherFacts, restriction) {
+  const recallFacts = restriction == null ? [] : [["recall", `${restriction.names.join(", ")}: ${restriction.reason}`]];
+  const quarantineFacts = [...listQuarantineFacts(value), ...recallFacts];
   return {
     title,
     badges: [quarantineFacts.length > 0 ? createBadge("bad", "Quarantined") : null, badge],
@@ -32,10 +33,10 @@ function describePalletValue(title, badge, value, otherFacts) {
   };
 }
 
-function describePallet({ partition, value }) {
+function describePallet({ partition, value, restriction }) {
   const badge = value.holder == null ? null : createBadge("busy", "Claimed");
   const receipt = value.provisional_receipt && `Received before shipment ${value.provisional_receipt.shipment_id} was recorded`;
-  return [describePalletValue(`In ${partition}`, badge, value, [["receipt", receipt]])];
+  return [describePalletValue(`In ${partition}`, badge, value, [["receipt", receipt]], restriction)];
 }
 
 function describeHandover({ value }) {

@@ -1,0 +1,251 @@
+package io.oxbow.engine.transaction;
+
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.Guard;
+import io.oxbow.engine.catalog.Restriction;
+import io.oxbow.engine.catalog.Restrictions;
+import io.oxbow.engine.catalog.SiteRecord;
+import io.oxbow.engine.expression.AbortException;
+import io.oxbow.engine.expression.ExecutionLimits;
+import io.oxbow.engine.expression.Frame;
+import io.oxbow.engine.record.ExceptionCause;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.schedule.Seal;
+import io.oxbow.engine.value.Encoding;
+import io.oxbow.engine.write.Write;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which restrictions apply to one write, and runs the {@link Guard}s on its effects. Reused
+ * for the next write, and owned by the thread of its executor.
+ *
+ * <p>A write first runs with every restriction that is in force. If that changes its prediction,
+ * the executor runs it again with each {@link Waiver}, and keeps a run that reproduces the
+ * prediction. So a site's acknowledged write commits and is listed, and no write gains a restricted
+ * record that its client was not told of.
+ */
+public final class GuardRunner {
+  /** The restrictions that a run ignores. Each constant includes the previous ones. */
+  public enum Waiver {
+    NONE,
+    /** Those of the catalog that the accepting node had not applied, as in {@code CutoffRule}. */
+    LATER_RESTRICTIONS,
+    /** Those in the records' own fields, which have no CSN to compare. */
+    FIELDS
+  }
+
+  private static final int STEPS_PER_CALL = 256;
+
+  private final RestrictionMatcher matcher = new RestrictionMatcher();
+  private final WriteContext context = new WriteContext(/* isValidation= */ false);
+  private final Transaction transaction = new Transaction(context, this);
+  private final RowMapper rows;
+  private final boolean isCommitGroup;
+  private final Map<String, ExceptionCause> causesByKey = new LinkedHashMap<>();
+  private final List<RecordKey> usedKeys = new ArrayList<>();
+  private Catalog catalog = Catalog.EMPTY;
+  private @Nullable Write write;
+  private Waiver waiver = Waiver.NONE;
+  private boolean hasFoundRestriction;
+  private boolean hasCheckedEffects;
+  private boolean hasRun;
+
+  public GuardRunner(RowMapper rows, boolean isCommitGroup) {
+    this.rows = rows;
+    this.isCommitGroup = isCommitGroup;
+  }
+
+  public long getTotalCostSteps() {
+    return matcher.getTotalCostSteps() + transaction.getFrame().getTotalCostSteps();
+  }
+
+  /** Starts a run of {@code currentWrite}. */
+  public void reset(Catalog currentCatalog, Write currentWrite, Waiver currentWaiver) {
+    catalog = currentCatalog;
+    write = currentWrite;
+    waiver = currentWaiver;
+    hasFoundRestriction = false;
+    hasCheckedEffects = false;
+    hasRun = false;
+    causesByKey.clear();
+    usedKeys.clear();
+  }
+
+  /** Returns whether a restriction applied in this run, so that a waiver could change it. */
+  public boolean hasFoundRestriction() {
+    return hasFoundRestriction;
+  }
+
+  /** Returns whether a guard or {@code find_restriction} ran, which trace no counter. */
+  public boolean hasRun() {
+    return hasRun;
+  }
+
+  /** Returns a cause for each record whose restriction this run ignored. */
+  public List<ExceptionCause> listCauses() {
+    return List.copyOf(causesByKey.values());
+  }
+
+  /** Moves the keys that the guards have used in this run to {@code keys}. */
+  public void drainUsedKeys(List<RecordKey> keys) {
+    keys.addAll(usedKeys);
+    usedKeys.clear();
+  }
+
+  /**
+   * Returns {@code execution}, or the first guard's rejection. Only the first call of a run has an
+   * effect, so a nested call is checked, and the write that encloses it is not.
+   */
+  public Execution checkEffects(Write call, Execution execution, @Nullable SiteRecord rights) {
+    if (hasCheckedEffects) {
+      return execution;
+    }
+    hasCheckedEffects = true;
+    RecordRules rules = null;
+    long byteCount = 0;
+    for (Guard guard : catalog.getGuards()) {
+      for (int index = 0; index < execution.getEffectCount(); index++) {
+        RecordKey key = execution.getEffectKey(index);
+        if (!guard.coversKey(key)) {
+          continue;
+        }
+        byte[] previous = rows.read(key);
+        byteCount += previous == null ? 0 : previous.length;
+        if (byteCount > ExecutionLimits.MAX_RULE_BYTES) {
+          throw AbortException.createLimitExceeded(
+              "the guards' byte count", ExecutionLimits.MAX_RULE_BYTES);
+        }
+        byte[] value = execution.getEffectValue(index);
+        if (guard.hasField()
+            ? !isSelected(guard, key, previous) && !isSelected(guard, key, value)
+            : previous == null && value == null) {
+          continue;
+        }
+        if (rules == null) {
+          hasRun = true;
+          rows.checkNoHeadReturned();
+          rows.enableJoins();
+          context.reset(catalog, call);
+          context.observePresentState();
+          transaction.reset(catalog, rights, rows);
+          rules = new RecordRules(catalog, call, rows, execution, transaction);
+        }
+        Execution verdict = rules.runRule(guard.getRecord(), key);
+        usedKeys.addAll(transaction.takeUsedKeys());
+        if (verdict.getOutcome() == Outcome.CONFLICT) {
+          return verdict;
+        }
+      }
+    }
+    return execution;
+  }
+
+  private boolean isSelected(Guard guard, RecordKey key, byte @Nullable [] row) {
+    Restrictions restrictions = catalog.getRestrictions();
+    return row != null
+        && (guard.findFieldValue(row, 0) != null
+            || (!restrictions.isEmpty()
+                && !matcher.listSelecting(restrictions, key.getKey(), row).isEmpty()));
+  }
+
+  /** Implements {@code find_restriction}. The ints are references into {@code frame}. */
+  int findRestriction(Frame frame, int key, int record) {
+    hasRun = true;
+    frame.chargeSteps(catalog.getRestrictions().isEmpty() ? 1 : STEPS_PER_CALL);
+    frame.checkString(key);
+    if (frame.getTag(record) == Encoding.NULL) {
+      return Frame.NULL;
+    }
+    frame.checkMapOrHead(record);
+    for (Guard guard : catalog.getGuards()) {
+      if (guard.coversKey(frame.getBytes(), frame.getContentStart(key), frame.getEnd(key))) {
+        byte[] description = findDescription(guard, frame, key, record);
+        if (description != null) {
+          hasFoundRestriction = true;
+          return frame.appendEncoded(description, 0, description.length);
+        }
+      }
+    }
+    return Frame.NULL;
+  }
+
+  private byte @Nullable [] findDescription(Guard guard, Frame frame, int key, int record) {
+    byte[] fieldValue = guard.findFieldValue(frame.getBytes(), record);
+    if (fieldValue != null) {
+      if (waiver != Waiver.FIELDS) {
+        return fieldValue;
+      }
+      addCause(guard, frame.getString(key), null);
+    }
+    Restrictions restrictions = catalog.getRestrictions();
+    if (restrictions.isEmpty()) {
+      return null;
+    }
+    String keyName = frame.getString(key);
+    List<Restriction> applying = new ArrayList<>();
+    for (Restriction restriction :
+        matcher.listSelecting(restrictions, keyName, frame.copyValue(record))) {
+      long liftedCsn = restrictions.getLiftedCsn(restriction);
+      if (liftedCsn != Restrictions.NOT_LIFTED) {
+        long acceptedCsn = getWrite().getAcceptedCsn();
+        if (hasPrediction(getWrite())
+            && restriction.placedCsn() <= acceptedCsn
+            && acceptedCsn < liftedCsn) {
+          applying.add(restriction);
+        }
+      } else if (waiver == Waiver.NONE || restriction.placedCsn() <= readEffectiveCsn()) {
+        applying.add(restriction);
+      } else {
+        addCause(guard, keyName, restriction);
+      }
+    }
+    return applying.isEmpty() ? null : Restriction.encodeDescription(applying);
+  }
+
+  /** Returns whether a site has told the client an outcome of {@code write}. */
+  private static boolean hasPrediction(Write write) {
+    Outcome predicted = write.getPredictedOutcome();
+    return predicted != null && predicted != Outcome.DEFERRED;
+  }
+
+  /** Returns the CSN through which restrictions cannot be waived. A site ignores its seal. */
+  private long readEffectiveCsn() {
+    SiteRecord site = isCommitGroup ? catalog.getAcceptingSite(getWrite()) : null;
+    return Math.max(
+        getWrite().getAcceptedCsn(),
+        site == null ? 0 : Seal.readFrom(rows, site.replicaSet()).sealedCsn());
+  }
+
+  /** {@code restriction} is null for the record's own field. */
+  private void addCause(Guard guard, String key, @Nullable Restriction restriction) {
+    if (causesByKey.size() >= ExecutionLimits.MAX_CAUSES) {
+      return;
+    }
+    String message = "the write ran, because its node accepted it before learning of ";
+    causesByKey.putIfAbsent(
+        key,
+        restriction == null
+            ? ExceptionCause.create(
+                guard.getExceptionCode(), message + "the restriction of " + key, Map.of("key", key))
+            : ExceptionCause.create(
+                guard.getExceptionCode(),
+                "%s'%s', which restricts %s: %s"
+                    .formatted(message, restriction.name(), key, restriction.reason()),
+                Map.of(
+                    "key", key,
+                    "name", restriction.name(),
+                    "accepted_csn", getWrite().getAcceptedCsn(),
+                    "cutoff_csn", restriction.placedCsn())));
+  }
+
+  private Write getWrite() {
+    return Objects.requireNonNull(write);
+  }
+}

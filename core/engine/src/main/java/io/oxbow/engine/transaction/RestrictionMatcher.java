@@ -1,0 +1,86 @@
+package io.oxbow.engine.transaction;
+
+import io.oxbow.engine.catalog.IndexRecord;
+import io.oxbow.engine.catalog.Restriction;
+import io.oxbow.engine.catalog.Restrictions;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.row.IndexEntries;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the restrictions that select a record. An instance belongs to one thread. */
+public final class RestrictionMatcher {
+  private static final RecordKey EMPTY_KEY = RecordKey.of("", "");
+
+  /** {@code entryPrefix} starts the index entry that a selected record has under an empty key. */
+  private record ValueSelector(RecordKey entryPrefix, Restriction restriction) {}
+
+  /** The selectors whose indexes have one definition, which is evaluated once for a record. */
+  private record IndexGroup(IndexRecord index, List<ValueSelector> selectors) {}
+
+  private final IndexMaintainer evaluator = new IndexMaintainer();
+  private final Map<List<?>, IndexGroup> groupsByDefinition = new LinkedHashMap<>();
+  private @Nullable Restrictions groupedRestrictions;
+
+  /** Returns the restrictions in force that select {@code key} with the whole {@code record}. */
+  public static List<Restriction> listActive(
+      Restrictions restrictions, RecordKey key, byte[] record) {
+    return restrictions.isEmpty() || key.isInternal()
+        ? List.of()
+        : new RestrictionMatcher()
+            .listSelecting(restrictions, key.getKey(), record).stream()
+                .filter(each -> restrictions.getLiftedCsn(each) == Restrictions.NOT_LIFTED)
+                .toList();
+  }
+
+  long getTotalCostSteps() {
+    return evaluator.getTotalCostSteps();
+  }
+
+  /**
+   * Returns the restrictions, lifted ones included, that select the record {@code key} with {@code
+   * row}. Throws {@code BodyRequiredException} if {@code row} is a head that does not decide that.
+   */
+  List<Restriction> listSelecting(Restrictions restrictions, String key, byte[] row) {
+    if (!restrictions.equals(groupedRestrictions)) {
+      groupSelectors(restrictions);
+    }
+    List<Restriction> selecting = restrictions.listByKey(key);
+    for (IndexGroup group : groupsByDefinition.values()) {
+      RecordKey entry =
+          key.startsWith(group.index().prefix())
+              ? evaluator.evaluateFields(group.index(), EMPTY_KEY, row)
+              : null;
+      if (entry == null) {
+        continue;
+      }
+      for (ValueSelector selector : group.selectors()) {
+        if (entry.startsWith(selector.entryPrefix())) {
+          selecting = new ArrayList<>(selecting);
+          selecting.add(selector.restriction());
+        }
+      }
+    }
+    return selecting;
+  }
+
+  private void groupSelectors(Restrictions restrictions) {
+    groupedRestrictions = restrictions;
+    groupsByDefinition.clear();
+    for (Restriction restriction : restrictions.getAll()) {
+      IndexRecord index = restriction.index();
+      byte[] values = restriction.values();
+      if (index != null && values != null) {
+        groupsByDefinition
+            .computeIfAbsent(
+                List.of(index.prefix(), index.fields()),
+                _ -> new IndexGroup(index, new ArrayList<>()))
+            .selectors()
+            .add(new ValueSelector(IndexEntries.createPrefix("", index, values), restriction));
+      }
+    }
+  }
+}

@@ -1,0 +1,412 @@
+package io.oxbow.freight;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.schedule.Seal;
+import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.WriteRefusedException;
+import io.oxbow.engine.write.WriteRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Quarantines and recalls. Pallet P is of lot L1, and the younger pallet Q is of lot L2. */
+final class QuarantineTest {
+  private static final String QUARANTINED = "pallet_quarantined";
+  private static final String CLAIM = "'pallet_id':'P','holder':'x'";
+  private static final String LEG =
+      "'pallet_id':'P','shipment_id':'T','transit_partition':'region'";
+  private static final String SHIPMENT = LEG + ",'to_partition':'region'";
+  private static final String RECEIPT = LEG + ",'partition':'region','location':'B'";
+  private static final String MOVE = "'pallet_id':'P','from':'A','to':'B'";
+  private static final String MOVE_OUT = MOVE + ",'to_partition':'region'";
+
+  enum Kind {
+    FIELD,
+    RECALL_BY_ID,
+    RECALL_BY_LOT
+  }
+
+  private final FreightStore admin = new FreightStore().connectCaller("hq", Role.ADMIN);
+
+  @BeforeEach
+  void createPallets() throws Exception {
+    admin.registerPalletIndex();
+    call("register_index", "'name':'lots','prefix':'pallet/','fields':['value.attributes.lot']");
+    createPallet("P", "L1", 1);
+    createPallet("Q", "L2", 2);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noProcedureClaimsOrRemovesThePalletUntilTheLifting(Kind kind) throws Exception {
+    place(kind);
+    FreightStore site = connectSite();
+    site.assertVerdict("claim_pallet", CLAIM, QUARANTINED);
+    site.assertVerdict("ship_pallet", SHIPMENT, QUARANTINED);
+    site.assertVerdict("move_pallet", MOVE_OUT, QUARANTINED);
+    admin.assertVerdict("claim_pallet", CLAIM, QUARANTINED);
+    assertThat(
+            call(
+                "override_owner",
+                "'procedure':'claim_pallet','args':{'partition':'site'," + CLAIM + "}"))
+        .isEqualTo(QUARANTINED);
+    site.assertApplied("move_pallet", MOVE);
+    site.assertVerdict("claim_pallet", CLAIM, QUARANTINED);
+    lift(kind);
+    connectSite().assertApplied("claim_pallet", CLAIM);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void searchesSkipThePallet(Kind kind) throws Exception {
+    place(kind);
+    FreightStore site = connectSite();
+    String granted = "{'pallet_id':'Q'}";
+    site.assertResult("claim_pallet", CLAIM + ",'alternatives':['Q']", Outcome.MERGED, granted);
+    site.assertVerdict(
+        "claim_pallet", "'pallet_id':'Q','holder':'y','alternatives':['P']", "pallet_held");
+    site.assertApplied("release_pallet", "'pallet_id':'Q','holder':'x'");
+    site.assertResult("reserve_oldest_pallet", "'sku':'S','holder':'x'", Outcome.APPLIED, granted);
+    site.assertVerdict("reserve_oldest_pallet", "'sku':'S','holder':'x'", QUARANTINED);
+  }
+
+  @Test
+  void oldestPalletIsFoundBehind999RecalledOnes() throws Exception {
+    for (int index = 1; index < 999; index++) {
+      createPallet("P" + index, "L1", 1);
+    }
+    place(Kind.RECALL_BY_LOT);
+    connectSite()
+        .assertResult(
+            "reserve_oldest_pallet",
+            "'sku':'S','holder':'x'",
+            Outcome.APPLIED,
+            "{'pallet_id':'Q'}");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void heldPalletCanBeReleasedButNotMovedOut(Kind kind) throws Exception {
+    connectSite().assertApplied("claim_pallet", CLAIM);
+    place(kind);
+    FreightStore site = connectSite();
+    site.assertVerdict("move_pallet", MOVE_OUT + ",'holder':'x'", QUARANTINED);
+    site.assertApplied("release_pallet", CLAIM);
+    site.assertVerdict("claim_pallet", CLAIM, QUARANTINED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void importsAndInlineWritesCannotClaimOrFreeThePallet(Kind kind) throws Exception {
+    place(kind);
+    Map<String, Object> claimed = admin.getRecord("site", "pallet/P");
+    claimed.put("holder", "x");
+    Map<String, Object> deletion = new HashMap<>();
+    deletion.put("pallet/P", null);
+    for (boolean isInline : new boolean[] {false, true}) {
+      assertThat(importPallet(Map.of("pallet/P", claimed), isInline)).isEqualTo(QUARANTINED);
+      var _ = importPallet(Map.of("pallet/P", Map.of("location", "A")), isInline);
+      connectSite().assertVerdict("claim_pallet", CLAIM, QUARANTINED);
+    }
+    assertThat(importPallet(deletion, /* isInline= */ true)).isEqualTo(QUARANTINED);
+    assertThat(importPallet(deletion, /* isInline= */ false)).isEqualTo("APPLIED");
+  }
+
+  @Test
+  void recalledLotCannotBeRelabelled() throws Exception {
+    place(Kind.RECALL_BY_LOT);
+    place(Kind.FIELD);
+    call("place_restriction", "'name':'by-id','reason':'r','keys':['pallet/P']");
+    FreightStore site = connectSite();
+    site.assertVerdict("set_attributes", "'key':'pallet/P','attributes':{'lot':'L2'}", QUARANTINED);
+    site.assertApplied("set_attributes", "'key':'pallet/P','attributes':{'lot':'L1','note':'wet'}");
+    lift(Kind.FIELD);
+    call("lift_restriction", "'name':'by-id'");
+    assertThat(call("drop_index", "'name':'lots'")).isEqualTo("APPLIED");
+    connectSite().assertVerdict("claim_pallet", CLAIM, QUARANTINED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void customAndSupersededProceduresAreBound(Kind kind) throws Exception {
+    String definition =
+        "'keep_previous_open':true,'definition':{'name':'take','description':'%s',"
+            + "'parameters':{'partition':'partition','key':'string'},"
+            + "'update':[{'delete':{'partition':'partition','key':'key'}}]}";
+    call("register_procedure", definition.formatted("first"));
+    call("register_procedure", definition.formatted("second"));
+    place(kind);
+    for (int version = 1; version <= 2; version++) {
+      WriteRequest request =
+          WriteRequest.createCall(
+              "s", version, "take", Map.of("partition", "site", "key", "pallet/P"));
+      assertThat(
+              FreightStore.formatVerdict(
+                  connectSite().executeRequest(request.withVersion(version))))
+          .isEqualTo(QUARANTINED);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void earlierWritesOfACutSiteCommitAndAreListed(Kind kind) throws Exception {
+    FreightStore cut = admin.cutSiteAtCurrentCsn("site");
+    cut.assertApplied("claim_pallet", CLAIM + ",'alternatives':['Q']");
+    cut.assertApplied("release_pallet", CLAIM);
+    cut.assertApplied("ship_pallet", SHIPMENT);
+    place(kind);
+
+    assertThat(commitWithCauses(cut))
+        .containsExactly(
+            "APPLIED [pallet_quarantined]", "APPLIED []", "APPLIED [pallet_quarantined]");
+    FreightStore destination = connectSite();
+    destination.assertApplied("receive_pallet", RECEIPT);
+    destination.assertVerdict("claim_pallet", CLAIM + ",'partition':'region'", QUARANTINED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void cutSiteGetsNoQuarantinedPalletThatItWasNotPromised(Kind kind) throws Exception {
+    FreightStore cut = admin.cutSiteAtCurrentCsn("second");
+    cut.assertApplied("claim_pallet", "'pallet_id':'Q','holder':'y','alternatives':['P']");
+    cut.deferCall("ship_pallet", SHIPMENT);
+    connectSite().assertApplied("claim_pallet", "'pallet_id':'Q','holder':'x'");
+    place(kind);
+
+    assertThat(admin.commitWrites(cut)).containsExactly("pallet_held", QUARANTINED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void retryOfAnExceptionIsBound(Kind kind) throws Exception {
+    FreightStore cut = admin.cutSiteAtCurrentCsn("site");
+    cut.assertApplied("claim_pallet", CLAIM);
+    place(kind);
+
+    assertThat(
+            FreightStore.formatVerdict(
+                admin.connectCaller("site", Role.SUPERVISOR).retryLastWrite(cut)))
+        .isEqualTo(QUARANTINED);
+  }
+
+  @Test
+  void sealEndsTheLateWrites() throws Exception {
+    FreightStore cut = admin.cutSiteAtCurrentCsn("site");
+    cut.assertApplied("ship_pallet", SHIPMENT);
+    place(Kind.RECALL_BY_ID);
+    sealSites();
+
+    assertThat(admin.commitWrites(cut)).containsExactly(QUARANTINED);
+  }
+
+  @Test
+  void predictionsStandAcrossALiftingAndALaterRecall() throws Exception {
+    createPallet("R", "L3", 3);
+    place(Kind.RECALL_BY_LOT);
+    admin.assertApplied("place_quarantine", "'pallet_id':'R','reason':'wet'");
+    FreightStore cut = admin.cutSiteAtCurrentCsn("site");
+    cut.assertVerdict("ship_pallet", SHIPMENT, QUARANTINED);
+    cut.assertVerdict("claim_pallet", CLAIM + ",'alternatives':['R','Q']", "MERGED");
+    lift(Kind.RECALL_BY_LOT);
+    call("place_restriction", "'name':'later','reason':'r','keys':['pallet/Q']");
+
+    assertThat(commitWithCauses(cut))
+        .containsExactly("pallet_quarantined []", "MERGED [pallet_quarantined]");
+    assertThat(admin.getRecord("site", "pallet/Q")).containsEntry("holder", "x");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void titleCarriesTheQuarantineToAProvisionalPallet(Kind kind) throws Exception {
+    FreightStore cut = admin.cutSiteAtCurrentCsn("second");
+    cut.assertApplied("ship_pallet", SHIPMENT);
+    connectSite().assertApplied("receive_pallet", RECEIPT);
+    place(kind);
+    assertThat(admin.commitWrites(cut)).containsExactly("APPLIED");
+
+    FreightStore site = connectSite();
+    String pallet = "'partition':'region','pallet_id':'P'";
+    assertThat(site.getRecord("region", "pallet/P")).containsKey("provisional_receipt");
+    site.assertVerdict("claim_pallet", pallet + ",'holder':'x'", QUARANTINED);
+    site.assertVerdict(
+        "reserve_oldest_pallet", "'partition':'region','sku':'S','holder':'x'", "no_free_pallet");
+    site.assertVerdict(
+        "move_pallet", pallet + ",'from':'B','to':'C','to_partition':'site'", QUARANTINED);
+    site.assertVerdict(
+        "ship_pallet",
+        pallet + ",'shipment_id':'U','to_partition':'site','transit_partition':'region'",
+        QUARANTINED);
+    site.execute("set_attributes", "'partition':'region','key':'pallet/P','attributes':{}");
+    site.assertVerdict("claim_pallet", pallet + ",'holder':'x'", QUARANTINED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void palletWithABodyIsBound(Kind kind) throws Exception {
+    connectSite()
+        .assertApplied(
+            "set_attributes",
+            "'key':'pallet/P','attributes':{'lot':'L1','n':'" + "x".repeat(900) + "'}");
+    if (kind == Kind.FIELD) {
+      admin.assertApplied("place_quarantine", "'pallet_id':'P','reason':'" + "y".repeat(256) + "'");
+    } else {
+      place(kind);
+    }
+    FreightStore site = connectSite();
+    site.assertApplied("move_pallet", MOVE);
+    site.assertVerdict("claim_pallet", CLAIM, QUARANTINED);
+    site.assertVerdict("ship_pallet", SHIPMENT, QUARANTINED);
+  }
+
+  @Test
+  void recallCoversAPalletThatIsCreatedLater() throws Exception {
+    place(Kind.RECALL_BY_LOT);
+    createPallet("R", "L1", 3);
+    connectSite()
+        .assertRejected(
+            "claim_pallet",
+            "'pallet_id':'R','holder':'x'",
+            QUARANTINED,
+            "{'partition':'site','key':'pallet/R','reason':'salmonella','recall':'recall-1'}");
+  }
+
+  @Test
+  void liftingActsOnlyOnTheQuarantineThatItsSiteSaw() throws Exception {
+    place(Kind.FIELD);
+    FreightStore cut = admin.cutSite("second").connectCaller("second", Role.SUPERVISOR);
+    cut.assertApplied("lift_quarantine", "'pallet_id':'P'");
+    lift(Kind.FIELD);
+    admin.assertVerdict("lift_quarantine", "'pallet_id':'P'", "pallet_not_quarantined");
+    admin.assertApplied("place_quarantine", "'pallet_id':'P','reason':'mould'");
+
+    assertThat(admin.commitWrites(cut)).containsExactly("quarantine_changed");
+  }
+
+  @Test
+  void importedFieldOfAnotherTypeIsNoQuarantine() throws Exception {
+    admin.putRecord("site", "pallet/P", "{'location':'A','holder':null,'quarantine':false}");
+    connectSite().assertApplied("claim_pallet", CLAIM);
+    place(Kind.FIELD);
+    connectSite().assertVerdict("move_pallet", MOVE_OUT + ",'holder':'x'", QUARANTINED);
+  }
+
+  @Test
+  void invalidCallsChangeNothing() throws Exception {
+    String named = "'name':'n','reason':'r',";
+    assertThat(call("place_restriction", named + "'keys':['stock/A']")).isEqualTo("unguarded_key");
+    assertThat(call("place_restriction", named + "'index':'x','equals':[1]"))
+        .isEqualTo("unknown_index");
+    assertThat(call("place_restriction", named + "'index':'lots','equals':[1,2]"))
+        .isEqualTo("invalid");
+    assertThat(call("lift_restriction", "'name':'n'")).isEqualTo("unknown_restriction");
+    assertThatThrownBy(() -> call("place_restriction", named + "'index':'lots'"))
+        .hasMessageContaining("either keys, or index and equals");
+    assertThatThrownBy(
+            () -> connectSite().execute("place_quarantine", "'pallet_id':'P','reason':'r'"))
+        .hasMessageContaining("supervisor");
+    assertThatThrownBy(
+            () ->
+                admin
+                    .connectCaller("site", Role.SUPERVISOR)
+                    .executeRequest(createCall("lift_restriction", "'name':'n'")))
+        .hasMessageContaining("commit node");
+    assertThatThrownBy(
+            () ->
+                call(
+                    "register_procedure",
+                    "'definition':{'name':'g','rule':{'prefix':'a/','guard':{}},"
+                        + "'parameters':{'partition':'string','key':'string'},"
+                        + "'update':[{'delete':{'partition':'partition','key':'key'}}]}"))
+        .hasMessageContaining("cannot put, delete or schedule");
+    assertThat(admin.getCatalog().getRestrictions().listActive()).isEmpty();
+  }
+
+  @Test
+  void liftedRestrictionsCountUntilTheSeal() throws Exception {
+    String arguments = "'name':'n','reason':'r','keys':['pallet/%d']";
+    for (int index = 0; index < 1000; index++) {
+      assertThat(call("place_restriction", arguments.formatted(index))).isEqualTo("APPLIED");
+    }
+    assertThat(call("place_restriction", arguments.formatted(0))).isEqualTo("APPLIED");
+    assertThat(call("lift_restriction", "'name':'n'")).isEqualTo("APPLIED");
+    assertThat(call("place_restriction", arguments.formatted(0))).isEqualTo("limit_exceeded");
+    sealSites();
+    assertThat(call("place_restriction", arguments.formatted(0))).isEqualTo("APPLIED");
+    assertThat(admin.records.keySet())
+        .filteredOn(key -> key.getKey().contains("restriction/"))
+        .hasSize(1);
+  }
+
+  private FreightStore connectSite() {
+    return admin.connectCaller("site", Role.SCANNER);
+  }
+
+  private void createPallet(String id, String lot, int day) throws WriteRefusedException {
+    admin.assertApplied(
+        "create_pallet",
+        "'pallet_id':'%s','location':'A','sku':'S','received_at':'2027-01-0%dT00:00:00Z','attributes':{'lot':'%s'}"
+            .formatted(id, day, lot));
+  }
+
+  private void place(Kind kind) throws WriteRefusedException {
+    String named = "'name':'recall-1','reason':'salmonella',";
+    assertThat(
+            switch (kind) {
+              case FIELD ->
+                  call("place_quarantine", "'partition':'site','pallet_id':'P','reason':'wet'");
+              case RECALL_BY_ID -> call("place_restriction", named + "'keys':['pallet/P']");
+              case RECALL_BY_LOT ->
+                  call("place_restriction", named + "'index':'lots','equals':['L1']");
+            })
+        .isEqualTo("APPLIED");
+  }
+
+  private void lift(Kind kind) throws WriteRefusedException {
+    assertThat(
+            kind == Kind.FIELD
+                ? call("lift_quarantine", "'partition':'site','pallet_id':'P'")
+                : call("lift_restriction", "'name':'recall-1'"))
+        .isEqualTo("APPLIED");
+  }
+
+  private void sealSites() {
+    for (String replicaSet : admin.getCatalog().listReplicaSets()) {
+      admin.records.put(
+          Seal.createKey(replicaSet), new Seal(2, Map.of(), 0, Integer.MAX_VALUE, 0).encode());
+    }
+  }
+
+  private String call(String procedure, String fields) throws WriteRefusedException {
+    return FreightStore.formatVerdict(admin.executeRequest(createCall(procedure, fields)));
+  }
+
+  private static WriteRequest createCall(String procedure, String fields) {
+    return WriteRequest.createCall(
+        "admin", 1, procedure, Values.fromJava(FreightStore.parseJson("{" + fields + "}")));
+  }
+
+  private String importPallet(Map<String, ?> values, boolean isInline)
+      throws WriteRefusedException {
+    return FreightStore.formatVerdict(admin.importRecords("site", values, isInline));
+  }
+
+  private List<String> commitWithCauses(FreightStore cut) {
+    return admin.commitExecutions(cut).stream()
+        .map(
+            execution ->
+                FreightStore.formatVerdict(execution)
+                    + " "
+                    + execution.getCauses().stream()
+                        .map(cause -> Values.toJavaMap(cause.reason()).get("code"))
+                        .toList())
+        .toList();
+  }
+}

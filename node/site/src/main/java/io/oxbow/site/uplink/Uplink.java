@@ -205,8 +205,15 @@ public final class Uplink {
         || hasSlowSetUp();
   }
 
-  /** One link may open several round trips after the other, and then needs one for its answer. */
+  /**
+   * One link may open several round trips after the other, and then needs one for its answer. A
+   * node that awaits its release after a gap claims nothing, since each peer must learn of that gap
+   * from a member.
+   */
   private boolean isClaimExpired() {
+    if (handoff.getHistoryGuard().lacksRelease()) {
+      return true;
+    }
     long roundTripMillis =
         Math.max(
             getRoundTripMillis(feed.getConnection()), getRoundTripMillis(uploader.getConnection()));

@@ -36,3 +36,12 @@ In an earlier run, the huge pages and compact headers alone, with a young genera
 processor's cache, was worse at 6.6 s: a seed's state lives for seconds, and was copied again and again.
 
 Each JVM spends about 100 CPU-seconds on warming up, so a long campaign should use few JVMs with many seeds each.
+
+## Release 0.7.0
+
+With witnesses, more audits and a second cluster in every second seed, a seed takes about 20 CPU-seconds on a machine at load 40 to 120, and allocates 6 to 40 GB.
+The profile is still flat: page evictions 20% (the seeds with a cache of two pages), collections and compilation 17%, `VerdictCompactor` 8%, linking procedures 7%, and `ViewOracle` 5%.
+
+Memory limits the thread count: 16 seeds at once held 5.9 GB, and spent most of their time in full collections. A sample of the live heap had 88% in the simulated files, each of which had a cached and a durable array that doubled as it grew.
+`FileImage` now shares pages between the copies of a disk, and stores no page of zeros. Ten seeds at once then held 1.5 to 3.1 GB, where eight had held 3.1 GB; these were other seeds, and single readings. It saves no measurable CPU time.
+The largest rest is the unsynced page writes of the views, up to 16 MB for each file.

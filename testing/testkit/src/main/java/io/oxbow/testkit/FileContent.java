@@ -3,7 +3,6 @@ package io.oxbow.testkit;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -17,8 +16,8 @@ final class FileContent {
   private static final byte[] EMPTY = new byte[0];
 
   private final Deque<Change> unsyncedChanges = new ArrayDeque<>();
-  private Image cached = new Image();
-  private Image durable = new Image();
+  private FileImage cached = new FileImage();
+  private FileImage durable = new FileImage();
   private boolean scratch;
 
   /** The array of the last change that was written back, which the next page write reuses. */
@@ -35,11 +34,11 @@ final class FileContent {
   }
 
   int getSize() {
-    return cached.size;
+    return cached.getSize();
   }
 
   void read(int position, byte[] target, int offset, int length) {
-    System.arraycopy(cached.bytes, position, target, offset, length);
+    cached.read(position, target, offset, length);
   }
 
   void write(int position, byte[] source, int offset, int length) {
@@ -65,13 +64,8 @@ final class FileContent {
 
   void zeroSector(int position) {
     int start = position - position % SECTOR_BYTES;
-    for (Image image : List.of(cached, durable)) {
-      Arrays.fill(
-          image.bytes,
-          Math.min(start, image.size),
-          Math.min(start + SECTOR_BYTES, image.size),
-          (byte) 0);
-    }
+    cached.zeroRange(start, start + SECTOR_BYTES);
+    durable.zeroRange(start, start + SECTOR_BYTES);
   }
 
   void truncate(int size) {
@@ -131,11 +125,11 @@ final class FileContent {
     }
   }
 
-  private sealed interface Change extends Consumer<Image> {}
+  private sealed interface Change extends Consumer<FileImage> {}
 
   private record Write(int position, byte[] bytes) implements Change {
     @Override
-    public void accept(Image image) {
+    public void accept(FileImage image) {
       image.write(position, bytes, 0, bytes.length);
     }
 
@@ -150,41 +144,8 @@ final class FileContent {
 
   private record Truncation(int size) implements Change {
     @Override
-    public void accept(Image image) {
-      image.resize(Math.min(image.size, size));
-    }
-  }
-
-  private static final class Image {
-    private byte[] bytes = new byte[0];
-    private int size;
-
-    void write(int position, byte[] source, int offset, int length) {
-      resize(Math.max(size, position + length));
-      System.arraycopy(source, offset, bytes, position, length);
-    }
-
-    void resize(int newSize) {
-      if (newSize > bytes.length) {
-        bytes = Arrays.copyOf(bytes, Math.max(newSize, 2 * bytes.length));
-      } else if (newSize < size) {
-        Arrays.fill(bytes, newSize, size, (byte) 0);
-      }
-      size = newSize;
-    }
-
-    void flipBit(long bitIndex) {
-      int index = (int) (bitIndex / Byte.SIZE);
-      if (index < size) {
-        bytes[index] = (byte) (bytes[index] ^ (1 << (bitIndex % Byte.SIZE)));
-      }
-    }
-
-    Image copy() {
-      Image copy = new Image();
-      copy.bytes = Arrays.copyOf(bytes, size);
-      copy.size = size;
-      return copy;
+    public void accept(FileImage image) {
+      image.truncate(size);
     }
   }
 }

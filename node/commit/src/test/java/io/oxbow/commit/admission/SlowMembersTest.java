@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class SlowMembersTest {
@@ -19,7 +20,7 @@ final class SlowMembersTest {
   private final List<String> moves = new ArrayList<>();
 
   /** Whether the members' delays only stand for lagging flushes, and so are never severe. */
-  private boolean isFlushLagging = true;
+  private boolean isFlushLagging;
 
   @Test
   void twoMembersAreDemotedUntilTheyKeepUp() {
@@ -41,6 +42,7 @@ final class SlowMembersTest {
 
   @Test
   void aDemotedMemberThatStillCannotKeepUpIsReleasedUntilItDoes() {
+    isFlushLagging = true;
     runTicks(
         SlowMembers.MIN_SLOW_TICK_COUNT + SlowMembers.MIN_LIMITING_TICK_COUNT - 2,
         10,
@@ -58,7 +60,6 @@ final class SlowMembersTest {
 
   @Test
   void aStormSoonStopsWaitingForOneFollowerButNotForASecond() {
-    isFlushLagging = false;
     slowMembers.setBusyLeader("0");
     runTicks(10, 10, 10, 10, 10, 200);
     assertThat(slowMembers.getReleasedNames()).containsExactly("4");
@@ -68,12 +69,14 @@ final class SlowMembersTest {
     assertThat(slowMembers.getReleasedNames()).containsExactly("4");
   }
 
-  @Test
-  void briefSmallAndCommonDelaysDemoteNobody() {
-    runTicks(SlowMembers.MIN_SLOW_TICK_COUNT - 1, 10, 10, 10, 10, 200);
+  @ParameterizedTest
+  @CsvSource({"true, 200", "false, 89"})
+  void briefSmallAndCommonDelaysDemoteNobody(boolean lagsInFlush, int briefDelayMillis) {
+    isFlushLagging = lagsInFlush;
+    runTicks(SlowMembers.MIN_SLOW_TICK_COUNT - 1, 10, 10, 10, 10, briefDelayMillis);
     runTicks(100, 1, 1, 2, 8, 9);
     runTicks(100, 10, 10, 200, 200, 200);
-    runTicks(SlowMembers.MIN_SLOW_TICK_COUNT - 1, 10, 10, 10, 10, 200);
+    runTicks(SlowMembers.MIN_SLOW_TICK_COUNT - 1, 10, 10, 10, 10, briefDelayMillis);
     runTicks(100, 10, 10, 200);
 
     assertThat(moves).isEmpty();
@@ -82,7 +85,6 @@ final class SlowMembersTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aSevereDelayDemotesWithinHalfASecond(boolean hasBacklog) {
-    isFlushLagging = false;
     int tickCount = SlowMembers.MIN_SLOW_TICK_COUNT / SlowMembers.TICKS_PER_SEVERE_TICK;
     IntStream.range(1, tickCount)
         .forEach(_ -> slowMembers.handleTick(createMembers(10, 10, 10, 80, 100), hasBacklog));
@@ -104,7 +106,6 @@ final class SlowMembersTest {
 
   @Test
   void aBusyLeaderIsReplacedOnlyIfItStaysFarSlowerThanThreeFollowers() {
-    isFlushLagging = false;
     runTicks(100, 60, 8, 8, 8, 8);
     assertThat(slowMembers.shouldReplaceLeader("0")).as("without a storm").isFalse();
 

@@ -208,10 +208,10 @@ A site now moves a slow link only to a member that has proved faster ([resumable
 - After a recovery's wait is abandoned, the product says which writes are late. A session's late writes must keep their order only if no node's report arrived between them, since each report may hold an earlier one.
 - A write that `authorize-history` gives up may still run if a node has a copy in its tail. The first form of that check failed on seeds 225 and 237 for this reason. Seed 29 showed that a site which misses an authorization still reported to a recovery from the same backup. [The fix](bug-older-backup-returns-given-up-writes.md) needs a node that followed it to connect in time, which the seeds' waits of 0 to 5 s do not ensure. So `RestoreLedger.recordRestore` still excuses that case, and only directed tests check it.
 - A node that loses power before it has noticed its peers' failure keeps its last committed writes alone. The seeds do not excuse that.
-- `ViewOracle` predicts with the product's runner and takes the fallback marks and the kind of a promotion from the view. It requires a write's predecessor to be earlier in the view, but not to have run. The product also says which copies are unrunnable.
-- Seeds 1 to 40 have no promotion, so only `PromotionHistoryTest` and directed tests check it. The seeds compare no order between sessions once verdicts have expired.
+- `ViewOracle` takes the fallback marks and the kind of a promotion from the view. It requires a write's predecessor to be earlier in the view, but not to have run. The product also says which copies are unrunnable.
+- The seeds compare no order between sessions once verdicts have expired.
 - The simulator has no HTTP layer, so `RestoreReader` applies `ForkCheck` itself.
-- A scanner may drop its read guarantees after a disk loss that took no write which it had read. Its pending writes' predictions then also escape the check of `conflict_reported`.
+- The pending writes of a scanner that has rightly dropped its read guarantees escape the check of `conflict_reported`.
 - About one new seed in 300 failed while the fixes of 0.3.0 were made, so more seeds will probably find more bugs.
 
 ## Point reads from table files
@@ -288,6 +288,39 @@ A site now moves a slow link only to a member that has proved faster ([resumable
 
 ## Pacing and table files
 
-- `UploadBalancerTest` has new rows, since the balancer now weighs a member's pace of preparation. The fixture of `SlowMembersTest` has a lagging flush by default. No second model has reviewed either.
+- `UploadBalancerTest` has new rows, since the balancer now weighs a member's pace of preparation. The fixture of `SlowMembersTest` has a lagging flush by default.
 - `ArchitectureTest` now lets no class use RocksDB's handles. `CompactionTest` uses the store's options, since the runs' own are deleted.
 - The simulator defers a power loss while its harness reads a node's readiness.
+
+## A review of the changes for pacing, supplied values, devices and the mirror
+
+A model that had written none of them compared each with its form at 81877d70, by reading.
+
+| Check | Finding |
+| --- | --- |
+| `SlowMembersTest` | **Weaker.** Its fixture's lagging flush kept every older case away from the rule for severe delays. The default is now a current flush, and the case of brief, small and common delays runs with both |
+| `RestoreCheck`, when details return | Looser, and accepted. The outcome and the code must be equal, and `RestoreLedger` marks a verdict only if it is listed as `details_lost`, or if the last history has its details |
+| `check-example.ts` | Looser, and accepted. It allows "1 available (may lack" for a moment, which is true. It still fails if the note stays |
+| `UploadBalancerTest` | As strict. Each former row has a successor in the new range of the pace, and one is added |
+| `anAuditFindsAWrongValue` | Stricter: the failure must come before the write commits |
+| `unusedValuesAreEvictedOldestFirst` | As strict. Only its audit interval changed, and a new test covers the former one |
+| `CommitNodeSizingTest`, `LostCatalogChangesTest` | As strict. They compare exact values, which changed with the product |
+| `PostgresMirrorTest` | Stricter. No assertion was removed |
+| `probesASilentNodeBeforeRepeatingAScan`, `check-browser.ts` | As strict. Each leaves out one request or database that is not its subject |
+| `CompactionTest`, `RocksVersionTest` | As strict. One option set and one message changed |
+| The deferred power loss | As strict. The crash moves to the node's next own disk operation |
+| `siteOnAThinUplinkLeavesAPausedMember` | Stricter. It pauses the member in use, and keeps its limit of 30 s |
+
+## Five gaps that were closed
+
+[planted-bugs.md](planted-bugs.md#five-gaps) shows that each can fail.
+
+| Check | Now |
+| --- | --- |
+| `ViewOracle` | `ReferenceRun` runs each write that the view has not deferred, with its own overlay and its own rule for `requires`. A write counts as suspended only if it cannot run there, or its site has lost a subscription |
+| `ScannerDevice` | It drops its read guarantees, or excuses its last read, only if its token names an entry that has not committed although every tail is empty (`LostEntries`) |
+| `RecordDigest` | A record under `defer~` must match its stock record's entry `*`, and name five sites. The model still cannot compute the write ids, which only the replicas are compared by. `RecordDigestTest` replaces one case of `HistoryCheckerTest` |
+| `SimulationTest` | It requires a promotion. The new fault `MissedSubscription` makes them, so every seed draws another run |
+| `OptimizingCompilerTest` | It is new, and checks a storm of 100,000 writes on nodes with C2 |
+
+`VerdictAudit` now also reads a replaced group that still runs. In seed 4700001029 that group committed writes during the restore, whose verdicts expired before the new group started. The audit reported them as lost, although they were in effect once.

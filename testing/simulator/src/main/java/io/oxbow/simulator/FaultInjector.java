@@ -50,7 +50,8 @@ final class FaultInjector implements Participant {
     POWER_LOSS_AFTER_TRUNCATION,
     LAGGING_PEER,
     SITE_NODE_REMOVAL,
-    POOR_UPLINK
+    POOR_UPLINK,
+    MISSED_SUBSCRIPTION
   }
 
   private final RunContext run;
@@ -64,6 +65,7 @@ final class FaultInjector implements Participant {
   private final MemberReplacementScenario replacement;
   private final List<Kind> kinds = new ArrayList<>();
   private final int meanGapMillis;
+  private int resentSessionCount;
 
   FaultInjector(RunContext run, Administrator administrator) {
     this.run = run;
@@ -90,6 +92,10 @@ final class FaultInjector implements Participant {
     long seed = cluster.getSimulation().getSeed();
     if (seed % 7 == 1) {
       actions.scheduleStep(random.nextInt(500, 5000), excessLosses::emptyMemberDisks);
+    }
+    // It needs a working commit group and site, which later faults seldom leave.
+    if (seed % 5 == 0) {
+      actions.scheduleStep(0, () -> injectFault(Kind.MISSED_SUBSCRIPTION));
     }
     if (seed % 7 == 2) {
       actions.scheduleStep(random.nextInt(8000), () -> excessLosses.emptySiteDisks(run.drawSite()));
@@ -203,6 +209,9 @@ final class FaultInjector implements Participant {
           administrator.putSite(node.getSite(), random.nextBoolean());
         }
       }
+      case MISSED_SUBSCRIPTION ->
+          new MissedSubscription(run, actions, administrator, "resent-" + resentSessionCount++)
+              .startFault();
       case MEMBER_REPLACEMENT -> replacement.startReplacement();
       case POWER_LOSS_AFTER_ACKNOWLEDGEMENT -> cutPowerAfterAcknowledgement(siteNames, siteNodes);
       case DISK_LOSS_AFTER_ACKNOWLEDGEMENT -> loseDiskAfterAcknowledgement(siteNames);

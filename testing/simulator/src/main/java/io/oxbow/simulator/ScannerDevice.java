@@ -172,19 +172,19 @@ final class ScannerDevice implements Participant {
     } else if (!first.write().principal().equals(principal)) {
       principal = first.write().principal();
       restartScanner();
-    } else if (mayHaveReadLostWrite()
-        && run.ledger()
-            .isAheadOfReads(new WriteId(first.write().session(), first.write().sequence()))) {
+    } else if (run.ledger()
+            .isAheadOfReads(new WriteId(first.write().session(), first.write().sequence()))
+        && hasReadLostWrite()) {
       scanner.dropReadGuarantees();
     }
     run.scheduleTask(DRAIN_INTERVAL_MILLIS, this::drainOutbox);
   }
 
-  /** Some node must cover the client's token, unless that may name a write on a lost disk. */
+  /** Some node must cover the client's token, unless that names a write which a disk has lost. */
   private void readOnceMore() {
     scanner.readRecords(
         isServed -> {
-          finished = isServed || mayHaveReadLostWrite();
+          finished = isServed || hasReadLostWrite();
           if (finished) {
             scanner.close();
           } else {
@@ -193,8 +193,9 @@ final class ScannerDevice implements Participant {
         });
   }
 
-  private boolean mayHaveReadLostWrite() {
-    return visitedSites.stream().anyMatch(run.ledger()::hasLostDisk);
+  private boolean hasReadLostWrite() {
+    return visitedSites.stream().anyMatch(run.ledger()::hasLostDisk)
+        && LostEntries.isNamedBy(run.cluster(), scanner.getSessionToken());
   }
 
   private void scheduleStep(long delayMillis, Runnable step) {

@@ -106,6 +106,10 @@ final class ScannerReads {
     pool.sendRequest(new Request.DropReadGuarantees(), _ -> {});
   }
 
+  SessionToken getSessionToken() {
+    return ApiConversions.mergeTokens(pool.getSessionTokens());
+  }
+
   boolean isReading() {
     return openReadCount > 0;
   }
@@ -118,8 +122,7 @@ final class ScannerReads {
         run.ledger().getContents(new WriteId(session.name, session.verdictSequence))) {
       String node =
           random.nextInt(4) == 0 ? run.drawSiteNode(run.drawSite()) : run.drawElement(nodeNames);
-      run.api()
-          .checkStatusStaysFinal(node, ApiConversions.mergeTokens(pool.getSessionTokens()), write);
+      run.api().checkStatusStaysFinal(node, getSessionToken(), write);
     }
   }
 

@@ -21,6 +21,7 @@ import io.oxbow.client.core.StoredWrite;
 import io.oxbow.client.core.Worker;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.write.WriteId;
+import io.oxbow.service.SessionToken;
 import io.oxbow.simulator.OperationAudit.Submission;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -140,6 +141,10 @@ final class SimulatedScanner implements SessionObserver {
   /** Reads once. {@code onEnd} learns whether a node served the read. */
   void readRecords(Consumer<Boolean> onEnd) {
     reads.readRecords(drawPartition(), onEnd);
+  }
+
+  SessionToken getSessionToken() {
+    return reads.getSessionToken();
   }
 
   /** Lets a write go on that follows the read of a lost write. */

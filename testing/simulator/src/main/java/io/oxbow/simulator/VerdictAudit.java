@@ -15,6 +15,7 @@ import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.storage.DamagedDataException;
+import io.oxbow.testkit.SimulatedNode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -218,10 +219,11 @@ final class VerdictAudit {
     }
   }
 
+  /** Includes a replaced group that still runs, whose verdicts can expire during the restore. */
   private List<CommitNode> listMembers() {
     List<CommitNode> members = new ArrayList<>();
-    for (String name : run.cluster().getMemberNames()) {
-      if (run.cluster().findService(name) instanceof CommitNode member) {
+    for (SimulatedNode node : run.cluster().getSimulation().getNodes()) {
+      if (run.cluster().findService(node.getName()) instanceof CommitNode member) {
         members.add(member);
       }
     }

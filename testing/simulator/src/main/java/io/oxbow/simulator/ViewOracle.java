@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * Bayou does, and compares every value and prediction. Once the verdicts are known, it also checks
  * that the view ran each write once, and after its predecessor. A write that its accepting node ran
  * must run in every view that has reached that node's CSN.
+ *
+ * <p>That run uses the product's runner, so a {@link ReferenceRun} checks the runner itself.
  */
 final class ViewOracle {
   private static final RecordKey FIRST_KEY = RecordKey.of("", "");
@@ -64,6 +66,7 @@ final class ViewOracle {
     Sighting sighting = new Sighting(node, published.state().getPosition().getCsn());
     TentativeView expected =
         new TextbookView(published.runner(), published.base(), (_, _, _) -> {});
+    ReferenceRun reference = new ReferenceRun(published.base());
     // For each write in the view, its nearest predecessor that is not in the view.
     Map<WriteId, Optional<WriteId>> absentPredecessors = new HashMap<>();
     Set<WriteId> viewIds = new HashSet<>();
@@ -144,6 +147,13 @@ final class ViewOracle {
           reportViolation(sighting, "runs two copies of " + id);
         }
         if (execution.getOutcome() != Outcome.DEFERRED) {
+          Prediction referencePrediction = reference.runWrite(write);
+          if (!referencePrediction.equals(Prediction.of(execution))) {
+            reportViolation(
+                sighting,
+                "predicts %s for %s; the reference run gives %s"
+                    .formatted(execution, id, referencePrediction.outcome()));
+          }
           if (write.isFallback() && succeededIds.contains(id)) {
             reportViolation(sighting, "runs a fallback of %s after its successor".formatted(id));
           }
@@ -151,7 +161,7 @@ final class ViewOracle {
             succeededIds.add(predecessor);
           }
         }
-        if (isSuspended(write, execution)) {
+        if (isSuspended(write, execution, reference)) {
           suspendedIds.add(id);
         }
         // A fallback that its accepting node deferred until its verdict holds up no successor.
@@ -167,6 +177,9 @@ final class ViewOracle {
       if (viewIds.contains(id) && !executedIds.contains(id) && !suspendedIds.contains(id)) {
         reportViolation(sighting, "defers %s, which its accepting node ran".formatted(id));
       }
+    }
+    for (RecordKey key : reference.listDifferences(published.view())) {
+      reportViolation(sighting, "differs from the reference run in " + key);
     }
     compareValues(sighting, published.view(), expected);
     compareValues(sighting, expected, published.view());
@@ -218,11 +231,12 @@ final class ViewOracle {
   }
 
   /** Returns whether the view lacks what {@code copy} needs, or must not show its conflict. */
-  private static boolean isSuspended(Write copy, Execution execution) {
+  private static boolean isSuspended(Write copy, Execution execution, ReferenceRun reference) {
     return (copy.isRejectOnPredictedConflict() && copy.getPredictedOutcome() == Outcome.DEFERRED)
-        || IntStream.range(0, execution.getEffectCount())
-            .mapToObj(execution::getEffectKey)
-            .anyMatch(VirtualRecords.ANY_SUSPENDED_KEY::equals);
+        || (IntStream.range(0, execution.getEffectCount())
+                .mapToObj(execution::getEffectKey)
+                .anyMatch(VirtualRecords.ANY_SUSPENDED_KEY::equals)
+            && reference.maySuspend(copy));
   }
 
   private void countViewAfterShift(String node, long shiftCount, TentativeView expected) {

@@ -84,6 +84,7 @@ class SimulationTest {
             "oracle_dry_runs",
             "oracle_views_after_shift",
             "oracle_fallbacks",
+            "oracle_promotions",
             "resolutions",
             "tentative_resolutions",
             "copy_comparisons",

@@ -1,6 +1,5 @@
 package io.oxbow.site.replica;
 
-import io.oxbow.engine.record.RecordReader;
 import io.oxbow.engine.write.Write;
 import io.oxbow.replay.TentativeView;
 import io.oxbow.replay.WriteRunner;
@@ -21,7 +20,7 @@ import java.util.function.Predicate;
  */
 public record ViewInputs(
     StateView state,
-    RecordReader base,
+    CommittedPrefix base,
     List<Entry> entries,
     WriteRunner runner,
     TentativeView view,

@@ -69,7 +69,7 @@ public final class VirtualRecords {
 
   private VirtualRecords() {}
 
-  static boolean isVirtualKey(RecordKey key) {
+  public static boolean isVirtualKey(RecordKey key) {
     return key.isInternal() && key.startsWith(PREFIX);
   }
 

@@ -324,3 +324,6 @@ A model that had written none of them compared each with its form at 81877d70, b
 | `OptimizingCompilerTest` | It is new, and checks a storm of 100,000 writes on nodes with C2 |
 
 `VerdictAudit` now also reads a replaced group that still runs. In seed 4700001029 that group committed writes during the restore, whose verdicts expired before the new group started. The audit reported them as lost, although they were in effect once.
+
+`WriteApi` counts a second, unanswered sending of each write whose node, during the request, gave up on a peer to which it had forwarded a batch. That is looser for those writes only. In seed 4700001109 the peer had predicted `applied`,
+and the node then answered the retry with a conflict. The verdict rightly had `changed`, since every copy's prediction counts, but the checker knew of no lost reply. `torture` does not record such sendings.

@@ -73,12 +73,16 @@ final class WriteApi {
     BooleanSupplier wasCovered =
         submissions.getFirst().writesFollowReads() ? probeCoverage(node, context) : () -> false;
     openSubmissionCount++;
+    long unansweredForwardCount = countUnansweredForwards(node);
     cluster.<List<WriteResult>>sendRequest(
         node,
         TIMEOUT_MILLIS,
         (service, responder) -> service.submitWrites(context, submissions, waitMillis, responder),
         answer -> {
           openSubmissionCount--;
+          if (countUnansweredForwards(node) > unansweredForwardCount) {
+            writes.forEach(ledger::recordSending);
+          }
           List<WriteResult> results = answer.value();
           if (wasCovered.getAsBoolean()) {
             recorder.incrementCount("covered_writes_that_follow_reads");
@@ -103,6 +107,11 @@ final class WriteApi {
           }
           onAnswer.accept(answer);
         });
+  }
+
+  /** Each is a further sending of a batch, by {@code node} to a peer, whose reply was lost. */
+  private long countUnansweredForwards(String node) {
+    return cluster.getSimulation().getNode(node).getMetrics().getCount("site_unanswered_forwards");
   }
 
   /**

@@ -140,8 +140,7 @@ final class WriteLedger {
       }
       writesById.computeIfAbsent(id, _ -> new ArrayList<>()).add(write);
     }
-    write.sendCount++;
-    recorder.recordEvent(new HistoryEvent.Submission(id.session(), id.sequence(), getNowMicros()));
+    recordSending(write);
     recorder.recordEvent(new HistoryEvent.SubmissionCsn(id.session(), id.sequence(), appliedCsn));
     acknowledgedSequences.merge(request.session(), request.acknowledgedSequence(), Math::max);
     WriteLink link = request.link();
@@ -149,6 +148,12 @@ final class WriteLedger {
       link.skipped().forEach(this::recordSkip);
     }
     return write;
+  }
+
+  void recordSending(SentWrite write) {
+    write.sendCount++;
+    WriteId id = write.getId();
+    recorder.recordEvent(new HistoryEvent.Submission(id.session(), id.sequence(), getNowMicros()));
   }
 
   void recordSkip(WriteId id) {

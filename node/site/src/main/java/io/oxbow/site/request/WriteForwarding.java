@@ -28,6 +28,7 @@ public final class WriteForwarding {
   private final BooleanSupplier isMerging;
   private final BiConsumer<WriteBatch, Responder<List<WriteResult>>> localAcceptor;
   private final Metrics.Counter forwardedWrites;
+  private final Metrics.Counter unansweredForwards;
 
   public WriteForwarding(
       RequestSupport support,
@@ -36,11 +37,11 @@ public final class WriteForwarding {
     this.support = support;
     this.isMerging = isMerging;
     this.localAcceptor = localAcceptor;
+    Metrics metrics = support.environment().getMetrics();
     forwardedWrites =
-        support
-            .environment()
-            .getMetrics()
-            .getCounter("site_forwarded_writes", "Writes that a peer took during a merge");
+        metrics.getCounter("site_forwarded_writes", "Writes that a peer took during a merge");
+    unansweredForwards =
+        metrics.getCounter("site_unanswered_forwards", "Forwarded batches without a peer's reply");
   }
 
   /** Has a peer or this node accept {@code writes}. */
@@ -110,6 +111,7 @@ public final class WriteForwarding {
       if (!tryEnd()) {
         return;
       }
+      unansweredForwards.increment();
       List<WriteSubmission> copies =
           writes.submissions().stream()
               .map(

@@ -524,6 +524,7 @@ public final class CommitNode implements NodeService {
     @Override
     public void onCommitted(List<CommittedEntry> entries) {
       deliveredIndex = entries.getLast().index();
+      generations.onCommitted(entries);
       pipeline.addEntries(entries);
       usesPreviews = pipeline.usesPreviews();
     }

@@ -4,6 +4,7 @@ import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.MemberReadiness;
+import io.oxbow.consensus.CommittedEntry;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.catalog.Histories;
 import io.oxbow.engine.catalog.StartRecord;
@@ -16,6 +17,9 @@ import org.slf4j.LoggerFactory;
  * Has a leader start a generation before it admits any write, if the restart rule was overridden.
  * The override may have lost commits, whose CSNs must not name other writes. Owned by the executor
  * loop, so that admission starts after the record's result is reported.
+ *
+ * <p>It also delays a leader that is at CSN 0 only because it has yet to execute its log. Admission
+ * would take its group for a new one.
  */
 final class GenerationStarter {
   private static final Logger LOG = LoggerFactory.getLogger(GenerationStarter.class);
@@ -27,6 +31,7 @@ final class GenerationStarter {
   private final MemberReadiness readiness;
   private long leaderTerm;
   private long proposedTerm;
+  private long lastCommandIndex;
 
   GenerationStarter(
       EventLoop loop, ReplicatedLog log, CommitState state, MemberReadiness readiness) {
@@ -46,6 +51,14 @@ final class GenerationStarter {
     advance(term, deliveredIndex, onStarted);
   }
 
+  void onCommitted(List<CommittedEntry> entries) {
+    for (CommittedEntry entry : entries) {
+      if (entry.command().length > 0) {
+        lastCommandIndex = entry.index();
+      }
+    }
+  }
+
   void endTerm() {
     leaderTerm = 0;
   }
@@ -56,11 +69,11 @@ final class GenerationStarter {
     }
     AppliedState applied = state.getApplied();
     long historyId = readiness.findUnstartedHistoryId(applied);
-    if (historyId == 0) {
+    if (historyId == 0 && (applied.csn() > 0 || applied.index() >= lastCommandIndex)) {
       onStarted.run();
       return;
     }
-    if (proposedTerm != term && applied.index() >= deliveredIndex) {
+    if (historyId != 0 && proposedTerm != term && applied.index() >= deliveredIndex) {
       proposedTerm = term;
       StartRecord record =
           new StartRecord(

@@ -68,12 +68,15 @@ public final class LocalCopy implements Closeable {
     log = new FileLog<>(file, CopyRecord.class, RESERVED_BYTES);
     try {
       state = loadState();
+      warmUpReads();
     } catch (IOException | RuntimeException e) {
       log.close();
       throw e;
     }
     synchronized (lock) {
       follower = new CopyFollower(pool, partition, prefix, state, this::runWork, new Observer());
+      // A JVM's first request loads classes under the lock, for which a later read would wait.
+      follower.sendFirstRequest();
     }
   }
 
@@ -163,6 +166,15 @@ public final class LocalCopy implements Closeable {
       queueError(
           new UncheckedIOException("the stored copy is unreadable, and is fetched again", e));
       return new CopyState(log);
+    }
+  }
+
+  /** A JVM's first read loads about 40 classes, which takes a hundred times as long as a read. */
+  private void warmUpReads() {
+    CopyState.Snapshot first =
+        state.scanRecords(principals.get(), prefix, null, 1, /* isTentativeView= */ true);
+    if (first != null && !first.records().isEmpty()) {
+      getRecord(first.records().get(0).key(), View.TENTATIVE).listPendingWrites();
     }
   }
 

@@ -65,6 +65,12 @@ public final class CopyFollower {
     scheduleRequest(0);
   }
 
+  /** Sends the first request at once, from the caller's thread. Call it before any other method. */
+  public void sendFirstRequest() {
+    Objects.requireNonNull(nextStep).cancel();
+    requestPage();
+  }
+
   /** Asks for a page that does not wait, and returns the count that its event will have. */
   public long requestRefresh() {
     currentPrincipal = null;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.oxbow.api.ApiJson;
@@ -17,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Base64;
@@ -32,6 +34,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs the client with real files, against a node that is unready or commits every write at once.
@@ -153,6 +157,25 @@ class OutboxTest {
         .contains(
             "\"session\":\"scanner-17.G7yS-5yUnLQ-gxpA\",\"sequence\":3,",
             "\"previous\":{\"session\":\"scanner-17.dGEmYYmvrIS2x0SC\",\"sequence\":2}");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFixtures")
+  void outboxOfALaterReleaseKeepsItsWritesIdsAndObservations(Path fixture) throws Exception {
+    verifyFixture(fixture);
+  }
+
+  @Test
+  void outboxOfThisBuildKeepsItsWritesIdsAndObservations() throws Exception {
+    writeFixture();
+    requestBodies.clear();
+    verifyFixture(Path.of("target/release.outbox"));
+  }
+
+  static List<Path> listFixtures() throws IOException {
+    try (Stream<Path> fixtures = Files.list(Path.of("src/test/outboxes"))) {
+      return fixtures.sorted().toList();
+    }
   }
 
   @Test
@@ -303,6 +326,38 @@ class OutboxTest {
 
       assertThat(write.awaitVerdict(TIMEOUT).status()).isEqualTo(WriteReply.Status.COMMITTED);
       assertThat(events.get(0)).endsWith("did not return 1 results");
+    }
+  }
+
+  /** One committed write, an acknowledged one, and after a reopening one that no node has. */
+  private void writeFixture() throws Exception {
+    commitWrites();
+    try (Session session = openSession("ana")) {
+      session.submitWrite(FREIGHT.receiveStock("committed", 1)).awaitVerdict(TIMEOUT);
+      resultJson = "{\"status\":\"tentative\",\"outcome\":\"applied\",\"observations\":\"AQID\"}";
+      session.submitWrite(FREIGHT.receiveStock("acknowledged", 2)).awaitAcknowledgement(TIMEOUT);
+    }
+    resultJson = null;
+    try (Session session = openSession("ana")) {
+      session.submitWrite(FREIGHT.receiveStock("queued", 3));
+    }
+    Files.copy(file, Path.of("target/release.outbox"), StandardCopyOption.REPLACE_EXISTING);
+  }
+
+  private void verifyFixture(Path fixture) throws Exception {
+    Files.copy(fixture, file, StandardCopyOption.REPLACE_EXISTING);
+    commitWrites();
+    try (Session session = openSession("ana")) {
+      assertThat(session.awaitVerdicts(TIMEOUT)).isTrue();
+    }
+
+    assertThat(events).endsWith("2 COMMITTED", "3 COMMITTED");
+    JsonNode writes = ApiJson.MAPPER.readTree(requestBodies.toString());
+    assertThat(writes.findValuesAsText("sku")).containsOnly("acknowledged", "queued");
+    assertThat(writes.findValuesAsText("observations")).containsOnly("AQID");
+    // A new id would let an acknowledged write take effect twice.
+    for (String sessionName : writes.findValuesAsText("session")) {
+      assertThat(Files.readString(fixture)).contains(sessionName.replace("scanner-17", ""));
     }
   }
 

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -83,7 +83,7 @@ class DataDirectoryFixtureTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.1.0, 15", "0.2.0, 30", "0.3.0, 33", "0.4.0, 33", "0.5.0, 39", "0.6.0, 39"})
+  @CsvFileSource(files = "src/test/backups/receipts.csv")
   void restoresTheBackupOfARelease(String release, long receiptCsn) throws IOException {
     verifyBackup(Path.of("src/test/backups", release + ".zip"), receiptCsn);
   }
@@ -106,6 +106,7 @@ class DataDirectoryFixtureTest {
       copyTree(backup, archive.getPath("/"), name -> !name.equals("oxbow.lock"));
     }
     verifyBackup(fixture, receiptCsn);
+    Files.writeString(Path.of("target/backup-receipt-csn"), Long.toString(receiptCsn));
   }
 
   /** Each backup holds one receipt of 100 units. */

@@ -44,3 +44,34 @@ An independent tester (a model) upgraded a fleet with one site cut. The upgrade'
 | The admin says so, with `compatible` (chosen) | The old version closes, and the seal ends it as before. Only the listing is dropped |
 
 The freight package always passes it, since the record rules check the calls of superseded versions and list what they find.
+
+## Members one at a time
+
+A release cannot be changed once it is published, so 0.7.0 must already behave well as the *old* member of a mixed group.
+
+| Way to get two builds | Decision |
+| --- | --- |
+| A property that lowers the feature version of one build | Not built. The old side would be a mode that no user runs, and 0.7.0 itself would stay untested in that role |
+| **A script that raises the checkout's four version constants, and builds it** | Chosen. The old side is the real release, and it refuses each of the successor's formats |
+
+Reading the code for that build found these obstacles:
+
+| Obstacle | Change |
+| --- | --- |
+| Features tested for `CURRENT`. The next release would have turned them off until its finalization, and two members would have executed one command differently | Each tests for `RELEASE_0_7`, in the catalog and on links |
+| Members refused any protocol below `CURRENT`, and a hello was refused for its lowest version, even if the ranges overlapped | Members need protocol 7. The negotiated version is checked |
+| An old member would have rejected a `finalize_upgrade` that the others committed | Only the accepting member checks the limit. An old one stops when it reads the new catalog |
+| Commands, and the writes that a revert or an execution creates, always had the newest format | The leader chooses a command's format by the catalog. Those writes have a fixed one |
+| `finalize` did not ask the members or the witnesses | It does |
+
+The successor changes no effects, so the run does not show that a future `CommandFeature` is gated correctly.
+
+`oxbow bench upgrade` ran with three sites on 8 cores, which the nodes and the load shared. Each node was killed, not stopped. One site was cut throughout, and one took 480,000 writes before its upgrade, which is an hour of an average site's peak.
+
+| From | To | Writes | Longest gap between a site's verdicts | Slowest verdict | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 0.6.0 | 0.7.0 | 550,172 | 1.1 s, after the members' restart of 10.9 s | 1.2 s, after it | 0 |
+| 0.7.0 | Its successor | 588,804 | 1.4 s | 1.4 s | 0 |
+
+The first script upgraded the excluded site after its link had returned, and 502 and 653 acknowledgements covered one disk. Its first upgraded node learns of the finalization, and then refuses its old peers, which could not read its writes.
+The guide now says to upgrade such a site while it is cut, and the script does. A rerun of the upgrade from 0.6.0 also found that [a group could finalize itself](bug-old-group-finalizes-itself.md).

@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.FeatureVersion;
 import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.wire.Block;
 import io.oxbow.runtime.ByteReader;
@@ -86,7 +87,9 @@ public final class BlockBuilder {
 
   /** Finishes the block in the smallest format that every node with {@code catalog} can read. */
   public Block buildCompressed(Catalog catalog) {
-    return catalog.isUpgradeFinalized() ? buildColumns() : build(/* allowCompression= */ true);
+    return catalog.hasFeatureVersion(FeatureVersion.RELEASE_0_7)
+        ? buildColumns()
+        : build(/* allowCompression= */ true);
   }
 
   /**

@@ -228,9 +228,9 @@ public final class MessageLink {
     return link.getProtocolVersion();
   }
 
-  /** Returns whether the peer knows the message types that this release has added. */
-  public boolean hasCurrentProtocol() {
-    return getProtocolVersion() >= LinkProtocol.CURRENT;
+  /** Returns whether the peer knows the messages of the {@link LinkProtocol} {@code version}. */
+  public boolean hasProtocol(int version) {
+    return getProtocolVersion() >= version;
   }
 
   /** See {@link Link#getHandshakeFailure}. */
@@ -481,7 +481,7 @@ public final class MessageLink {
     }
     open = true;
     activity.resetSilence();
-    if (link.isRemote() && hasCurrentProtocol()) {
+    if (link.isRemote() && hasProtocol(LinkProtocol.RELEASE_0_7)) {
       long nowMillis = context.clock().getMonotonicMillis();
       setUp.reportRate(context.path(), link.getHandshakeRoundTripMillis(), nowMillis);
       FragmentReceiver receiver =

@@ -2,13 +2,18 @@ package io.oxbow.runtime;
 
 /**
  * The versions of a link's framing and messages. A link uses the highest that both ends know, so
- * that sites of the previous release keep working while a fleet is upgraded.
+ * that nodes of the previous release keep working while a fleet is upgraded. Each feature version
+ * has its own protocol, by which a finalized fleet recognizes an older node.
  */
 public final class LinkProtocol {
-  /** The protocol of release 0.6.0, which closes a link on a message type that it does not know. */
-  public static final int PREVIOUS = 6;
+  /** That release closes a link on a message type that it does not know. */
+  public static final int RELEASE_0_6 = 6;
 
-  public static final int CURRENT = 7;
+  /** The first protocol whose members can form one group with those of the next. */
+  public static final int RELEASE_0_7 = 7;
+
+  public static final int PREVIOUS = RELEASE_0_6;
+  public static final int CURRENT = RELEASE_0_7;
 
   private LinkProtocol() {}
 }

@@ -156,7 +156,7 @@ final class FleetStatus {
     node.put("ready", report.getReady());
     if (!report.getSoftwareVersion().isEmpty()) {
       node.put("software_version", report.getSoftwareVersion());
-      node.put("feature_version", Math.max(FeatureVersion.PREVIOUS, report.getFeatureVersion()));
+      node.put("feature_version", Math.max(FeatureVersion.RELEASE_0_6, report.getFeatureVersion()));
     }
     return node;
   }

@@ -101,6 +101,12 @@ public final class Connection {
     return completeOptions(nodeUrls);
   }
 
+  /** Returns options for the node at {@code url}, which a reply has named. */
+  public ClientOptions createOptions(URI url) {
+    resolveSource();
+    return completeOptions(List.of(url));
+  }
+
   /** Returns options for exactly one node, for a command that acts on the node itself. */
   public ClientOptions createSingleNodeOptions() {
     resolveSource();

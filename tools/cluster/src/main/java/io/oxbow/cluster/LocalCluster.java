@@ -103,8 +103,19 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Opens the cluster in {@code directory}, running or not. Closing it does not stop it. */
   public static LocalCluster attach(Path directory) {
+    return open(directory, /* owned= */ false);
+  }
+
+  /** Takes over the running cluster in {@code directory}, as if this process had started it. */
+  static LocalCluster adopt(Path directory) {
+    LocalCluster cluster = open(directory, /* owned= */ true);
+    Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
+    return cluster;
+  }
+
+  private static LocalCluster open(Path directory, boolean owned) {
     try {
-      return new LocalCluster(directory, false);
+      return new LocalCluster(directory, owned);
     } catch (IOException e) {
       throw new ClusterException("cannot open the cluster in " + directory + ": " + e, e);
     }

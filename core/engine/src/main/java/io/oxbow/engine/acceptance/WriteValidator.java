@@ -7,6 +7,7 @@ import io.oxbow.engine.builtin.BuiltInProcedure;
 import io.oxbow.engine.builtin.IndexProcedures;
 import io.oxbow.engine.builtin.RecoverHistory;
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.FeatureVersion;
 import io.oxbow.engine.catalog.ProcedureRecord;
 import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.engine.compiler.ProcedureCompiler;
@@ -178,7 +179,7 @@ public final class WriteValidator {
       Execution refusal,
       boolean mayBeRevoked) {
     String name = request.procedure();
-    if (!catalog.isUpgradeFinalized()
+    if (!catalog.hasFeatureVersion(FeatureVersion.RELEASE_0_7)
         || name == null
         || isReserved(name)
         || BuiltInProcedure.find(name) != null) {
@@ -351,6 +352,7 @@ public final class WriteValidator {
           transaction.getFrame(), write.getBuffer(), write.getArgsStart(), write.getArgsEnd());
       if (builtIn != null) {
         builtIn.checkWrite(catalog, write);
+        builtIn.checkRequest(write);
       }
     } catch (InvalidFieldException e) {
       throw WriteRefusedException.createFrom(e);

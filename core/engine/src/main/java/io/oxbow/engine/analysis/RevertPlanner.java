@@ -8,6 +8,7 @@ import io.oxbow.engine.builtin.RevertProcedures;
 import io.oxbow.engine.builtin.RevertRecords;
 import io.oxbow.engine.builtin.RevertStep;
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.FeatureVersion;
 import io.oxbow.engine.catalog.ProcedureRecord;
 import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.engine.procedure.HoldingScope;
@@ -194,7 +195,7 @@ public final class RevertPlanner {
     Set<String> replicaSets = new TreeSet<>();
     String owner = catalog.getOwners().findOwner(key.getPartition());
     if (owner != null) {
-      if (!catalog.isUpgradeFinalized()) {
+      if (!catalog.hasFeatureVersion(FeatureVersion.RELEASE_0_7)) {
         throw new NotRevertibleException(
             "%s owns %s, and a node of the previous release ignores an announced revert; run `oxbow admin upgrade finalize`"
                 .formatted(owner, key.getPartition()));

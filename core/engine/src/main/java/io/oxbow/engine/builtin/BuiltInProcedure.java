@@ -85,6 +85,9 @@ public abstract class BuiltInProcedure {
   /** Throws {@code InvalidFieldException} for rules that the signature cannot express. */
   void checkArguments(Catalog catalog, Write write) {}
 
+  /** Like {@link #checkArguments}, but only the node that accepts {@code write} calls it. */
+  public void checkRequest(Write write) {}
+
   /** Returns whether a site, which holds the partitions of {@code reader}, can predict it. */
   public boolean canExecuteAtSite(Write write, RecordReader reader) {
     return false;

@@ -99,7 +99,7 @@ final class CatalogProcedures {
       byte[] program = write.getProgram();
       Procedure procedure = Procedure.link(program);
       if (procedure.getFormatVersion() > Procedure.PREVIOUS_FORMAT_VERSION
-          && !catalog.isUpgradeFinalized()) {
+          && !catalog.hasFeatureVersion(FeatureVersion.RELEASE_0_7)) {
         return FeatureVersion.createConflict("procedure '" + name + "'");
       }
       Execution rejection =
@@ -128,7 +128,7 @@ final class CatalogProcedures {
         boolean isOpen = arguments.getField("keep_previous_open").withDefault(false).getBoolean();
         boolean isCompatible =
             !isOpen && arguments.getField("compatible").withDefault(false).getBoolean();
-        if (isCompatible && !catalog.isUpgradeFinalized()) {
+        if (isCompatible && !catalog.hasFeatureVersion(FeatureVersion.RELEASE_0_7)) {
           return FeatureVersion.createConflict("a compatible version of procedure '" + name + "'");
         }
         effects.put(

@@ -17,17 +17,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Raises the feature version, and stores the {@link AcceptanceKey}. Its caller has checked the
- * releases of the fleet's nodes.
+ * releases of the fleet's nodes. Its verdict does not depend on {@link FeatureVersion#CURRENT}: a
+ * member that is too old for the version stops, instead of rejecting what the others commit.
  */
 public final class FinalizeUpgrade extends CatalogProcedures.CatalogProcedure {
   FinalizeUpgrade() {
     super(
         FeatureVersion.FINALIZE_PROCEDURE,
         """
-          {"feature_version": {"type": "int", "min": 1, "max": %d},
+          {"feature_version": {"type": "int", "min": 1},
            "rotate_acceptance_key": {"type": "bool", "optional": true}}
-          """
-            .formatted(FeatureVersion.CURRENT));
+          """);
   }
 
   /** Gives a call of this procedure that a commit node has validated its secret. */
@@ -35,24 +35,30 @@ public final class FinalizeUpgrade extends CatalogProcedures.CatalogProcedure {
     if (!(BuiltInProcedure.find(write) instanceof FinalizeUpgrade)) {
       return write;
     }
-    // No site gets a write of headquarters, so the fleet's feature version does not limit its
-    // format.
+    // No site gets a write of headquarters, and every member reads this format.
     byte[] encoded = write.getEncoded().clone();
-    encoded[0] = (byte) Write.FORMAT_VERSION;
+    encoded[0] = (byte) Write.MEMBER_FORMAT_VERSION;
     return Write.wrap(encoded)
         .withExtension(WriteExtension.SECRET, AcceptanceKey.generateSecret(random));
   }
 
   @Override
+  public void checkRequest(Write write) {
+    var _ = decodeArguments(write).getField("feature_version").getLong(1, FeatureVersion.CURRENT);
+  }
+
+  @Override
   public Execution execute(Catalog catalog, Write write, RecordReader reader) {
     ValueNode arguments = decodeArguments(write);
-    int version = (int) arguments.getField("feature_version").getLong(1, FeatureVersion.CURRENT);
+    byte[] secret = write.findExtension(WriteExtension.SECRET);
+    // Only a write with a secret has certainly passed checkRequest at some member.
+    int maxVersion = secret == null ? FeatureVersion.RELEASE_0_7 : Integer.MAX_VALUE;
+    int version = (int) arguments.getField("feature_version").getLong(1, maxVersion);
     SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
     if (version > catalog.getFeatureVersion()) {
       effects.put(Catalog.createKey(FeatureVersion.KEY), FeatureVersion.encode(version));
     }
-    byte[] secret = write.findExtension(WriteExtension.SECRET);
-    if (version == FeatureVersion.CURRENT
+    if (version >= FeatureVersion.RELEASE_0_7
         && secret != null
         && secret.length > 0
         && (catalog.getAcceptanceKey() == null

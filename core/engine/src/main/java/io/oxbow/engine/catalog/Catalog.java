@@ -259,9 +259,14 @@ public final class Catalog {
     return records.featureVersion;
   }
 
-  /** Returns whether every node can read the formats of {@link FeatureVersion#CURRENT}. */
+  /** Returns whether every node can read the formats of the feature version {@code version}. */
+  public boolean hasFeatureVersion(int version) {
+    return records.featureVersion >= version;
+  }
+
+  /** Returns whether the fleet has this build's feature version. It must not decide a verdict. */
   public boolean isUpgradeFinalized() {
-    return records.featureVersion >= FeatureVersion.CURRENT;
+    return hasFeatureVersion(FeatureVersion.CURRENT);
   }
 
   /** Returns the newest format version of a {@link Write} that every node can read. */
@@ -504,7 +509,7 @@ public final class Catalog {
     private final Restrictions.Builder restrictions = new Restrictions.Builder();
     private TopologyRecord topology = TopologyRecord.EMPTY;
     private Restores restores = Restores.NONE;
-    private int featureVersion = FeatureVersion.PREVIOUS;
+    private int featureVersion = FeatureVersion.RELEASE_0_6;
     private @Nullable AcceptanceKey acceptanceKey;
 
     private Builder() {}
@@ -551,7 +556,7 @@ public final class Catalog {
       } else if (Restrictions.isRecordName(name)) {
         restrictions.applyRecord(name, version, value);
       } else if (name.equals(FeatureVersion.KEY)) {
-        featureVersion = FeatureVersion.decode(value);
+        featureVersion = FeatureVersion.checkSupported(FeatureVersion.decode(value));
       } else if (name.equals(AcceptanceKey.RECORD_NAME)) {
         acceptanceKey = value == null ? null : AcceptanceKey.decodeRecord(value);
       } else if (name.equals(TOPOLOGY_KEY)) {

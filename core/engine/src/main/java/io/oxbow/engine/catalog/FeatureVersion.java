@@ -4,29 +4,37 @@ import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
+import io.oxbow.runtime.Release;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest formats that every node of a fleet can read. While a {@link Catalog} has {@link
- * #PREVIOUS}, a site may run the previous release, so no node may produce a write, a program or a
- * record that this site would misread. {@code finalize_upgrade} raises the version.
+ * The newest formats that every node of a fleet can read. While a {@link Catalog} has less than
+ * {@link #CURRENT}, a node may run the previous release, so no node may produce a command, a write,
+ * a program or a record that it would misread. {@code finalize_upgrade} raises the version.
+ *
+ * <p>A feature tests for the constant of the release that added it, never for {@link #CURRENT}.
+ * Members of two releases must give a command the same effects.
  */
 public final class FeatureVersion {
-  /** That of release 0.6.0, whose catalogs have no record of it. */
-  public static final int PREVIOUS = 1;
+  /** The catalogs of that release and of earlier ones have no record of the version. */
+  public static final int RELEASE_0_6 = 1;
 
-  public static final int CURRENT = 2;
+  public static final int RELEASE_0_7 = 2;
+
+  /** The highest version that this build supports. */
+  public static final int CURRENT = RELEASE_0_7;
+
   public static final String FINALIZE_PROCEDURE = "finalize_upgrade";
 
-  /** The reason code of a write that needs {@link #CURRENT}. */
+  /** The reason code of a write that needs a higher version than the fleet has. */
   public static final String NOT_FINALIZED = "upgrade_not_finalized";
 
   /** The name of its record in the catalog. */
   public static final String KEY = "feature_version";
 
   private static final String REQUIREMENT =
-      "needs feature version " + CURRENT + ": run 'oxbow admin upgrade finalize' first";
+      "needs feature version " + RELEASE_0_7 + ": run 'oxbow admin upgrade finalize' first";
 
   private FeatureVersion() {}
 
@@ -39,7 +47,7 @@ public final class FeatureVersion {
 
   /** Throws {@link InvalidFieldException} for {@code field} unless {@code feature} is allowed. */
   public static void requireFinalized(Catalog catalog, String field, String feature) {
-    if (!catalog.isUpgradeFinalized()) {
+    if (!catalog.hasFeatureVersion(RELEASE_0_7)) {
       throw new InvalidFieldException(field, "uses " + feature + ", which " + REQUIREMENT);
     }
   }
@@ -51,8 +59,18 @@ public final class FeatureVersion {
 
   static int decode(byte @Nullable [] value) {
     return value == null
-        ? PREVIOUS
+        ? RELEASE_0_6
         : (int) ValueNode.decode(KEY, value).getField("version").getLong(1, Integer.MAX_VALUE);
+  }
+
+  /** Stops a program that would misread the data of a fleet with {@code version}. */
+  static int checkSupported(int version) {
+    if (version > CURRENT) {
+      throw new IllegalStateException(
+          "the fleet has feature version %d, but release %s supports at most %d; install the newer release"
+              .formatted(version, Release.VERSION, CURRENT));
+    }
+    return version;
   }
 
   public static byte[] encode(int version) {

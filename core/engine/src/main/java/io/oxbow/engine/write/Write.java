@@ -73,10 +73,10 @@ public final class Write extends WriteLayout {
     return isFallback;
   }
 
-  /** Encodes {@code request} in the newest format version. */
+  /** Encodes {@code request} in the format version that every member reads. */
   public static Write create(
       WriteRequest request, Caller caller, String site, long acceptTimeMillis) {
-    return create(request, caller, site, acceptTimeMillis, FORMAT_VERSION);
+    return create(request, caller, site, acceptTimeMillis, MEMBER_FORMAT_VERSION);
   }
 
   /**

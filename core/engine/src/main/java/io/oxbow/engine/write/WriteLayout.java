@@ -41,6 +41,12 @@ public abstract sealed class WriteLayout permits Write {
   /** The last version that a site of the previous release can read. */
   public static final int PREVIOUS_FORMAT_VERSION = 4;
 
+  /**
+   * The version of the writes that a member creates without a catalog, as it does during an
+   * execution. It is the same in every release whose members can form one group.
+   */
+  public static final int MEMBER_FORMAT_VERSION = 5;
+
   // Flags of the content.
   static final int REJECT_ON_PREDICTED_CONFLICT = 1;
   static final int HAS_REQUIRED_IDS = 2;

@@ -116,6 +116,7 @@ final class AdmissionTerm {
             () ->
                 components.isStorageLagging().getAsBoolean()
                     || followers.isAnyFlushLagging(slowMembers.getReleasedNames()),
+            () -> Command.selectFormatVersion(components.state().getApplied().catalog()),
             commands -> components.log().propose(term, commands));
     siteBalancer = new SiteBalancer(settings.placement(), environment.getMetrics());
     balancer = new UploadBalancer(settings, slowMembers, environment.getMetrics());

@@ -20,6 +20,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,6 +111,7 @@ final class Proposer {
   private final int maxCommandCount;
 
   private final BooleanSupplier isStorageLagging;
+  private final IntSupplier commandFormatVersion;
   private final Consumer<List<byte[]>> propose;
   private final PipelineBudget budget;
   private final Metrics.Histogram roundLatency;
@@ -158,7 +160,9 @@ final class Proposer {
       AdmissionSettings settings,
       int maxCommandCount,
       BooleanSupplier isStorageLagging,
+      IntSupplier commandFormatVersion,
       Consumer<List<byte[]>> propose) {
+    this.commandFormatVersion = commandFormatVersion;
     this.clock = clock;
     this.loop = loop;
     roundLatency =
@@ -508,7 +512,11 @@ final class Proposer {
   private void closeCommand(Lane lane) {
     if (!sections.isEmpty()) {
       Command command =
-          new Command(clock.getWallClockMillis(), settings.commandMemoryBytes(), sections);
+          new Command(
+              clock.getWallClockMillis(),
+              settings.commandMemoryBytes(),
+              sections,
+              commandFormatVersion.getAsInt());
       long startEstimate = estimatedCsnTotal;
       estimatedCsnTotal += command.estimateCsnCount();
       Proposal proposal =

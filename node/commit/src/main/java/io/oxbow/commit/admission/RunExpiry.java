@@ -3,6 +3,7 @@ package io.oxbow.commit.admission;
 import io.oxbow.commit.log.RunReference;
 import io.oxbow.commit.state.StoredVerdicts;
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.FeatureVersion;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.write.SessionKey;
 import io.oxbow.replication.OneWriteSessions;
@@ -88,7 +89,7 @@ final class RunExpiry {
     this.acknowledgedCutoff = acknowledgedCutoff;
     this.payload = payload;
     marks = new MarkRetention(view, catalog, set.getReplicaSet(), payload);
-    isFinalized = catalog.isUpgradeFinalized();
+    isFinalized = catalog.hasFeatureVersion(FeatureVersion.RELEASE_0_7);
   }
 
   /**

@@ -17,6 +17,7 @@ import io.oxbow.replication.wire.UploadEvent;
 import io.oxbow.replication.wire.UploadRedirect;
 import io.oxbow.replication.wire.UploadStart;
 import io.oxbow.runtime.Clock;
+import io.oxbow.runtime.LinkProtocol;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -91,7 +92,7 @@ final class UploadLink {
   }
 
   void sendRedirect(String memberName, UploadRedirect.Kind kind) {
-    if (kind == UploadRedirect.Kind.OFFERED && !link.hasCurrentProtocol()) {
+    if (kind == UploadRedirect.Kind.OFFERED && !link.hasProtocol(LinkProtocol.RELEASE_0_7)) {
       return;
     }
     link.send(

@@ -30,6 +30,7 @@ import io.oxbow.replication.wire.Subscribe;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.LinkProtocol;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.service.QueryServer;
 import java.util.ArrayList;
@@ -362,7 +363,7 @@ public final class FeedServer implements FeedPlacement {
 
     boolean canMove() {
       return link != null
-          && link.hasCurrentProtocol()
+          && link.hasProtocol(LinkProtocol.RELEASE_0_7)
           && subscription != null
           && !subscription.isEnded()
           && snapshotCsn == 0;

@@ -1,5 +1,6 @@
 package io.oxbow.commit.feed;
 
+import io.oxbow.engine.catalog.FeatureVersion;
 import io.oxbow.replication.ChunkColumns;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Subscribe;
@@ -89,7 +90,8 @@ final class FrameReader {
       limitedUntilMillis = nowMillis + LIMITED_MILLIS;
     }
     boolean isSlow = isResuming || bytesPerSecond < MAX_SLOW_BYTES_PER_SECOND;
-    boolean usesColumns = context.source().getState().catalog().isUpgradeFinalized();
+    boolean usesColumns =
+        context.source().getState().catalog().hasFeatureVersion(FeatureVersion.RELEASE_0_7);
     isFirstFrame = false;
     isResuming = false;
     Consumer<@Nullable Result> onResult =

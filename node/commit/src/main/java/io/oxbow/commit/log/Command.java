@@ -27,10 +27,19 @@ import org.jspecify.annotations.Nullable;
 public record Command(
     long timeMillis, long memoryBytes, List<Section> sections, int formatVersion) {
   private static final int FORMAT_VERSION = 4;
+
+  /** The last version that every member can read, until an upgrade is finalized. */
+  private static final int PREVIOUS_FORMAT_VERSION = 4;
+
   private static final long START_MEMORY_BYTES = 1 << 20;
 
   public Command(long timeMillis, long memoryBytes, List<Section> sections) {
-    this(timeMillis, memoryBytes, sections, FORMAT_VERSION);
+    this(timeMillis, memoryBytes, sections, PREVIOUS_FORMAT_VERSION);
+  }
+
+  /** Returns the newest format version that every member with {@code catalog} can execute. */
+  public static int selectFormatVersion(Catalog catalog) {
+    return catalog.isUpgradeFinalized() ? FORMAT_VERSION : PREVIOUS_FORMAT_VERSION;
   }
 
   /** Returns the command with which the generation of {@code record} starts. */

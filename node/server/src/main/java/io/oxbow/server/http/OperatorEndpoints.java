@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.revert.RevertCommands;
 import io.oxbow.engine.builtin.DeviceBlocks;
+import io.oxbow.engine.catalog.FeatureVersion;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Caller;
 import io.oxbow.runtime.Release;
@@ -73,6 +74,8 @@ final class OperatorEndpoints {
     Map<String, Object> details = new LinkedHashMap<>(status.details());
     details.put("keys", describeKeys());
     details.put("software_version", Release.VERSION);
+    details.put("supported_feature_version", FeatureVersion.CURRENT);
+    details.put("member_urls", api.getCommitUrls());
     details.put("site_urls", api.getSiteUrls());
     details.put("witness_urls", api.getWitnessUrls());
     fields.put("details", details);

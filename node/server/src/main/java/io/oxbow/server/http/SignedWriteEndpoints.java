@@ -8,6 +8,7 @@ import io.oxbow.api.ApiJson;
 import io.oxbow.api.DeliveryReply;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.FeatureVersion;
 import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Caller;
@@ -97,7 +98,7 @@ final class SignedWriteEndpoints {
 
   private KeyCertifier createCertifier() {
     Catalog catalog = api.service().getNewestCatalog();
-    if (!api.self().isSiteNode() || !catalog.isUpgradeFinalized()) {
+    if (!api.self().isSiteNode() || !catalog.hasFeatureVersion(FeatureVersion.RELEASE_0_7)) {
       throw new ProblemException(
           ErrorCode.FAILED_PRECONDITION,
           null,

@@ -35,13 +35,19 @@ public record Hello(
   static Hello decode(byte[] message) {
     ByteReader input = new ByteReader(message);
     int minVersion = input.readByte();
-    checkVersion(minVersion);
-    return new Hello(
-        input.readString(),
-        findChannel(input.readByte()),
-        input.readString(),
-        input.readString(),
-        input.hasRemaining() ? Math.max(minVersion, input.readByte()) : minVersion);
+    // The fields of the first protocols differ, and none of them names a highest version.
+    if (minVersion < LinkProtocol.RELEASE_0_6 || minVersion > LinkProtocol.CURRENT) {
+      checkVersion(minVersion);
+    }
+    Hello hello =
+        new Hello(
+            input.readString(),
+            findChannel(input.readByte()),
+            input.readString(),
+            input.readString(),
+            input.hasRemaining() ? Math.max(minVersion, input.readByte()) : minVersion);
+    checkVersion(hello.negotiateVersion());
+    return hello;
   }
 
   /** Returns the highest version that this node and the sender both know. */

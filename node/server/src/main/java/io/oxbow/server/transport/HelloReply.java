@@ -39,8 +39,11 @@ record HelloReply(int version, String refusal, Kind kind) {
   static HelloReply decode(byte[] message) {
     ByteReader input = new ByteReader(message);
     int version = input.readByte();
-    Hello.checkVersion(version);
     String refusal = input.readString();
+    // A refusal has the lowest version of its sender, which this node may no longer speak.
+    if (refusal.isEmpty() || version < LinkProtocol.RELEASE_0_6) {
+      Hello.checkVersion(version);
+    }
     if (input.hasRemaining()) {
       return new HelloReply(version, refusal, Kind.fromWireId(input.readByte()));
     }

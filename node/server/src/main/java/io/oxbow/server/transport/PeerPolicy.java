@@ -81,8 +81,7 @@ record PeerPolicy(
 
   /** Returns whether a node of {@code site} that speaks {@code version} may have a link. */
   boolean acceptsVersion(String site, int version) {
-    return version >= LinkProtocol.CURRENT
-        || !(catalog.get().isUpgradeFinalized() || isBetweenMembers(site));
+    return version >= LinkProtocol.CURRENT || version >= getMinVersion(site);
   }
 
   /** Throws {@link LinkRefusedException} unless {@link #acceptsVersion} is true. */
@@ -94,8 +93,16 @@ record PeerPolicy(
               .formatted(
                   version,
                   isBetweenMembers(site) ? "commit nodes need" : "this finalized fleet needs",
-                  LinkProtocol.CURRENT));
+                  getMinVersion(site)));
     }
+  }
+
+  private int getMinVersion(String site) {
+    if (catalog.get().isUpgradeFinalized()) {
+      return LinkProtocol.CURRENT;
+    }
+    // A member of release 0.6.0 would execute newer commands differently.
+    return isBetweenMembers(site) ? LinkProtocol.RELEASE_0_7 : LinkProtocol.PREVIOUS;
   }
 
   String getOwnSite() {

@@ -8,6 +8,7 @@ import io.oxbow.replication.wire.Block;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.Frame;
 import io.oxbow.replication.wire.Position;
+import io.oxbow.runtime.LinkProtocol;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.CommitLog;
 import io.oxbow.site.log.TentativeLog;
@@ -133,7 +134,9 @@ final class PeerSender {
     long targetCsn = isOnlySource ? own.getCsn() : overdueCsn;
     // An unapplied frame may finalize the upgrade, and an old peer cannot read what follows that.
     long sendableCsn =
-        link.hasCurrentProtocol() ? targetCsn : Math.min(targetCsn, replica.getAppliedCsn());
+        link.hasProtocol(LinkProtocol.CURRENT)
+            ? targetCsn
+            : Math.min(targetCsn, replica.getAppliedCsn());
     while (sentCsn < sendableCsn
         && commitLog.countBytesAfter(other.getCsn()) - commitLog.countBytesAfter(sentCsn)
             < settings.sitePeerWindowBytes()

@@ -9,6 +9,7 @@ import io.oxbow.replication.wire.SnapshotChunk;
 import io.oxbow.replication.wire.SnapshotRequest;
 import io.oxbow.replication.wire.SnapshotRequired;
 import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.LinkProtocol;
 import io.oxbow.site.replica.CommittedPrefix;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -61,7 +62,7 @@ final class RelayOffer {
     }
     // An old peer may be unable to read the snapshot, which only its installation shows.
     if (relay != null
-        && link.hasCurrentProtocol()
+        && link.hasProtocol(LinkProtocol.RELEASE_0_7)
         && canTakeChunks(peer, base)
         && (offer.getPrefetch() || peer.getPosition().getCsn() == base.getCsn())
         && offeredLinks.add(link)) {

@@ -12,6 +12,7 @@ import io.oxbow.replication.wire.UploadOpen;
 import io.oxbow.replication.wire.UploadRedirect;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
+import io.oxbow.runtime.LinkProtocol;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.site.SiteIdentity;
@@ -178,7 +179,7 @@ public final class Uploader implements MessageLink.Handler {
   void sendOverdueReport(@Nullable MessageLink feedLink) {
     if (credited
         && feedLink != null
-        && feedLink.hasCurrentProtocol()
+        && feedLink.hasProtocol(LinkProtocol.RELEASE_0_7)
         && delay.isReportOverdue(getNowMillis())) {
       SiteReport.Builder report =
           createReport().setTotalWriteCount(sentWriteCount + source.countUnsentWrites());
@@ -196,7 +197,7 @@ public final class Uploader implements MessageLink.Handler {
     MessageLink link = connection.getOpenLink();
     // A member of the previous release sends no receipts.
     delayMillis =
-        link == null || !link.hasCurrentProtocol()
+        link == null || !link.hasProtocol(LinkProtocol.RELEASE_0_7)
             ? 0
             : delay.getDelayMillis(
                 getNowMillis(), feedLink != null && feedLink.isMessageArriving());

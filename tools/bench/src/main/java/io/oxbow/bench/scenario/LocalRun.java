@@ -56,6 +56,10 @@ public final class LocalRun {
     default ClusterOptions configureCluster(ClusterOptions options) {
       return options;
     }
+
+    default LocalCluster startCluster(ClusterOptions options) {
+      return LocalCluster.start(options);
+    }
   }
 
   private LocalRun(
@@ -92,7 +96,7 @@ public final class LocalRun {
     report.putField("processor_count", Runtime.getRuntime().availableProcessors());
     ProgressLog.printMessage("starting a cluster in " + directory + " with seed " + seed);
     try (LocalCluster cluster =
-            LocalCluster.start(
+            script.startCluster(
                 script.configureCluster(
                     setup.createOptions(clusterDirectory, load.shape().siteCount())));
         LoadDriver driver =

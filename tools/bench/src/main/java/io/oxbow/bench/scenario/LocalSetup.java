@@ -49,7 +49,7 @@ public record LocalSetup(
   /** Delays the witnesses' links, and describes the witnesses in {@code report}. */
   public void prepareWitnesses(LocalCluster cluster, BenchmarkReport report) {
     report.putField("witnesses", cluster.getTopology().listWitnesses().size());
-    if (hasWitnesses) {
+    if (cluster.hasWitnesses()) {
       cluster.delay(ClusterNames.WITNESSES, witnessRoundTrip);
       report.putField("witness_round_trip_ms", witnessRoundTrip.toNanos() / 1e6);
     }

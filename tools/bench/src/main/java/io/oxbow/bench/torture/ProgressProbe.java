@@ -13,15 +13,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /**
  * Requires verdicts at a site that has no fault of its own, whatever happens at the other sites and
  * to a single member of the commit group. Thread-safe.
  */
 final class ProgressProbe {
-  /** Shorter than a slow member or a costly batch lasts, so waiting for either is a violation. */
-  private static final long MAX_VERDICT_GAP_MICROS = 10_000_000;
-
+  private final long gapLimitMicros;
   private final OxbowClient client;
   private final String site;
   private final List<String> violations = new ArrayList<>();
@@ -30,14 +29,15 @@ final class ProgressProbe {
   private long maxGapMicros;
   private long verdictCount;
 
-  ProgressProbe(LocalCluster cluster, String site) {
+  ProgressProbe(LocalCluster cluster, String site, Duration gapLimit) {
+    gapLimitMicros = gapLimit.toMillis() * 1000;
     this.site = site;
     client = new OxbowClient(cluster.createClientOptions(site, cluster.issueToken("probe", site)));
   }
 
   /** Sends one write after another on the calling thread. */
-  void sendProbes(long endMicros) {
-    while (WallClock.getMicros() < endMicros) {
+  void sendProbes(BooleanSupplier isRunning) {
+    while (isRunning.getAsBoolean()) {
       if (awaitVerdict()) {
         recordVerdict();
       }
@@ -54,8 +54,16 @@ final class ProgressProbe {
 
   synchronized void addFigures(BenchmarkReport report) {
     report.putField("probe_verdicts", verdictCount);
-    report.putField("max_verdict_gap_ms", maxGapMicros / 1000);
+    report.putField("max_verdict_gap_ms", getMaxGapMillis());
     violations.forEach(report::addViolation);
+  }
+
+  synchronized long getMaxGapMillis() {
+    return maxGapMicros / 1000;
+  }
+
+  synchronized List<String> getViolations() {
+    return List.copyOf(violations);
   }
 
   private boolean awaitVerdict() {
@@ -64,7 +72,7 @@ final class ProgressProbe {
       WriteReply reply =
           client.sendWrite(ProcedureCall.of("noop", Map.of()), Duration.ofSeconds(10));
       long latencyMicros = WallClock.getMicros() - startMicros;
-      if (latencyMicros > MAX_VERDICT_GAP_MICROS / 2) {
+      if (latencyMicros > gapLimitMicros / 2) {
         ProgressLog.printMessage("probe waited " + latencyMicros / 1000 + " ms for " + reply);
       }
       return reply.hasVerdict();
@@ -83,7 +91,7 @@ final class ProgressProbe {
     long gapMicros = isGroupAvailable ? WallClock.getMicros() - gapStartMicros : 0;
     gapStartMicros = WallClock.getMicros();
     maxGapMicros = Math.max(maxGapMicros, gapMicros);
-    if (gapMicros > MAX_VERDICT_GAP_MICROS) {
+    if (gapMicros > gapLimitMicros) {
       violations.add(
           "Progress: %s had no verdict in the %d ms before %s"
               .formatted(site, gapMicros / 1000, Instant.now()));

@@ -42,6 +42,9 @@ public record TortureScript(LoadPlan load, Duration duration, int restoreCount)
     implements LocalRun.Script {
   private static final double ROAMING_WRITES_PER_SECOND = 30;
 
+  /** Shorter than a slow member or a costly batch lasts, so waiting for either is a violation. */
+  private static final Duration MAX_VERDICT_GAP = Duration.ofSeconds(10);
+
   public TortureScript {
     if (load.shape().siteCount() < 3) {
       throw new LoadException("--sites is " + load.shape().siteCount() + ", expected at least 3");
@@ -147,7 +150,7 @@ public record TortureScript(LoadPlan load, Duration duration, int restoreCount)
     SplittableRandom random = new SplittableRandom(~load.shape().seed());
     long endMicros = WallClock.getMicros() + duration.toMillis() * 1_000;
     List<String> sites = new ArrayList<>(run.getCluster().getSiteNames());
-    ProgressProbe probe = new ProgressProbe(run.getCluster(), sites.removeLast());
+    ProgressProbe probe = new ProgressProbe(run.getCluster(), sites.removeLast(), MAX_VERDICT_GAP);
     ClientFaults clients =
         new ClientFaults(
             run.getCluster(), List.copyOf(sites), new SplittableRandom(load.shape().seed()));
@@ -174,7 +177,7 @@ public record TortureScript(LoadPlan load, Duration duration, int restoreCount)
                 : groupInjector.injectFaults(groupFaults, endMicros));
     tasks.add(
         () -> {
-          probe.sendProbes(endMicros);
+          probe.sendProbes(() -> WallClock.getMicros() < endMicros);
           return List.of();
         });
     tasks.add(

@@ -22,14 +22,14 @@ import picocli.CommandLine.Option;
     subcommands = {UpgradeCommands.Status.class, UpgradeCommands.Finalize.class})
 final class UpgradeCommands {
   /** {@code oxbow admin upgrade status}. */
-  @Command(name = "status", description = "Lists the site nodes that have yet to be upgraded.")
+  @Command(name = "status", description = "Lists the nodes that have yet to be upgraded.")
   static final class Status implements Runnable {
     @Mixin private Connection connection;
     @Mixin private Output output;
 
     @Override
     public void run() {
-      UpgradeProgress progress = UpgradeProgress.fetch(connection.createClient());
+      UpgradeProgress progress = UpgradeProgress.fetch(connection);
       output.printResult(progress.formatText(), progress.describe());
     }
   }
@@ -38,15 +38,15 @@ final class UpgradeCommands {
   @Command(
       name = "finalize",
       description =
-          "Enables this release's features, once every site node runs it. It cannot be undone.")
+          "Enables this release's features, once every node runs it. It cannot be undone.")
   static final class Finalize implements Runnable {
     @Option(
         names = "--exclude",
-        paramLabel = "SITE",
+        paramLabel = "NAME",
         split = ",",
         description =
-            "Does not wait for SITE. Its writes stay tentative until its nodes are upgraded.")
-    private List<String> excludedSites = List.of();
+            "Does not wait for a site, a member or a witness. The fleet then refuses its nodes until they are upgraded.")
+    private List<String> excludedNames = List.of();
 
     @Mixin private Connection connection;
     @Mixin private Output output;
@@ -54,21 +54,25 @@ final class UpgradeCommands {
     @Override
     public void run() {
       OxbowClient client = connection.createClient();
-      UpgradeProgress progress = UpgradeProgress.fetch(client);
-      for (String site : excludedSites) {
-        if (progress.catalog().getSite(site) == null) {
+      UpgradeProgress progress = UpgradeProgress.fetch(connection);
+      for (String name : excludedNames) {
+        if (progress.catalog().getSite(name) == null
+            && progress.pendingNodes().stream()
+                .noneMatch(node -> node.getExclusionName().equals(name))) {
           throw new CommandException(
-              "--exclude names " + site + ", which is not a registered site");
+              "--exclude names "
+                  + name
+                  + ", which is not a registered site, or a member or witness that has yet to be upgraded");
         }
       }
       List<PendingNode> blockers =
           progress.pendingNodes().stream()
-              .filter(node -> !excludedSites.contains(node.site()))
+              .filter(node -> !excludedNames.contains(node.getExclusionName()))
               .toList();
       if (!progress.catalog().isUpgradeFinalized()) {
         if (!blockers.isEmpty() && !hasGapLostFinalization(client)) {
           throw new CommandException(
-              "%d site nodes have not reported this release; upgrade them, or pass --exclude SITE%n%s"
+              "%d nodes have not reported this release; upgrade them, or pass --exclude%n%s"
                   .formatted(blockers.size(), UpgradeProgress.formatTable(blockers)));
         }
         new CatalogAdmin(client)
@@ -76,7 +80,7 @@ final class UpgradeCommands {
                 FeatureVersion.FINALIZE_PROCEDURE,
                 Map.of("feature_version", FeatureVersion.CURRENT));
       }
-      UpgradeProgress finalized = UpgradeProgress.fetch(client);
+      UpgradeProgress finalized = UpgradeProgress.fetch(connection);
       output.printResult(finalized.formatText(), finalized.describe());
     }
 

@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       SnapshotCommand.class,
       ReadsCommand.class,
       LongTailCommand.class,
+      UpgradeCommand.class,
       LoadCommand.class,
       UplinksCommand.class,
       CollectCommand.class,

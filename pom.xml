@@ -230,7 +230,7 @@
   </build>
 
   <profiles>
-    <!-- Runs the timings of docs/reference/interface-timings.md in place of the tests, with default JVM options. -->
+    <!-- Runs the timings of journal/interfaces.md in place of the tests, with default JVM options. -->
     <profile>
       <id>timings</id>
       <properties>

@@ -22,7 +22,7 @@ These were decided by reasoning; the alternatives were not built.
 
 ## Latency
 
-The first measurement. The current figures and their command are in [docs/reference/interface-timings.md](../docs/reference/interface-timings.md).
+The first measurement. Later figures and their command are in [interfaces.md](interfaces.md#clients).
 
 Five commit nodes and one site of three on loopback, without TLS. The machine had 32 cores and other work (load average 55 to 70), so these are upper
 bounds and small differences mean nothing. Each client times its own calls, one at a time. A write runs from submission to acknowledgement, and includes the sync of the
@@ -54,3 +54,11 @@ Reads repeat one URL; a browser caches CORS preflights per URL, so the first rea
 - Porting the client found two bugs by reading: a prediction that overtook its acknowledgement was dropped, and a malformed session token was blamed on the write.
 - The suite on two cores found a deadlock that 32 cores hid. `HttpClient.sendAsync` completes on the common pool, which then has one thread, and a caller was on it.
   Attempts now use blocking sends on the client's own threads.
+
+## The timing of a failover
+
+- If a node refuses the connection or the token, or is not ready, the client asks the next at once.
+- If a node is silent for 200 ms (`setFailoverTimeout`), the client asks the next too, and takes the first answer.
+- That timeout grows to at most 2 s while acknowledgements are slow, so an overloaded site gets no extra requests. It is also at least twice the link's round trip.
+- A batch holds about as many bytes as the link carries in a second. No timeout runs while bytes are being transferred.
+- Every 5 s, the client checks whether an earlier node of the list is ready again.

@@ -53,3 +53,52 @@ The export misses 500,000 records/s. One read is sequential, since each page nam
 waited 25 ms for each page of 10,000 on a loaded machine, about as long as the export did there. A member that reads the next page while it encodes one would shorten that.
 
 The simulator catches the planted bugs `fleet-page-ends-inside-a-generation` with seed 1, and `fleet-scan-skips-a-partition` with seed 8.
+
+## Timings on a local cluster
+
+The slower of two runs of `oxbow bench reads`, with 300 partitions, 3,000,000 small records and 1,000 transfers/s. Five members, three witnesses, one site and the Java client shared 16 AMD EPYC CPUs, and the page cache held the store.
+
+| Call | Median | p99 |
+| --- | --- | --- |
+| `GET /v1/partitions` | 0.9 ms | 1.5 ms |
+| A key that one partition has | 2.2 ms | 5.4 ms |
+| A key that all have | 2.4 ms | 4.0 ms |
+| A scan that finds nothing | 14 ms | 17 ms |
+| A range of 10 records in an index | 19 ms | 27 ms |
+| A total of 3,000 records in one page | 30 ms | 37 ms |
+| The same in pages of 1,000, which pins a view | 99 ms | 131 ms |
+| A site's verdict | 7.2 ms | 13.4 ms |
+| The same while the leader serves scans of all records | 7.2 ms | 15.8 ms |
+
+The slowest verdict beside scans took 101 ms in that run, and 19 ms in the other.
+In both runs together, a scan of all records ran at 654,000 to 726,000 records/s. `export --all-partitions` reached 410,000 to 461,000 with the start of its JVM, and 246,000 on an installation's first call.
+
+## When a pinned view is released
+
+A read that fits one page pins nothing. A longer one pins a view at the member that answers its first page, and all its pages come from that view.
+
+| The view is released | Setting |
+| --- | --- |
+| 60 s after its last use, or 5 s after the read's last page | `requests.pinned_view_idle_millis`, and a twelfth of it |
+| One hour after its first page | `requests.pinned_view_max_age_millis` |
+| When the member stops, or installs a checkpoint | |
+| When the member has 64 views, and a new read needs one | `requests.max_pinned_views` |
+
+In the last case the member releases a finished read, or else one of the principal or site that has the most. That read must have been idle for 5 s, unless its owner has at least two
+more than the new read's. Otherwise the new read gets 429 `overloaded`. The gauge `commit_pinned_views` counts the views.
+
+A page whose view is gone gets 410 `expired`, and so does a page that is sent to another member. The clients therefore ask each of their nodes before they report `expired`.
+Then discard the pages that you have, and start again. `export --all-partitions` does so by itself, up to four times, unless it writes to standard output.
+
+## Timings of the mirror
+
+Two runs of [`oxbow bench reads --postgres JDBC_URL`](#timings-on-a-local-cluster), with PostgreSQL 15 (`shared_buffers=1GB`) on the same 16 CPUs. The writes change 3,000,000 small records uniformly.
+
+| Measure | Figure |
+| --- | --- |
+| First copy | 92,000 and 98,000 records/s |
+| Lag under 40,000 writes/s | 74 and 79 ms at the median, and at most 387 ms |
+| Catching up after 20 s of that load | 75,000 and 67,000 writes/s, which change 66,000 and 59,000 records/s |
+| PostgreSQL's own rate of `COPY` and upsert on one connection | 90,000 and 98,000 records/s |
+
+Each table uses one connection, so one PostgreSQL core bounds its rate.

@@ -63,3 +63,35 @@ A storm without indexes (`bench storm --sites 2 --cut-sites 2 --backlog 200000`,
 The ranges overlap, and so few runs cannot exclude a loss of a few percent. The indexes' own commit is in both columns; without an index it adds one test of an empty list to a write.
 
 `book_next_slot` needs no range read: the docks are listed, and a day's bookings are one record. It needed `first_gap`, because an expression has no variable that changes in a loop.
+
+## Entries and builds
+
+An *entry* is a hidden row in its record's partition. A write stores it together with the record. Entries count against none of a procedure's limits, and no scan, export or change feed shows them.
+
+- The commit group builds or drops one index at a time, in steps of 1,000 records. Writes go on meanwhile, and a new leader continues the work.
+- A site replays its whole tail once when it learns of a new or dropped index.
+- A write to a [large record](../docs/internals/storage.md#large-records) from before the registration may have to read the record's body. A write that would read over 32 MiB is rejected with `limit_exceeded`, so import replacements of such records in smaller files.
+
+## Timings on a local cluster
+
+`tools/bench/scripts/indexes.py` times each call on a local cluster with 1,000,000 pallets, and checks the answers; `--pallets` and `--tail` give other sizes. These figures are of one run,
+in which all 11 nodes shared 8 AMD EPYC cores, so they are bound by the CPU. [interfaces.md](interfaces.md#searches-and-exceptions) has single calls on smaller inputs.
+
+| Call | Time |
+| --- | --- |
+| `index register` | 15.9 s |
+| `index drop` | 17.6 s |
+| Look-up of 10 records at a site, p99 | 1.6 ms |
+| The same at a commit node | 2.4 ms |
+
+A cut site accepts a tail of 400,000 writes. Its drain lasts from the healing of the link to the last verdict.
+
+| Tail | Acceptance | Drain |
+| --- | --- | --- |
+| `move_pallet` without an index | 17.3 s | 4.2 s |
+| The same with an index on `location` | 20.8 s | 8.4 s |
+| `reserve_oldest_pallet`, all of one SKU | 31.3 s | 19.6 s |
+| The same, and an older pallet then changes every result | 27.8 s | 76.5 s |
+
+A write that changes an indexed field stores three rows in place of one, so **one index doubles the time of a drain of such writes**. The commit group runs a write
+with a range read on its serial loop, and uses no hint for its block. That took at most 49 µs a write above, so such writes should not be the bulk of a fleet's backlog.

@@ -35,5 +35,42 @@ The members' 14 days were not taken: procedures scan on the site's main loop, an
 
 ## What is not explained
 
-The [measurements](../docs/developers/local-copies.md#cost) leave two outliers, and neither has been profiled. The slowest of 200 reads in a new JVM takes 12-21 ms, against a goal of 5 ms.
+The [measurements](#timings-of-a-shift-change) leave two outliers, and neither has been profiled. The slowest of 200 reads in a new JVM takes 12-21 ms, against a goal of 5 ms.
 Beside 20 continuous downloads, a scanner's slowest read at the node takes about 70 ms. Class loading and a collection of the pages' garbage are the first suspects.
+
+## Timings of a shift change
+
+A device copies 50,000 pallets, restarts offline, reads 200 of them, queues 100 moves, [changes its worker](../docs/developers/shift-changes.md), and reconnects at another node:
+
+```sh
+./oxbow test -Dquick -Ptimings -Dtest='ClientBenchmark#measureShiftChange'
+```
+
+Each range spans three rounds, on loopback, on a 32-core machine whose load average was between 50 and 60.
+
+| Step | Java | Node.js 20 | Chromium |
+| --- | --- | --- | --- |
+| First copy, 5.0 MB | 1.5-4.3 s | 1.1-4.3 s | 1.8-2.5 s |
+| Opening the copy in a new process | 0.4-0.8 s | 0.14-0.25 s | 0.10-0.21 s |
+| A read, median | 0.11-0.35 ms | 0.04-0.07 ms | 0.2 ms |
+| The slowest read | 12-21 ms | 0.7-1.8 ms | 3.3-4.4 ms |
+| Sign-out with 100 pending moves | 156-300 ms | 13-38 ms | 6-9 ms |
+| Delivering them | 0.2-0.5 s | 0.1-0.3 s | 0.2 s |
+| Resuming the copy, 13 KB with all other replies | 0.25-0.8 s | 0.25-0.3 s | 0.3-0.5 s |
+
+While 20 devices download from one node without pause, at about 115 MB/s in all, a scanner's median write there takes 3.3-4.1 ms instead of 2.7-3.8 ms. Its slowest of 3,000 reads takes 66-72 ms instead of 3-5 ms.
+
+## When a copy is downloaded again
+
+A copy resumes at any node that holds the partition, also at another site or at headquarters. It then fetches the records whose version is newer than its own, and the tentative ones.
+
+It fetches all records again, and swaps them in at once, in these cases:
+
+- The node no longer has a deletion that the copy lacks. A site node keeps deletions for at least a day (a fourteenth of `retention.tombstone_millis`), and a commit node for 14 days.
+- The node has received a full snapshot since the copy's last refresh.
+- The commit group has been restored. After a gap, the application's next read from a node still fails once with [`history_forked`](../docs/developers/clients.md#session-guarantees), unless it restarts first.
+
+A download continues after a failover or a gap in the network, but starts again after a restart of the application.
+
+A site node scans for copies on one thread that serves nothing else. It sends later changes within the [watches' share](../docs/developers/watches.md#rules) of its main loop, and a device fetches at most ten updates a second.
+The metrics `site_copy_downloads` and `site_copy_resumptions` count the full and the incremental scans.

@@ -40,3 +40,7 @@ The current queue now waits for one round of deliveries. Any answer ends the wai
 
 `--keep-pending-writes` and `--since` rely on a node's accept time. A signed write has only the device's clock, so a thief could backdate it. All of them are therefore rejected and listed, through the mechanism for refused calls.
 An expired token is different: a shift's token normally ends while the device is offline. Three days of grace cover a weekend, and bound how long a kept key outlives its token.
+
+## Who signs a certificate
+
+A node signs certificates with its TLS key, and they are valid only in its replica set. Nodes without TLS use a secret in the catalog.

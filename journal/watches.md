@@ -41,3 +41,32 @@ A watch of 1,000 records had no reset while a tail of 200,000 writes healed.
 - A committed watch first had the guarantees of a committed read. After one tentative write by the same client it then failed with `session_ahead` for the whole outage. The test on
   real processes found this; the simulator's watchers send no token. It now waits only for the token's CSN.
 - A stream that breaks just after `reset` would resume at its old cursor with an empty copy. The event clears the last id.
+
+## Timings on a local cluster
+
+Watches cost a node almost nothing while nobody watches. The metrics `site_watch_ranges`, `site_watch_changes`,
+`site_watch_records` and `site_watch_resets` show the watches' load.
+
+`tools/bench/scripts/watchers.py` sends one site node 500 writes/s over 1,000 records and 250 reads/s, beside 1,000 streams at the same node. Each range spans three alternating rounds of 10 s,
+with all nodes and the Python clients on 24 cores and one disk.
+
+| Each watcher follows | Acknowledgement p99 | Read p99 | All first copies | Lag when the load ends |
+| --- | --- | --- | --- | --- |
+| No watchers | 4.9-8.7 ms | 2.1-4.2 ms | | |
+| 10 records | 8.4-9.6 ms | 4.8-5.8 ms | 0.9-1.1 s | 0.02 s |
+| All 1,000 records | 6.5-9.3 ms | 3.6-5.7 ms | 11-14 s | 2.4-3.0 s |
+
+`tools/bench/scripts/watch_timings.py` times single calls at a cut-off site (medians of one run), here on a busy 32-core machine with the data in memory (`TMPDIR=/dev/shm`), so no figure includes a sync.
+The small case runs first, before the JIT compiler has finished.
+
+| Call | 1,000 tentative records | 200,000 |
+| --- | --- | --- |
+| A write | 5.8 ms | 1.0 ms |
+| A write, until a waiting watcher has it | 5.7 ms | 1.8 ms |
+| First copy of 100 records | 6.3 ms | 0.7 ms |
+| First copy of all records | 26 ms | 3.4 s |
+| A [dry run](../docs/reference/api.md#dry-runs) | 0.9 ms | 0.4 ms |
+
+## Memory of a site node
+
+A site node keeps 50,000 changed keys and 4 MiB of records for all watchers together. A watcher that needs an older key gets its records again.

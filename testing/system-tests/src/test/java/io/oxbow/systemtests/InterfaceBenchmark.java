@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Times HTTP requests and {@code ./oxbow} commands on a small and on a large data set. It runs only
- * with {@code -Ptimings}; see docs/reference/interface-timings.md.
+ * with {@code -Ptimings}; see journal/interfaces.md.
  */
 class InterfaceBenchmark {
   private static final int LARGE_RECORD_COUNT = Integer.getInteger("oxbow.records", 3_000_000);

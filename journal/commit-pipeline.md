@@ -318,3 +318,18 @@ A site that keeps up is served from memory. One that is further behind is served
 generation. Of a key's versions in it, only the last remains. The log is truncated at `log.retention_bytes` (a sixteenth of a large disk) and
 `log.retention_millis` (48 hours), and waits for sites only within a quota. A site gets a [snapshot](../docs/internals/storage.md#catching-up) instead if it is behind the log,
 its subscription has changed, it follows another history, or the frame would exceed `feed.max_frame_bytes`. A member that was rebuilt from a full checkpoint starts with an empty log.
+
+## Finding where a member waits
+
+To find out why live writes are slow, read these histograms in order.
+
+| Histogram | From | To |
+| --- | --- | --- |
+| `commit_live_round_wait` | A block's arrival at the leader | Its round |
+| `consensus_commit` | The round's append | Its sync on a majority |
+| `consensus_witness` | That commit | Its release by the witnesses |
+| `commit_live_worker_wait`, `commit_live_speculation`, `commit_live_order_wait`, `commit_live_application` | Its delivery at a member | Its execution there. `commit_live_delay` is their sum |
+| `commit_round_latency` | The round | The pacing member's report of its execution. The budget controls this one |
+
+To find out what limits a drain, read `commit_admission_STATE_micros`, `commit_executor_STATE_micros` and `commit_preparer_STATE_micros`.
+They divide each stage's time by [state](busy-members.md#scheduling-and-the-stages-states). [`oxbow bench commit`](../docs/reference/benchmarks.md#commit-group) measures the group alone.

@@ -75,3 +75,15 @@ the optimizing compiler 1.0 to 1.2, and the store's thread 0.6. The main loop's 
 
 **Not built.** Nodes without clients could skip every rebase until the drain ends, and then discard their view. By estimate that saves an eighth of a storm's CPU time.
 But a failover in mid-drain would find a view that is as old as the drain, and reads with a token would wait seconds for it.
+
+## Finding where requests wait
+
+A site node exports a histogram `oxbow_site_OPERATION_STAGE_seconds` for each of these stages:
+
+| Operation | Stages, in order |
+| --- | --- |
+| `ack` | `accept`, `sync` (this node's disk), `peer` (the second disk) |
+| `read` | `view` (the wait for the session token), `execute`, `durability` |
+| `verdict` (a sample) | `upload`, `commit`, `sync`, `apply`, `publish` |
+
+To see where the slowest 1% wait, divide the rate of `oxbow_site_slow_OPERATION_STAGE_microseconds_total` by the rate of `oxbow_site_slow_OPERATIONs_total`. `oxbow_site_loop_delay_seconds` shows the wait before the first stage.

@@ -60,3 +60,37 @@ testing/model/storage_tier.py flaws 2000   # each of 31 weakened rules fails
 
 The study ran 40,000 seeds. Two of the flaws are the candidate's: with `executor_waits` commits stall, and with `timeout_interrupts` members diverge.
 The model has no Raft, witnesses, hints or feed, and the candidate itself was only reasoned about.
+
+## Measured costs for sizing
+
+| Resource | Standard workload | Warehouse workload, with data nine times the caches |
+| --- | --- | --- |
+| A member under 40,000 live writes/s | 2.2 cores | 2 to 5 cores, with compaction |
+| A member's CPU time for a backlog write | 4.1 µs | Not separated from the live load |
+| Backlog verdicts/s under that live load, with 8 cores a member | 570,000 to 625,000 | 74,000 to 152,000 |
+| A member's disk writes for each write | 115 bytes | 530 to 920 bytes |
+| The write log, at each member | 43 bytes a write | 115 to 150 bytes a write |
+| The retained log, at each member | Not measured | 60 bytes a write |
+| A site's upload | 29 bytes a write | 43 bytes a write |
+| A connected site node's memory | 185 to 215 MB | Not measured |
+| A site node's memory with 400,000 tentative writes | 350 MB | 400 MB |
+
+TLS adds about 5 µs of CPU time to a small request, and about 35 MB of memory to a node.
+
+A heal takes the longer of two times. One is the whole backlog divided by the group's rate. The other is the time that the largest site's backlog needs on its uplink. If two peer sites exchange writes over their uplinks, that takes up to half of the bandwidth. One such drain took 33 s, against 18 s for separate replica sets.
+
+## Extrapolations to 1,000 sites
+
+Nothing in this section was run. It scales the figures above linearly.
+
+| Case | Estimate |
+| --- | --- |
+| The live load of 1,000 sites | 133,000 writes/s |
+| A member's processors for that load alone | 7 cores with small records, and up to 17 with cold ones |
+| A member's processors for that load and a storm | 16 cores or more, and 32 with cold records. The single executor thread would be 65% busy with the live load alone |
+| 400 sites return with 400,000 small writes each | At least 4.5 minutes, at 600,000 verdicts/s |
+| 120 sites return to a 2 TB store with 400,000 writes each | At least 11 minutes, at 74,000 verdicts/s. That rate was measured with most reads in the page cache |
+
+## The stores behind the extrapolations
+
+The [measured stores](../docs/reference/performance.md#a-large-store) had 5 to 12 GB, and up to 501,600,000 records. The longest run lasted an hour, and no member has been away for more than ten minutes.

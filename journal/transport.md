@@ -57,3 +57,12 @@ node over its 150 MB target.
 - One test found its port bound after a restart. The cause was not isolated: either a concurrent test run, or an event loop that ended without closing
   its channels. Listeners are now closed explicitly, and each test run has its own loopback address.
 - The fleet view first showed one member's status. Sites report to the leader while followers send the snapshots, so the page now merges all members.
+
+## The checks of a link
+
+Links between nodes use mutual TLS 1.3. The HTTP port also allows TLS 1.2. A certificate's subject is `CN=node, T=role, OU=site`, and its alternative name is the node's `host`. A node refuses a link, or closes it within two seconds, unless all of these hold:
+
+- The certificate is from the fleet CA, and is neither expired nor revoked.
+- The catalog has or had that node at that site. For an unknown node, the topology file decides.
+- The cluster id and the protocol version match.
+- A link to a [witness](../docs/operators/witnesses.md#credentials), or to the commit group's internal channels, comes from a commit node.

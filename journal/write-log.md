@@ -89,6 +89,17 @@ The loggers used 15.6 s, which is 0.26 µs a write, the archive 1.3 s, and the f
 
 ## Further measurements
 
-In the run of 12,000,000 writes that [the guide](../docs/operators/write-log.md#figures) reports, the log and its index took 39 bytes a write. The threads that encode the log and write the archive took 3.9% of the members' CPU time. The thread that writes both the log and the store to disk took another 2.8%.
+In the run of 12,000,000 writes that [the guide](#the-rate-of-reading) reports, the log and its index took 39 bytes a write. The threads that encode the log and write the archive took 3.9% of the members' CPU time. The thread that writes both the log and the store to disk took another 2.8%.
 
 With 52,000,000 writes, and the client on another 8-core machine over TLS, the reader got 297,000 writes/s, and the slowest history took 56 ms.
+
+## The rate of reading
+
+These are from one run of `oxbow bench commit --workload standard --sites 40 --writes 12000000 --read-log`. Five idle members and the Java client shared 24 AMD EPYC cores, and the log was in the page cache. The [journal](#cost-to-commits) has the log's cost to commits.
+
+| Measurement | Figure |
+| --- | --- |
+| Reading with `openLog` | 932,000 writes/s |
+| Reading with `getLog`, one page at a time | 230,000 writes/s |
+| The newest 100 writes of a record: median, p99, maximum | 12 ms, 43 ms, 64 ms |
+| Size of the archive | 28 bytes a write |

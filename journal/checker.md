@@ -107,3 +107,54 @@ disks back, so that the run can end and its verdicts can be checked.
 
 The oracle skips and counts a view that differs in a write whose required verdict may have expired, since the view may still know that rejection.
 It lets a write run twice only if its copy may have been accepted after the verdict expired.
+
+## What checks each promise
+
+`SimulationTest` runs the checks of the [guarantees](../docs/reference/guarantees.md#promises) on the production classes. `oxbow torture` gives the history of real processes to the same `HistoryChecker`.
+
+| Promise | Checked by |
+| --- | --- |
+| `AlwaysWritable` | Every refusal in the history must have one of the permitted codes. |
+| `AcknowledgedWriteSurvives` | Every acknowledged write must get a verdict, also those of a client that never resends. `SegmentLogFaultTest`, `MissingSegmentTest`, `RepairTest` |
+| `ExactlyOneVerdict` | All reports of one write must agree, across nodes and snapshots. No verdict may expire early, or turn tentative for a token that has seen it. `RetentionTest` |
+| `AtMostOnce` | Scanners retry late, are cloned and roam between sites, and each submitted receipt must count once. `CommitRulesTest`, `DuplicateWriteTest`, `testing/model/write_identity.py` |
+| `CommitIsDurable` | A `latest` read must follow every reported verdict. `RestartRuleTest`, `RandomFaultTest`, `RebuildTest`, `EmptyDiskAdmissionTest`, `testing/model/check` |
+| `ExactRestore` | The simulator restores under all other faults, and tells no check. `ExactRestoreTest`, `BackupScheduleTest` |
+| `SerialExecution` | The checker's own freight model runs the writes again. Without the model, `GoodsCheck` checks that units are conserved, that a pick consumes a reservation that its site can have seen, and that a pallet exists once with one holder. `SerialExecutionTest` |
+| `IdenticalPrefix` | Committed reads and final digests are compared with the model. `SnapshotFaultTest`, `RepairTest` |
+| `SessionGuarantees` | Each read is compared with what its session wrote and saw before. `LaggingNodeTest`, `LinkedSessionTest` |
+| `ConsistentView` | The simulator and the `replay` tests compare views and predictions with undo-all, redo-all. Reads of records that one session writes must match a prefix of its writes. |
+| `OwnedOutcomeStands` | In the simulator, each such prediction of a site's only writer is compared with its verdict, while others compete for what it uses. `OwnedPartitionTest` |
+| `ChoiceIsKept` | Each verdict of `reserve_oldest_pallet` and `book_next_slot` is compared with its prediction. `ChoiceTest` |
+| `QuarantineBinds` | The checker's model knows quarantines, and in the simulator also which recalls each node had applied. `torture` checks the exceptions. `QuarantineTest` |
+| `ChangeIsReported` | The same comparison, for every write whose replies all arrived. `ResultChangeTest`, `RetryChangeTest` |
+| `Convergence` | Each run ends with every node ready, current and without tentative writes. |
+| `LocalCopy` | In the simulator and in `torture`, devices' copies are compared with scans and with their earlier states. `ClientConformanceTest` |
+| `SignedDelivery` | Devices change their principal with writes pending, and each delivered write must get a verdict under its signer's name. `torture` also sends altered batches. `SignedWriteTest`, `ClientConformanceTest` |
+
+## What a history shows
+
+`oxbow check DIRECTORY` checks the history files of one run against its own model of the [freight procedures](../docs/reference/freight.md). It sorts on disk (`--temp-dir`), so a long history needs no more memory than a short one.
+
+| Check | Fails when |
+| --- | --- |
+| `AlwaysWritable` | A valid write is refused for a reason other than load, readiness, disk space or a sequence gap, or waits 15 s while its site has a node up |
+| `AcknowledgedWriteSurvives` | All nodes of a site deny holding an acknowledged write, unless it was `single_disk` and a disk was lost. Clients ask before they resend |
+| `ExactlyOneVerdict` | An acknowledged write has no verdict or two different ones, or another node of its site cannot return it |
+| `AtMostOnce` | A retry gets a second CSN, or a record changed at a CSN that no verdict accounts for |
+| `CommitIsDurable` | A write's CSN changes, or two writes share one |
+| `SerialExecution` | An outcome, result or reason, or a committed read, differs from the model's run in CSN order, or the goods do not add up |
+| `IdenticalPrefix` | A replica's final records of a partition differ from the model's at that CSN |
+| `SessionGuarantees` | A read lacks one of the session's writes or is older than an earlier read, or a session commits out of order |
+| `ConsistentView` | A tentative read matches no sequential run, as described below |
+| `Convergence` | After the faults, a node is not ready, holds tentative writes or lacks a commit |
+
+A history cannot show everything:
+
+- It does not say what a site had observed. Where a rule depends on that, the model accepts any possible verdict. It also ignores the bookkeeping fields of counts and holdings.
+- It does not show the tentative order. The checker compares a tentative read exactly only if the record is not marked `tentative`, or if a single session writes it. The latter is about half of all reads. Other records are checked only for negative stock and overlapping bookings.
+- It does not show writes-follow-reads, the recency of `latest` reads, or syncs to disk.
+
+The checks of the goods use no model. The final stock must equal what was received and counted, less what was picked. A pallet must exist at most once for each partition that created it.
+
+A history file consists of `OXBH`, a version byte, and a checksummed zstd stream of events. It takes about 28 bytes for each write. A truncated or damaged file is an error.

@@ -29,3 +29,36 @@ had compared its applied index with the announced one. So the receiver also open
 pinning views would hold back compaction. Records carry versions, so the member instead lists the keys that changed after the requester's CSN,
 and the rest must match. One differing member could be the faulty one, and would make every site discard its state, so a majority must differ.
 Sixty seeds with intervals down to 100 ms made 13,894 comparisons and no false mismatch; any mismatch now fails a seed.
+
+## The steps of a repair
+
+Checksums keep damaged data from being returned. A node that meets some, or cannot read a file, writes the file `damaged` in its data directory, logs the reason and
+exits with status 1.
+
+**A site node repairs itself** at its next start, or at once if it finds the damage while it opens its files. It deletes its committed state,
+renames its tentative log to `salvage-N`, and starts as with an empty disk, so it needs a peer to become ready. Once it has also caught up with
+the commit group, it imports the old log up to the first unreadable record, retains its committed writes, and deletes it. Writes behind that record come from a peer or a
+client's outbox. `site_repairs` counts repairs. With four imports pending, a node that is damaged again refuses to start.
+
+**A commit node repairs itself** at its next start, and `commit_repairs` counts that. It replaces only the damaged part:
+
+| Damage | Repair |
+| --- | --- |
+| The store, or a digest mismatch | The store is renamed to `state.damaged-N`, and rebuilt from the Raft log or from another member's checkpoint. The member keeps its log and votes, so it still counts towards a majority and is not an empty disk. |
+| The feed log | It is deleted. Sites that are behind get a snapshot. |
+| The Raft log | It is renamed to `raft/log.damaged`, and the member admits no other until it has caught up. |
+| `raft/metadata` | The store and the log are set aside, and the member joins as with an empty disk. |
+
+A damaged store is deleted once the member is ready again. If the disk has no room for both stores, it is deleted earlier, once a majority of the group
+reports a state as new as its replacement. With three rebuilds unfinished, a node that is damaged again
+refuses to start. A checkpoint is [verified](../docs/internals/consensus.md#catching-up) before it is installed, so damage does not spread to its receiver.
+
+**Digests** find what checksums cannot, such as a bug or bad memory. About every `digest.interval_millis`, each node compares the next
+`digest.range_bytes` of its records with a commit node, leaving out the keys that have changed since its own CSN. A commit node
+compares more often if a pass over its records would take more than a week, up to 50 times a second; 2 TB needs 6 to 7. A difference is logged and
+counted in `digest_mismatches`, and the other members are asked. A node that differs from a majority of the group stops as damaged.
+
+Detection is not immediate. At the defaults a node covers 1.4 GiB a day, each partition takes at least one comparison, and a restart resumes
+at a random partition. A site without an uplink compares nothing. Commit nodes compare every partition.
+A repaired site node may copy from a peer that has diverged too; if repairs repeat, empty the directories of the site's nodes together,
+once they have no tentative writes.

@@ -59,3 +59,16 @@ so the changes only paid for the tests that were added since. Only fewer seeds, 
 - One cluster for `BadInputTest` and `JavaClientTest`, and one for the two conformance classes, would save two starts.
 - Jazzer scans the class path for its hooks in each of five modules, for 3 to 7 s.
 - The system tests use about four fifths of the two cores. Running the simulator's tests beside them would use the rest, but could starve the nodes' heartbeats.
+
+## Durations on a busy machine
+
+The suite is bound by CPU time, of which it needs about 50 minutes. Each figure is one run from a fresh clone, with the dependencies already downloaded, on a 32-core AMD EPYC virtual machine that also ran other jobs.
+
+| Cores | The machine's load average | Duration |
+| --- | --- | --- |
+| 32 | 25 to 100 | 9 min |
+| 32 | 100 to 200 | 17 min |
+| 2, with `taskset -c 30,31` | 25 to 100 | 33 min |
+| 2, with `taskset -c 30,31` | 100 to 200 | 39 min |
+
+On two cores, the system tests take half of the time. An idle machine has not been measured.

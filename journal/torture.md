@@ -88,3 +88,40 @@ Seed 198933312807470 passed 30 minutes of the warehouse workload with 200,000 re
 **Question.** Two runs with `--secure --sites 4` failed `AlwaysWritable` in their warm-up, on a machine that other jobs overloaded and without the ahead-of-time cache. Does that seed, 200623544001741, pass on 32 idle cores?
 
 It does, at 982da913 with that cache. So does `--workload warehouse --records 10000 --duration 4m`. The default number of records filled the machine's 24 GB of free disk while they loaded.
+
+## The faults and checks of a run
+
+The last site has no faults, and the two before it are peer sites. A site or the commit group has one node fault at a time, which keeps it within the [fault bounds](../docs/reference/guarantees.md#fault-bounds). The logs' retention is tiny, so snapshots happen often.
+
+| Target | Faults |
+| --- | --- |
+| Uplinks | They are cut, flap, or slow down to 16 kbit/s and a round trip of 10 s |
+| Site nodes, commit nodes and witnesses | They are cut off, delayed, throttled, paused, killed or wiped. They restart from an old disk or with a damaged file. Their log syncs block for 15 s |
+| The commit group | It loses all five disks while a site is cut off and a witness is down, and is restored. `--restores N` runs only this fault, N times |
+| The catalog | A site gains or loses a partition every 8 s |
+| Scanners | They repeat 3% of their writes at a random node, and 30 of them roam between sites |
+| Devices | Outboxes are reopened, restored, cloned, reset, handed to another principal and carried to another site |
+| Other clients | 200 clients leave their pages unread, and others send costly batches |
+
+Counters in the report, such as `snapshots`, `duplicates`, `leader_changes` and `device_faults`, show that these paths ran.
+
+### What fails a run
+
+A run fails on any finding of [the checker](../docs/reference/torture.md#the-checker), and in these cases:
+
+| Subject | The run fails if |
+| --- | --- |
+| Nodes | A node exits by itself, or is not ready two minutes after a repair |
+| Progress | The last site has no verdict for 10 s, except while several members are killed |
+| A flapping uplink | A write that no single period can carry does not commit within six periods |
+| Outboxes | One reports an acknowledged write as refused, or does not drain |
+| Signed writes and local copies | A node accepts an altered batch, or a copy differs from the model |
+| Holdings | A pick consumes another reservation than the one that its site saw |
+| Recalls | A site that knew of a quarantine claims or ships the pallet, or an earlier shipment is rejected or not listed |
+| Reverts | The final records contradict a revert's status, or an acknowledged pick is lost |
+| A restore with a gap | An acknowledged receipt is not in effect exactly once |
+| Owned partitions | A prediction of site scope differs from its verdict |
+| Indexes and watches | A look-up omits the writer's writes, or a watcher's copy matches no prefix of them |
+| Reads across partitions | The total of stock that moves between partitions differs, or a site sees a partition that it may not read |
+| Choices | `reserve_oldest_pallet` takes another pallet than the oldest |
+| Expiry | An expired reservation is not returned exactly once, or is returned after its site picked it |

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Follows docs/operators/operations.md on one machine, with TLS. The site has one node, to save
+ * Follows docs/operators/install.md on one machine, with TLS. The site has one node, to save
  * time.
  */
 @Timeout(900)

@@ -26,8 +26,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Follows docs/operators/install.md on one machine, with TLS. The site has one node, to save
- * time.
+ * Follows docs/operators/install.md on one machine, with TLS. The site has one node, to save time.
  */
 @Timeout(900)
 class FleetOperationsTest {

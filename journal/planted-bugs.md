@@ -70,3 +70,16 @@ write itself commits. The check now skips those views, and [guarantees.md](../do
 Thirty seconds of Jazzer each (1.1 to 1.8 million inputs) on tokens, queries, blocks, verdict runs and exception records found two gaps, whose
 inputs are now regression tests. A scan query could name a partition with U+0000, which throws on a reader thread. A verdict run could start
 after the last sequence in its own key.
+
+## Five gaps
+
+Each bug ran with seeds 2 to 5, before and after [the checks changed](changed-checks.md#five-gaps-that-were-closed). Those seeds pass without it.
+
+| Bug | Before | After |
+| --- | --- | --- |
+| `runner-ignores-requires` | The oracle missed it. `OwnedOutcomeStands` failed in two seeds | The reference run fails in all four |
+| A site that has lost a disk refuses its scanners' reads for good. It needs a hook in the harness, so `bugs.toml` lacks it | Missed | Two seeds do not converge |
+| `moved-deferred-ids-have-no-owner` | Missed | Seed 2 fails `IdenticalPrefix`. With only the lower capacity, all four pass |
+| `first-copy-is-not-promoted` | Not run: seeds 1 to 40 had no promotion | Seed 5 fails `ConsistentView`. Five of the 40 had a promotion |
+
+A runner that wrongly suspends every 50th write was caught before too, and is not kept.

@@ -66,6 +66,15 @@ final class AdmissionTest {
   }
 
   @Test
+  void aDrainedBacklogNoLongerCountsAlthoughItsSiteIsIdle() {
+    startStorm();
+    backlogSites.forEach(ScriptedSite::waitUntilDrained);
+    group.simulation.runFor(100);
+
+    assertThat(group.simulation.getNode(group.getLeader()).getMetrics().readGauge("commit_backlog_links")).isZero();
+  }
+
+  @Test
   void withoutAdmissionControlALiveWriteWaitsForTheBacklogs() {
     settings.admission =
         new AdmissionSettings(false, 1, 0, 1, 1 << 20, 2 << 10, 64 << 20, 1, 1, 40);

@@ -197,9 +197,18 @@ final class MemberSession implements SlowMembers.Member, SiteBalancer.Member {
       if (status == Status.SKIPPED) {
         closeLink(memberName);
       } else {
-
+        endSentBacklog();
         reply.addExecutedUploadIds(id);
         scheduleReply();
+      }
+    }
+
+    /** A backlog's last block can be in the backlog lane, and an idle site sends no other. */
+    private void endSentBacklog() {
+      if (backlogWriteCount > 0 && !hasUnsentWrites && queue.isEmpty()) {
+        leadership.updateBacklog(backlogWriteCount, 0);
+        leadership.recordBacklogEnd(getNodeName());
+        backlogWriteCount = 0;
       }
     }
 

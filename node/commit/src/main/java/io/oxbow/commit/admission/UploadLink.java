@@ -191,6 +191,10 @@ final class UploadLink {
     }
     executedBytes += block.getRawBytes();
     heldBytes -= getHeldBytes(block);
+    if (heldBytes == 0 && !hadUnsentWrites) {
+      isBacklogged = false;
+      stream.getBacklog().setUnsentWriteCount(0);
+    }
     grantCredit();
   }
 

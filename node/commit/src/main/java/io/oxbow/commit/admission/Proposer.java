@@ -24,8 +24,8 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides, for one term, which queued submissions enter the log next. The live lane goes first. The
- * backlog lane takes what the {@link PipelineBudget} leaves, by start-time fair queuing, so that
+ * Decides, for one term, which queued submissions enter the log next. The live lane is never held back for
+ * backlog. The backlog lane takes what the {@link PipelineBudget} leaves, by start-time fair queuing, so that
  * sites get bytes in proportion to their weights, whatever their block sizes.
  *
  * <p>Evaluator steps are known only after execution. A queue whose steps far exceed its bytes moves
@@ -53,6 +53,12 @@ final class Proposer {
 
   /** Below this size, a command's fixed cost outweighs the parallelism. */
   private static final int MIN_LIVE_COMMAND_BYTES = 24 << 10;
+
+  /**
+   * The backlog commands that precede a round's live ones. Members speculate backlog before its
+   * commit, and so can apply about this many while their workers speculate the live commands.
+   */
+  private static final int MAX_LEADING_COMMAND_COUNT = 2;
 
   private static final long MIN_ROUND_INTERVAL_MILLIS = 1;
   private static final long MAX_ROUND_INTERVAL_MILLIS = 25;
@@ -381,9 +387,12 @@ final class Proposer {
   private void dispatchRound() {
     lastRoundMillis = clock.getMonotonicMillis();
     round = budget.startRound(clock.getMonotonicNanos());
+    if (!liveLane.isEmpty()) {
+      dispatchBacklog(MAX_LEADING_COMMAND_COUNT);
+    }
     dispatchLive();
     dispatchCostly();
-    dispatchBacklog();
+    dispatchBacklog(Integer.MAX_VALUE);
     boolean hasProposed = !roundCommands.isEmpty();
     if (hasProposed) {
       propose.accept(List.copyOf(roundCommands));
@@ -416,9 +425,13 @@ final class Proposer {
     return proposals.size() < maxCommandCount && (budget.hasLiveCapacity() || !settings.enabled());
   }
 
-  private void dispatchBacklog() {
+  /** Proposes backlog until a limit applies, or the round has {@code maxRoundCommandCount}. */
+  private void dispatchBacklog(int maxRoundCommandCount) {
     BacklogLimit limit;
     while ((limit = findBacklogLimit()) == null) {
+      if (roundCommands.size() >= maxRoundCommandCount) {
+        return;
+      }
       SubmissionQueue queue = backlogLane.remove();
       virtualTime = queue.virtualTime;
       queue.virtualTime +=

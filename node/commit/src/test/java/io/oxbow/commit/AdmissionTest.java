@@ -71,7 +71,13 @@ final class AdmissionTest {
     backlogSites.forEach(ScriptedSite::waitUntilDrained);
     group.simulation.runFor(100);
 
-    assertThat(group.simulation.getNode(group.getLeader()).getMetrics().readGauge("commit_backlog_links")).isZero();
+    assertThat(
+            group
+                .simulation
+                .getNode(group.getLeader())
+                .getMetrics()
+                .readGauge("commit_backlog_links"))
+        .isZero();
   }
 
   @Test

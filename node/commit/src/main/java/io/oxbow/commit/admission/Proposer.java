@@ -24,9 +24,9 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides, for one term, which queued submissions enter the log next. The live lane is never held back for
- * backlog. The backlog lane takes what the {@link PipelineBudget} leaves, by start-time fair queuing, so that
- * sites get bytes in proportion to their weights, whatever their block sizes.
+ * Decides, for one term, which queued submissions enter the log next. The live lane is never held
+ * back for backlog. The backlog lane takes what the {@link PipelineBudget} leaves, by start-time
+ * fair queuing, so that sites get bytes in proportion to their weights, whatever their block sizes.
  *
  * <p>Evaluator steps are known only after execution. A queue whose steps far exceed its bytes moves
  * to the costly lane, which has one command in flight at a time and queues fairly by steps. So

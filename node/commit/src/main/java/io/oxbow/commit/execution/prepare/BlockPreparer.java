@@ -75,6 +75,12 @@ public final class BlockPreparer {
    */
   private static final int MAX_UNPROPOSED_BLOCK_COUNT = 8;
 
+  /**
+   * A preparer on every processor prepares no more, and delays the ordered commands in spite of its
+   * low priority. See journal/storm-order.md.
+   */
+  private static final double PREPARERS_PER_WORKER = 0.625;
+
   private record WaitingBlock(Command.Section section, boolean isLive, Runnable onPrepared) {}
 
   /** What keeps a further preparation from starting. */
@@ -146,7 +152,7 @@ public final class BlockPreparer {
     this.loop = environment.getMainLoop();
     this.producer = producer;
     order = new BacklogOrder(clock);
-    maxRunningCount = settings.workerThreadCount();
+    maxRunningCount = (int) Math.ceil(PREPARERS_PER_WORKER * settings.workerThreadCount());
     workers =
         producer.readsOnCallingThread()
             ? environment.createIdlePool("commit-prepare", maxRunningCount)

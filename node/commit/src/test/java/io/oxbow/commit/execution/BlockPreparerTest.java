@@ -121,11 +121,14 @@ final class BlockPreparerTest {
   void noBlockIsPreparedWhileEnoughAreQueuedAtTheLeader() {
     preparer.setQueuedUploadCount(20);
     range(0, 20).forEach(_ -> addBlock(preparer.openStream("a"), createLargePayload()));
-    simulation.runFor(1_000);
+    simulation.runFor(300);
     assertThat(releasedNumbers).hasSize(8);
 
     preparer.setQueuedUploadCount(0);
-    simulation.runFor(1_000);
+    simulation.runFor(300);
+    assertThat(releasedNumbers).hasSize(16);
+
+    simulation.runFor(2_000);
     assertThat(releasedNumbers).hasSize(20);
   }
 

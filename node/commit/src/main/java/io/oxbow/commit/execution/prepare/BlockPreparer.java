@@ -81,6 +81,9 @@ public final class BlockPreparer {
    */
   private static final double PREPARERS_PER_WORKER = 0.625;
 
+  /** A leader reports its queue at least ten times as often. Without one, nothing is queued. */
+  private static final long QUEUED_COUNT_TIMEOUT_MILLIS = 1_000;
+
   private record WaitingBlock(Command.Section section, boolean isLive, Runnable onPrepared) {}
 
   /** What keeps a further preparation from starting. */
@@ -131,6 +134,8 @@ public final class BlockPreparer {
 
   /** The leader's last count, and one for each block that has been released since. */
   private int queuedUploadCount;
+
+  private long queuedCountExpiryMillis = Long.MIN_VALUE;
 
   private long retainedBytes;
 
@@ -333,6 +338,7 @@ public final class BlockPreparer {
   public void setQueuedUploadCount(int count) {
     boolean hasFallen = count < queuedUploadCount;
     queuedUploadCount = count;
+    queuedCountExpiryMillis = clock.getMonotonicMillis() + QUEUED_COUNT_TIMEOUT_MILLIS;
     if (hasFallen) {
       startPreparations();
     }
@@ -368,10 +374,16 @@ public final class BlockPreparer {
     return recentAppliedCount * StrictMath.exp(-ageMillis / LOOKAHEAD_MILLIS);
   }
 
+  /** Uploads of small blocks are queued too, and must not stop the preparation. */
+  private int countQueuedBlocks() {
+    return clock.getMonotonicMillis() < queuedCountExpiryMillis
+        ? Math.min(queuedUploadCount, unappliedCount)
+        : 0;
+  }
+
   private void startPreparations() {
     while (runningCount < maxRunningCount && !isStalled()) {
-      // Uploads of small blocks are queued too, and must not stop the preparation.
-      if (runningCount + Math.min(queuedUploadCount, unappliedCount)
+      if (runningCount + countQueuedBlocks()
           >= Math.max(maxRunningCount, MAX_UNPROPOSED_BLOCK_COUNT)) {
         limits.enterState(Limit.LEADER);
         return;

@@ -135,7 +135,14 @@ public final class SetRecords {
   }
 
   public RecordKey createVerdictRunKey(SessionKey session, long lastSequence) {
-    return appendNumber(createSessionPrefix(session), lastSequence);
+    byte[] prefix = verdictPrefix.getEncoded();
+    ByteWriter output =
+        new ByteWriter(prefix.length + session.getEncoded().length + 1 + Long.BYTES);
+    output.writeRaw(prefix);
+    output.writeRaw(session.getEncoded());
+    output.writeByte(0);
+    output.writeLong(lastSequence);
+    return RecordKey.wrap(output.getBuffer());
   }
 
   /** Returns whether {@code key} is that of a verdict run of any replica set. */

@@ -90,7 +90,7 @@ public record VerdictRun(
 
     /** {@code expectedBytes} sizes the buffer; see {@link Verdict#estimateBytes}. */
     public Builder(long firstSequence, long commitTimeMillis, int expectedBytes) {
-      output = new ByteWriter(expectedBytes + 64);
+      output = new ByteWriter(expectedBytes + expectedBytes / 8 + 64);
       output.writeByte(1);
       output.writeVarint(firstSequence);
       output.writeVarint(commitTimeMillis);

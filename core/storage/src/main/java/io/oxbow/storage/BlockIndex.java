@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One index block of a table file: for each block that it lists, an upper bound of its keys and its
- * position. The bounds' common prefix is kept once, so an entry takes about 30 bytes. Any thread
+ * position. The bounds' common prefix is kept once, so an entry takes about 40 bytes. Any thread
  * may use it.
  */
 final class BlockIndex {
@@ -19,6 +19,9 @@ final class BlockIndex {
 
   /** Where the prefix ends, and then where each bound does. */
   private final int[] boundEnds;
+
+  /** The first 8 bytes of each bound's rest, which decide most steps of a search. */
+  private final long[] boundWords;
 
   private final long[] positions;
   private final int[] lengths;
@@ -32,6 +35,7 @@ final class BlockIndex {
     int mismatch = Arrays.mismatch(first, entries.getLast().bound());
     int prefixLength = mismatch < 0 ? first.length : mismatch;
     boundEnds = new int[entries.size() + 1];
+    boundWords = new long[entries.size()];
     positions = new long[entries.size()];
     lengths = new int[entries.size()];
     cacheAddresses = new AtomicLongArray(entries.size());
@@ -46,6 +50,7 @@ final class BlockIndex {
     for (int index = 0; index < entries.size(); index++) {
       byte[] bound = entries.get(index).bound();
       System.arraycopy(bound, prefixLength, bounds, boundEnds[index], bound.length - prefixLength);
+      boundWords[index] = readWord(bound, prefixLength);
     }
   }
 
@@ -103,7 +108,7 @@ final class BlockIndex {
   }
 
   long getSizeBytes() {
-    return OVERHEAD_BYTES + bounds.length + 24L * positions.length;
+    return OVERHEAD_BYTES + bounds.length + 32L * positions.length;
   }
 
   /** Returns the first block whose bound is at least {@code key}, or else the last. */
@@ -112,10 +117,12 @@ final class BlockIndex {
     if (order != 0) {
       return order < 0 ? 0 : positions.length - 1;
     }
+    long keyWord = readWord(key, boundEnds[0]);
     int low = 0;
     for (int high = positions.length - 1; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (isBoundBelow(middle, key)) {
+      long boundWord = boundWords[middle];
+      if (boundWord == keyWord ? isBoundBelow(middle, key) : boundWord < keyWord) {
         low = middle + 1;
       } else {
         high = middle;
@@ -128,6 +135,15 @@ final class BlockIndex {
   boolean includesKey(int index, byte[] key) {
     int order = comparePrefix(key);
     return index == positions.length - 1 || order < 0 || (order == 0 && !isBoundBelow(index, key));
+  }
+
+  /** Returns 8 bytes from {@code offset}, padded with zeros, as a number in their order. */
+  private static long readWord(byte[] bytes, int offset) {
+    long word = 0;
+    for (int index = offset; index < offset + Long.BYTES; index++) {
+      word = word << Byte.SIZE | (index < bytes.length ? bytes[index] & 0xff : 0);
+    }
+    return word ^ Long.MIN_VALUE;
   }
 
   private int comparePrefix(byte[] key) {

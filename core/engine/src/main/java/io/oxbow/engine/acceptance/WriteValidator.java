@@ -254,7 +254,7 @@ public final class WriteValidator {
     } catch (InvalidFieldException e) {
       throw WriteRefusedException.createFrom(e);
     }
-    checkRole(caller, record.getRequiredRole());
+    checkRole(caller, record.requiredRole());
     Write write = createWrite.apply(request.withVersion(record.version()));
     checkArguments(catalog, write, record.procedure(), null, false);
     return write;

@@ -5,8 +5,6 @@ import io.oxbow.engine.catalog.ProcedureRecord;
 import io.oxbow.engine.procedure.KeyTemplate;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Encoding;
-import io.oxbow.engine.value.ValueValidator;
-import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Write;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.List;
@@ -37,8 +35,7 @@ public final class ArgumentKeys {
 
   private static boolean hasValidArguments(Write write) {
     try {
-      ValueValidator.validate(
-          write.getBuffer(), write.getArgsStart(), write.getArgsEnd(), Values.MAX_DEPTH);
+      write.validateArguments();
       return write.getBuffer()[write.getArgsStart()] == Encoding.MAP;
     } catch (MalformedDataException _) {
       return false;

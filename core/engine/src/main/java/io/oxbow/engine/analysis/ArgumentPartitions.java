@@ -8,8 +8,6 @@ import io.oxbow.engine.expression.RecordAccess;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.transaction.WriteContext;
 import io.oxbow.engine.value.InvalidFieldException;
-import io.oxbow.engine.value.ValueValidator;
-import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Write;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.LinkedHashSet;
@@ -36,8 +34,7 @@ public final class ArgumentPartitions implements RecordAccess {
     context.reset(catalog, write);
     ArgumentPartitions partitions = new ArgumentPartitions(context);
     try {
-      ValueValidator.validate(
-          write.getBuffer(), write.getArgsStart(), write.getArgsEnd(), Values.MAX_DEPTH);
+      write.validateArguments();
       record
           .procedure()
           .bindArguments(

@@ -74,7 +74,10 @@ public final class Catalog {
   private final List<SiteRecord> sites;
   private final Owners owners;
   private final NameIndex<SiteRecord> sitesByName;
-  private final NameIndex<NavigableMap<Integer, ProcedureRecord>> procedureVersions;
+
+  /** Newest first. */
+  private final NameIndex<ProcedureRecord[]> procedureVersions;
+
   private final List<ProcedureRecord> latestProcedures;
   private final List<IndexRecord> maintainedIndexes;
   private final List<Guard> guards = new ArrayList<>();
@@ -102,7 +105,11 @@ public final class Catalog {
           .computeIfAbsent(procedure.name(), name -> new TreeMap<>())
           .put(procedure.version(), procedure);
     }
-    procedureVersions = new NameIndex<>(versions);
+    Map<String, ProcedureRecord[]> newestFirst = new TreeMap<>();
+    versions.forEach(
+        (name, each) ->
+            newestFirst.put(name, each.descendingMap().values().toArray(ProcedureRecord[]::new)));
+    procedureVersions = new NameIndex<>(newestFirst);
     latestProcedures = versions.values().stream().map(each -> each.lastEntry().getValue()).toList();
     for (ProcedureRecord record : latestProcedures) {
       RuleScope scope = record.procedure().getRule();
@@ -397,18 +404,29 @@ public final class Catalog {
 
   /** Returns one version, the latest for {@link WriteRequest#LATEST_VERSION}, or null. */
   public @Nullable ProcedureRecord getProcedure(String name, int version) {
-    NavigableMap<Integer, ProcedureRecord> versions = procedureVersions.get(name);
-    if (versions == null) {
-      return null;
-    }
-    return versions.get(version == WriteRequest.LATEST_VERSION ? versions.lastKey() : version);
+    ProcedureRecord[] versions = procedureVersions.get(name);
+    return versions != null && version == WriteRequest.LATEST_VERSION
+        ? versions[0]
+        : findVersion(versions, version);
   }
 
   public @Nullable ProcedureRecord getProcedure(Write write) {
-    NavigableMap<Integer, ProcedureRecord> versions =
-        procedureVersions.get(
-            write.getBuffer(), write.getProcedureStart(), write.getProcedureEnd());
-    return versions == null ? null : versions.get(write.getProcedureVersion());
+    return findVersion(getVersions(write), write.getProcedureVersion());
+  }
+
+  private ProcedureRecord @Nullable [] getVersions(Write write) {
+    return procedureVersions.get(
+        write.getBuffer(), write.getProcedureStart(), write.getProcedureEnd());
+  }
+
+  private static @Nullable ProcedureRecord findVersion(
+      ProcedureRecord @Nullable [] versions, int version) {
+    for (int index = 0; versions != null && index < versions.length; index++) {
+      if (versions[index].version() == version) {
+        return versions[index];
+      }
+    }
+    return null;
   }
 
   /**
@@ -417,15 +435,18 @@ public final class Catalog {
    */
   public @Nullable Footprint findFootprint(Write write) {
     ProcedureRecord record = getProcedure(write);
-    return record == null || isSuperseded(record.name(), record.version())
-        ? null
-        : record.procedure().getFootprint();
+    return record == null || isSuperseded(write) ? null : record.procedure().getFootprint();
   }
 
   /** Returns whether a later version is registered. An undo can leave gaps in the numbers. */
   public boolean isSuperseded(String name, int version) {
-    NavigableMap<Integer, ProcedureRecord> versions = procedureVersions.get(name);
-    return versions != null && versions.lastKey() > version;
+    ProcedureRecord[] versions = procedureVersions.get(name);
+    return versions != null && versions[0].version() > version;
+  }
+
+  public boolean isSuperseded(Write write) {
+    ProcedureRecord[] versions = getVersions(write);
+    return versions != null && versions[0].version() > write.getProcedureVersion();
   }
 
   /**

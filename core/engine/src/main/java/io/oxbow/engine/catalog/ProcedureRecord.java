@@ -15,7 +15,8 @@ import java.util.List;
  * @param version counts from 1 for each name
  * @param definition the canonical source, kept for operators and to recognize a repeat
  */
-public record ProcedureRecord(String name, int version, byte[] definition, Procedure procedure) {
+public record ProcedureRecord(
+    String name, int version, byte[] definition, Procedure procedure, Role requiredRole) {
   public static RecordKey createKey(String name, int version) {
     return RecordKey.of(Catalog.SYSTEM_PARTITION, Catalog.PROCEDURE_PREFIX + name + "/" + version);
   }
@@ -23,10 +24,6 @@ public record ProcedureRecord(String name, int version, byte[] definition, Proce
   /** Returns the names of the values that a call observes, in their stored order. */
   public List<String> listObservedNames() {
     return ProcedureCompiler.listObservedNames(ValueNode.decode("definition", definition));
-  }
-
-  public Role getRequiredRole() {
-    return procedure.isOnlyScheduled() ? Role.SCANNER : Role.valueOf(procedure.getRole());
   }
 
   public void checkCallable(boolean isScheduled) {
@@ -40,10 +37,11 @@ public record ProcedureRecord(String name, int version, byte[] definition, Proce
 
   public static ProcedureRecord decode(byte[] value) {
     ValueNode record = ValueNode.decode("procedure", value);
-    return new ProcedureRecord(
-        record.getField("name").getString(),
-        (int) record.getField("version").getLong(1, Integer.MAX_VALUE),
-        Values.fromJava(record.getField("definition").value()),
-        Procedure.link(Values.fromJava(record.getField("program").value())));
+    String name = record.getField("name").getString();
+    int version = (int) record.getField("version").getLong(1, Integer.MAX_VALUE);
+    byte[] definition = Values.fromJava(record.getField("definition").value());
+    Procedure procedure = Procedure.link(Values.fromJava(record.getField("program").value()));
+    Role role = procedure.isOnlyScheduled() ? Role.SCANNER : Role.valueOf(procedure.getRole());
+    return new ProcedureRecord(name, version, definition, procedure, role);
   }
 }

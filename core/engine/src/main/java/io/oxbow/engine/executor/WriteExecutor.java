@@ -351,7 +351,7 @@ public final class WriteExecutor {
               ProcedureRecord.createKey(write.getProcedure(), write.getProcedureVersion()), reader);
     }
     record.checkCallable(context.isScheduledCall());
-    checkRole(write, record.getRequiredRole());
+    checkRole(write, record.requiredRole());
     ExceptionRetry retry = write.getRetry();
     if (retry == null && isCommitGroup) {
       retry = LockedRetry.findRetry(write, reader);
@@ -386,7 +386,7 @@ public final class WriteExecutor {
 
   private Execution runStoredProcedure(
       Catalog catalog, Write write, ProcedureRecord record, RecordReader reader) {
-    boolean isSuperseded = catalog.isSuperseded(record.name(), record.version());
+    boolean isSuperseded = catalog.isSuperseded(write);
     if (isSuperseded) {
       rows.enableJoins();
     }
@@ -500,8 +500,7 @@ public final class WriteExecutor {
   // the reader it means damaged storage, which must stop the node and never become a verdict.
   private void bindArguments(Procedure procedure, Write write) {
     try {
-      ValueValidator.validate(
-          write.getBuffer(), write.getArgsStart(), write.getArgsEnd(), Values.MAX_DEPTH);
+      write.validateArguments();
     } catch (MalformedDataException e) {
       throw AbortException.createMalformedWrite(e);
     }

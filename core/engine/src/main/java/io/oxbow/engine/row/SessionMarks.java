@@ -8,6 +8,7 @@ import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.write.SessionKey;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -68,10 +69,12 @@ public final class SessionMarks {
   }
 
   public static RecordKey createKey(String partition, SessionKey session) {
-    ByteWriter key = new ByteWriter(1 + session.getEncoded().length);
-    key.writeByte(KEY_PREFIX);
-    key.writeRaw(session.getEncoded());
-    return RecordKey.of(partition, key.getBuffer());
+    byte[] name = partition.getBytes(StandardCharsets.UTF_8);
+    byte[] suffix = session.getEncoded();
+    byte[] encoded = Arrays.copyOf(name, name.length + 2 + suffix.length);
+    encoded[name.length + 1] = KEY_PREFIX;
+    System.arraycopy(suffix, 0, encoded, name.length + 2, suffix.length);
+    return RecordKey.wrap(encoded);
   }
 
   public static boolean isMark(RecordKey key) {
@@ -86,9 +89,9 @@ public final class SessionMarks {
   }
 
   public static byte[] encodeSequence(long sequence) {
-    ByteWriter output = new ByteWriter(10);
+    ByteWriter output = new ByteWriter(ByteWriter.computeVarintLength(sequence));
     output.writeVarint(sequence);
-    return output.toByteArray();
+    return output.getBuffer();
   }
 
   public static long decodeSequence(byte[] value) {

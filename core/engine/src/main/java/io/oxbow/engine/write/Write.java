@@ -3,6 +3,8 @@ package io.oxbow.engine.write;
 import io.oxbow.engine.record.ByteHashing;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.value.ValueValidator;
+import io.oxbow.engine.value.Values;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.Invariants;
@@ -29,6 +31,11 @@ public final class Write extends WriteLayout {
 
   private final boolean isFallback;
   private final Promotion promotion;
+
+  /**
+   * Whether {@link #validateArguments} has passed. Threads may race, since the result is the same.
+   */
+  private boolean hasValidArguments;
 
   private Write(byte[] buffer, int offset, int length, boolean isFallback, Promotion promotion) {
     super(buffer, offset, length);
@@ -433,6 +440,19 @@ public final class Write extends WriteLayout {
     return isRejectOnPredictedConflict() && getPredictedOutcome() == Outcome.CONFLICT
         ? readPredictionPayload()
         : null;
+  }
+
+  /** Throws {@link MalformedDataException} unless the arguments are a canonical value. */
+  public void validateArguments() {
+    if (!hasValidArguments) {
+      ValueValidator.validate(buffer, getArgsStart(), getArgsEnd(), Values.MAX_DEPTH);
+      hasValidArguments = true;
+    }
+  }
+
+  /** Loads the write into the processor's cache. The caller must use the result. */
+  public int loadBytes() {
+    return buffer[start] + buffer[getArgsStart()] + buffer[getArgsEnd() - 1] + buffer[end - 1];
   }
 
   @Override

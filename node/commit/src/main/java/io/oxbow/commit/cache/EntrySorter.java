@@ -19,8 +19,11 @@ public final class EntrySorter {
   private static final int MAX_INSERTION_SORT_COUNT = 6;
   private static final int MIN_RADIX_SORT_COUNT = 192;
 
-  /** For sizing only. */
-  private static final int BYTES_PER_KEY = 48;
+  /** A thread reuses a buffer up to this size, which then stays in the processor's cache. */
+  private static final int MAX_REUSED_BYTES = 4 << 20;
+
+  private static final ThreadLocal<ByteWriter> KEYS =
+      ThreadLocal.withInitial(() -> new ByteWriter(256));
 
   private static final VarHandle BIG_ENDIAN_LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -42,9 +45,8 @@ public final class EntrySorter {
   private int outputCount;
 
   private EntrySorter(CacheWindow window, long[] addresses) {
-    ByteWriter output = new ByteWriter(BYTES_PER_KEY * addresses.length);
-    // The word that ends with a digit must be in the array.
-    output.writeLong(0);
+    ByteWriter output = KEYS.get();
+    output.truncate(0);
     keyOffsets = new int[addresses.length + 1];
     order = new int[addresses.length];
     packed = new long[addresses.length];
@@ -58,7 +60,12 @@ public final class EntrySorter {
           segment, CacheWindow.getKeyOffset(address), CacheWindow.getKeyLength(segment, address));
     }
     keyOffsets[addresses.length] = output.getLength();
+    // The word that starts at any byte of a key must be in the array.
+    output.writeLong(0);
     keys = output.getBuffer();
+    if (keys.length > MAX_REUSED_BYTES) {
+      KEYS.remove();
+    }
   }
 
   /** Returns the newest entry of each key in key order. {@code addresses} must ascend. */
@@ -196,25 +203,25 @@ public final class EntrySorter {
     if (length == 0) {
       return 0;
     }
-    long word = (long) BIG_ENDIAN_LONG.get(keys, offset + length - Long.BYTES);
-    long digit = word & (-1L >>> (Long.SIZE - Byte.SIZE * length));
+    long digit = readWord(offset) >>> (Long.SIZE - Byte.SIZE * length);
     return digit << (Byte.SIZE * (digitBytes - length) + DIGIT_LENGTH_BITS) | length;
+  }
+
+  private long readWord(int offset) {
+    return (long) BIG_ENDIAN_LONG.get(keys, offset);
   }
 
   private int findCommonPrefixLength(int from, int to, int depth) {
     int firstOffset = keyOffsets[order[from]];
     int length = keyOffsets[order[from] + 1] - firstOffset;
     for (int index = to - 1; index > from && length > depth; index--) {
-      int mismatch =
-          Arrays.mismatch(
-              keys,
-              firstOffset + depth,
-              firstOffset + length,
-              keys,
-              keyOffsets[order[index]] + depth,
-              keyOffsets[order[index] + 1]);
-      if (mismatch >= 0) {
-        length = depth + mismatch;
+      int offset = keyOffsets[order[index]];
+      length = Math.min(length, keyOffsets[order[index] + 1] - offset);
+      for (int position = depth; position < length; position += Long.BYTES) {
+        long difference = readWord(firstOffset + position) ^ readWord(offset + position);
+        if (difference != 0) {
+          length = Math.min(length, position + Long.numberOfLeadingZeros(difference) / Byte.SIZE);
+        }
       }
     }
     return length;

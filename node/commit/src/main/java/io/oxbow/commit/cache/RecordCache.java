@@ -39,9 +39,10 @@ public final class RecordCache {
 
   /**
    * Unlinking a key's previous version costs a cache miss. A key that is written less often than
-   * once in this many addresses leaves too few versions in its chain for that to pay.
+   * once in this many addresses leaves too few versions in its chain for that to pay: at most 256
+   * for each GiB of the cache, which only the look-ups of that bucket's other keys pass.
    */
-  private static final long UNLINK_DISTANCE = 8L * CacheWindow.MAX_SEGMENT_BYTES;
+  private static final long UNLINK_DISTANCE = CacheWindow.MAX_SEGMENT_BYTES;
 
   private static final VarHandle BUCKET = MethodHandles.arrayElementVarHandle(long[].class);
 

@@ -3,11 +3,10 @@ package io.oxbow.commit.cache;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.Invariants;
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,10 @@ public final class SuppliedValues {
   /** An estimate of the heap that an entry takes besides its key and value. */
   private static final int ENTRY_OVERHEAD_BYTES = 192;
 
-  private static final int MAX_TAKEN_ENTRY_COUNT = 1024;
+  private static final int MAX_ENTRY_COUNT = 1 << 19;
+
+  /** The ways of a bucket fill one line of the processor's cache. */
+  private static final int WAY_COUNT = 8;
 
   /** The interval of a {@link ValueBatch}. */
   private record Interval(long branchId, long fromCsn, long toCsn) {
@@ -35,19 +37,7 @@ public final class SuppliedValues {
     }
   }
 
-  private static final class Entry {
-    private final Interval interval;
-    private final long sizeBytes;
-
-    /** Null once it has been taken, so that the eviction queue does not keep it alive. */
-    private volatile @Nullable Effect record;
-
-    private Entry(Interval interval, Effect record) {
-      this.interval = interval;
-      this.record = record;
-      sizeBytes = ENTRY_OVERHEAD_BYTES + (long) record.getSizeBytes();
-    }
-  }
+  private record Entry(Interval interval, Effect record, int sizeBytes) {}
 
   /** A record that this member should verify, and the member that read it. */
   public record Sample(ValueBatch batch, Effect record, String supplierName) {
@@ -71,9 +61,25 @@ public final class SuppliedValues {
 
   private final long maxBytes;
   private final int auditInterval;
-  private final Map<RecordKey, Entry> entriesByKey = new ConcurrentHashMap<>();
-  private final Queue<Entry> evictionQueue = new ArrayDeque<>();
-  private long sizeBytes;
+
+  /**
+   * A ring in the order of arrival. A taken entry leaves null, so it has room for twice the limit.
+   */
+  private final AtomicReferenceArray<@Nullable Entry> entries;
+
+  /**
+   * A set-associative index, which forgets a full bucket's oldest key. A way has a key's {@link
+   * RecordKey#getLocalityHash} and the low half of its entry's number. It holds no references,
+   * since the garbage collector would have to scan a card for each put.
+   */
+  private final AtomicLongArray ways;
+
+  private final AtomicLong sizeBytes = new AtomicLong();
+
+  /** The ring holds the entries with the numbers [startNumber, endNumber). */
+  private long startNumber;
+
+  private long endNumber;
   private long addedCount;
   private Consumer<Sample> auditor = _ -> {};
 
@@ -81,6 +87,9 @@ public final class SuppliedValues {
   public SuppliedValues(long maxBytes, int auditInterval) {
     this.maxBytes = maxBytes;
     this.auditInterval = auditInterval;
+    int entryCount = Math.clamp(maxBytes / ENTRY_OVERHEAD_BYTES, WAY_COUNT, MAX_ENTRY_COUNT);
+    entries = new AtomicReferenceArray<>(Integer.highestOneBit(4 * entryCount - 1));
+    ways = new AtomicLongArray(entries.length());
   }
 
   /** {@code auditor} must not block. */
@@ -90,44 +99,94 @@ public final class SuppliedValues {
 
   public synchronized void addBatch(ValueBatch batch, String supplierName) {
     Interval interval = getInterval(batch);
+    prefetchKeys(batch.records().stream().mapToInt(each -> each.key().getLocalityHash()).toArray());
     for (Effect record : batch.records()) {
       if (++addedCount % auditInterval == 0) {
         auditor.accept(new Sample(batch, record, supplierName));
       }
-      if (auditInterval == 1) {
-        continue;
+      if (auditInterval > 1) {
+        addEntry(new Entry(interval, record, ENTRY_OVERHEAD_BYTES + record.getSizeBytes()));
       }
-      Entry entry = new Entry(interval, record);
-      entriesByKey.put(record.key(), entry);
-      evictionQueue.add(entry);
-      sizeBytes += entry.sizeBytes;
     }
-    // Behind one unused record, the taken entries would survive several young collections.
-    if (evictionQueue.size() > 2 * entriesByKey.size() + MAX_TAKEN_ENTRY_COUNT) {
-      dropTakenEntries();
-    }
-    for (Entry oldest; (oldest = evictionQueue.peek()) != null; evictionQueue.remove()) {
-      Effect record = oldest.record;
-      if (record != null) {
-        if (sizeBytes <= maxBytes) {
-          return;
-        }
-        entriesByKey.remove(record.key(), oldest);
-      }
-      sizeBytes -= oldest.sizeBytes;
+    while (sizeBytes.get() > maxBytes && startNumber < endNumber) {
+      evictOldestEntry();
     }
   }
 
-  private void dropTakenEntries() {
-    for (int count = evictionQueue.size(); count > 0; count--) {
-      Entry entry = evictionQueue.remove();
-      Effect record = entry.record;
-      if (record != null && entry.equals(entriesByKey.get(record.key()))) {
-        evictionQueue.add(entry);
-      } else {
-        sizeBytes -= entry.sizeBytes;
+  /** Loads the buckets of the keys with these {@link RecordKey#getLocalityHash}es. */
+  public void prefetchKeys(int[] localityHashes) {
+    long sum = 0;
+    for (int hash : localityHashes) {
+      sum += ways.getPlain(getBucketIndex(hash));
+    }
+    Prefetching.keepLoads(sum);
+  }
+
+  private void addEntry(Entry entry) {
+    var _ = takeEntry(entry.record().key());
+    if (endNumber - startNumber == entries.length()) {
+      evictOldestEntry();
+    }
+    sizeBytes.addAndGet(entry.sizeBytes());
+    entries.setRelease(getRingIndex(endNumber), entry);
+    int hash = entry.record().key().getLocalityHash();
+    ways.setRelease(selectWay(hash), (long) hash << Integer.SIZE | (endNumber & 0xffffffffL));
+    endNumber++;
+  }
+
+  /** Returns the index of the way that has {@code hash}, or else of the bucket's oldest. */
+  private int selectWay(int hash) {
+    int bucketIndex = getBucketIndex(hash);
+    int oldestIndex = bucketIndex;
+    long maxAge = 0;
+    for (int index = bucketIndex; index < bucketIndex + WAY_COUNT; index++) {
+      long way = ways.getPlain(index);
+      if (way == 0 || getHash(way) == hash) {
+        return index;
+      }
+      long age = (endNumber - way) & 0xffffffffL;
+      if (age > maxAge) {
+        maxAge = age;
+        oldestIndex = index;
       }
     }
+    return oldestIndex;
+  }
+
+  private void evictOldestEntry() {
+    Entry evicted = entries.getAndSet(getRingIndex(startNumber++), null);
+    if (evicted != null) {
+      sizeBytes.addAndGet(-evicted.sizeBytes());
+    }
+  }
+
+  private @Nullable Entry takeEntry(RecordKey key) {
+    int bucketIndex = getBucketIndex(key.getLocalityHash());
+    for (int index = bucketIndex; index < bucketIndex + WAY_COUNT; index++) {
+      long way = ways.getAcquire(index);
+      if (getHash(way) == key.getLocalityHash()) {
+        Entry entry = entries.get(getRingIndex(way));
+        if (entry != null
+            && entry.record().key().equals(key)
+            && entries.compareAndSet(getRingIndex(way), entry, null)) {
+          sizeBytes.addAndGet(-entry.sizeBytes());
+          return entry;
+        }
+      }
+    }
+    return null;
+  }
+
+  private int getBucketIndex(int hash) {
+    return hash * WAY_COUNT & (ways.length() - 1);
+  }
+
+  private int getRingIndex(long number) {
+    return (int) number & (entries.length() - 1);
+  }
+
+  private static int getHash(long way) {
+    return (int) (way >>> Integer.SIZE);
   }
 
   /**
@@ -138,13 +197,11 @@ public final class SuppliedValues {
    */
   public @Nullable Effect takeValue(
       RecordKey key, long branchId, long appliedCsn, RecordCache cache) {
-    Entry entry = entriesByKey.remove(key);
-    Effect record = entry == null ? null : entry.record;
-    if (entry == null || record == null) {
-      return null;
-    }
-    entry.record = null;
-    return entry.interval.coversState(record, branchId, appliedCsn, cache) ? record : null;
+    Entry entry = takeEntry(key);
+    return entry != null
+            && entry.interval().coversState(entry.record(), branchId, appliedCsn, cache)
+        ? entry.record()
+        : null;
   }
 
   private static Interval getInterval(ValueBatch batch) {
@@ -153,12 +210,12 @@ public final class SuppliedValues {
 
   /** Drops all records, whose CSNs mean nothing in the history of a new state. */
   public synchronized void clear() {
-    entriesByKey.clear();
-    evictionQueue.clear();
-    sizeBytes = 0;
+    while (startNumber < endNumber) {
+      evictOldestEntry();
+    }
   }
 
-  public synchronized long getSizeBytes() {
-    return sizeBytes;
+  public long getSizeBytes() {
+    return sizeBytes.get();
   }
 }

@@ -95,7 +95,7 @@ public final class CommandJob {
             budget,
             KEYS_PER_WRITE * expectedWrites + KEYS_PER_SESSION * expectedSessions);
     runner = new CommandWriteRunner(records, executor, expectedWrites, formatVersion);
-    sessions = new CommandSessions(state, records, formatVersion);
+    sessions = new CommandSessions(state, records, formatVersion, expectedSessions);
     this.command = command;
     decodedSections = new DecodedSection[command.sections().size()];
     hintedSections = new HintedUpload[decodedSections.length];
@@ -145,7 +145,8 @@ public final class CommandJob {
   /** A write that runs before its record has been fetched must run again. */
   private List<Slot> predictReadSlots() {
     Catalog catalog = state.getApplied().catalog();
-    List<Slot> slots = new ArrayList<>(sessions.listSlots());
+    List<Slot> slots = new ArrayList<>(KEYS_PER_WRITE * allWrites.size());
+    sessions.collectSlots(slots);
     Consumer<RecordKey> addSlot = key -> slots.add(records.getSlot(key));
     for (DecodedSection section : decodedSections) {
       if (section != null) {
@@ -260,9 +261,6 @@ public final class CommandJob {
    */
   public CommandOutcome commitThrough(long maxCsn, FlushUnit flushUnit, ExecutionMetrics metrics) {
     records.endSpeculation();
-    if (provisional == null || records.hasChangedBase()) {
-      runner.prefetchExecutions(allWrites);
-    }
     CommandPass pass;
     if (provisional != null
         && provisional.confirm(state.getApplied(), records, runner, hintedUploads)) {
@@ -271,6 +269,7 @@ public final class CommandJob {
       metrics.rewrittenSessions().add(pass.getRecorder().getRewrittenSessionCount());
     } else {
 
+      runner.prefetchExecutions(allWrites);
       pass = runFinalPasses(maxCsn);
       metrics.finalPasses().increment();
     }
@@ -289,7 +288,7 @@ public final class CommandJob {
     metrics.executions().add(runner.getExecutionCount());
     metrics.serialExecutions().add(runner.getExecutionCount() - speculativeExecutionCount);
 
-    CommandOutcome outcome = pass.createOutcome();
+    CommandOutcome outcome = pass.createOutcome(allWrites);
     state.getCache().getCsnAddresses().addCommand(outcome.csn(), state.getCache().getEndAddress());
     return outcome;
   }

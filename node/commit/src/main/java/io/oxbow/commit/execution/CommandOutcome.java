@@ -18,4 +18,5 @@ public record CommandOutcome(
     List<SectionResult> sections,
     List<DirectResult> directResults,
     List<DecodedSection> decodedSections,
+    List<PendingWrite> writes,
     Collection<VerdictWriter.DerivableRun> derivableRuns) {}

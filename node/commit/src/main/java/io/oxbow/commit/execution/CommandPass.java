@@ -127,7 +127,7 @@ final class CommandPass {
     return verdicts == null ? null : new GapWriter(records, verdicts);
   }
 
-  CommandOutcome createOutcome() {
+  CommandOutcome createOutcome(List<PendingWrite> writes) {
     return new CommandOutcome(
         csn,
         recorder.getCatalog(),
@@ -137,6 +137,7 @@ final class CommandPass {
         sectionResults,
         directResults,
         decodedSections,
+        writes,
         Objects.requireNonNull(recorder.requestFinalVerdicts()).getDerivableRuns());
   }
 

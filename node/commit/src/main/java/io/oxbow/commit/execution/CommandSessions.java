@@ -37,10 +37,12 @@ final class CommandSessions {
   /** An older command must store what it did at the members that have flushed it. */
   private final int commandVersion;
 
-  private final Map<SessionKey, SessionProgress> sessions = new HashMap<>();
+  private final Map<SessionKey, SessionProgress> sessions;
   private final List<SessionProgress> readSessions = new ArrayList<>();
 
-  CommandSessions(CommitState state, WorkingSet records, int commandVersion) {
+  CommandSessions(
+      CommitState state, WorkingSet records, int commandVersion, int expectedSessionCount) {
+    sessions = HashMap.newHashMap(expectedSessionCount);
     this.commandVersion = commandVersion;
     this.state = state;
     this.records = records;
@@ -60,9 +62,11 @@ final class CommandSessions {
     return session;
   }
 
-  /** Returns the slots of the sessions so far. */
-  List<Slot> listSlots() {
-    return sessions.values().stream().map(session -> session.slot).toList();
+  /** Adds the slots of the sessions so far to {@code slots}. */
+  void collectSlots(List<Slot> slots) {
+    for (SessionProgress session : sessions.values()) {
+      slots.add(session.slot);
+    }
   }
 
   SessionRecord getRecord(SessionProgress session) {

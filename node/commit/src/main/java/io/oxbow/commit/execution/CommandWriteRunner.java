@@ -19,7 +19,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +45,8 @@ final class CommandWriteRunner implements RecordReader {
 
   /** Whether the running execution has read a range. */
   private boolean hasRangeRead;
+
+  private boolean hasReachedUnmarkedKey;
 
   /** The last list of one partition, and a key in it. Consecutive writes mostly share the list. */
   private List<String> lastPartitions = List.of();
@@ -125,11 +126,29 @@ final class CommandWriteRunner implements RecordReader {
 
   /** Returns the keys of the write's execution to their bases, so that the pass can repeat it. */
   void revertWrite(PendingWrite pending) {
-    int effectCount = Objects.requireNonNull(pending.execution).getEffectCount();
-    int endIndex = pending.accessIndex + pending.readCount + effectCount;
-    for (int index = pending.accessIndex; index < endIndex; index++) {
+    for (int index = pending.accessIndex; index < pending.accessEndIndex; index++) {
       records.revertSlot(accessedSlots[index]);
     }
+  }
+
+  /** Returns whether the write accesses a stale key, and then marks all of its keys as stale. */
+  boolean spreadStaleness(PendingWrite pending) {
+    boolean isStale = false;
+    for (int index = pending.accessIndex; index < pending.accessEndIndex; index++) {
+      isStale |= accessedSlots[index].isStale;
+    }
+    for (int index = pending.accessIndex; isStale && index < pending.accessEndIndex; index++) {
+      accessedSlots[index].isStale = true;
+    }
+    return isStale;
+  }
+
+  /**
+   * Returns whether an execution after the speculation has accessed a key that is not stale,
+   * although an earlier execution had accessed it.
+   */
+  boolean hasReachedUnmarkedKey() {
+    return hasReachedUnmarkedKey;
   }
 
   /** Returns the write's execution, if the latest pass applied it. */
@@ -140,8 +159,7 @@ final class CommandWriteRunner implements RecordReader {
   /** Returns the most that {@link #run} charges for an execution, whatever ran before it. */
   long getMaxChargeBytes(PendingWrite pending, Execution execution) {
     long bytes = MemoryBudget.getAccessBytes(execution.getDetail());
-    int endIndex = pending.accessIndex + pending.readCount + execution.getEffectCount();
-    for (int index = pending.accessIndex; index < endIndex; index++) {
+    for (int index = pending.accessIndex; index < pending.accessEndIndex; index++) {
       bytes +=
           MemoryBudget.getAccessBytes(accessedSlots[index].key.getEncoded())
               + MemoryBudget.getAccessBytes(accessedValues[index]);
@@ -210,6 +228,7 @@ final class CommandWriteRunner implements RecordReader {
         pending != null && count < PREFETCHED_WRITE_COUNT;
         count++, pending = pending.next) {
       pending.isPrefetched = true;
+      sum += pending.write.loadBytes() + Prefetching.loadBytes(pending.predictedResult);
       if (pending.predictedSlot != null) {
         sum += records.getTable().loadSlot(pending.predictedSlot);
       }
@@ -245,6 +264,7 @@ final class CommandWriteRunner implements RecordReader {
     for (int index = 0; index < execution.getEffectCount(); index++) {
       recordAccess(records.getSlot(execution.getEffectKey(index)), execution.getEffectValue(index));
     }
+    pending.accessEndIndex = accessCount;
     pending.execution = execution;
     pending.excessSteps = excessSteps;
     pending.catalog = catalog;
@@ -295,6 +315,10 @@ final class CommandWriteRunner implements RecordReader {
     if (accessCount == accessedSlots.length) {
       accessedSlots = Arrays.copyOf(accessedSlots, 2 * accessCount);
       accessedValues = Arrays.copyOf(accessedValues, 2 * accessCount);
+    }
+    if (!records.isSpeculating() && !slot.isStale) {
+      hasReachedUnmarkedKey |= slot.isExecutionKey;
+      slot.isStale = !slot.isExecutionKey;
     }
     records.getTable().markExecutionKey(slot);
     accessedSlots[accessCount] = slot;

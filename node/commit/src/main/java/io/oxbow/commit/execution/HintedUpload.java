@@ -239,8 +239,9 @@ final class HintedUpload implements DecodedSection {
         throw new PassRestart();
       }
     }
-    int endIndex = pending.accessIndex + pending.readCount + execution.getEffectCount();
-    for (int accessIndex = pending.accessIndex; accessIndex < endIndex; accessIndex++) {
+    for (int accessIndex = pending.accessIndex;
+        accessIndex < pending.accessEndIndex;
+        accessIndex++) {
       int keyIndex = keys.findKey(runner.getAccessedSlot(accessIndex).key);
       if (keyIndex != HintedKeys.NOT_FOUND) {
         discardComponent(keys.getComponent(keyIndex));

@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import io.oxbow.commit.cache.Prefetching;
 import io.oxbow.commit.log.BatchWriter;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.log.LoggedSection;
@@ -21,6 +22,7 @@ public final class OutcomeEncoder {
   public static List<LoggedSection> appendCommand(
       BatchWriter writer, long fromCsn, Command command, CommandOutcome outcome) {
     int sectionCount = command.sections().size();
+    prefetchWrites(outcome.writes());
     List<LoggedSection> sections = new ArrayList<>(sectionCount);
     long csn = fromCsn;
     for (int index = 0; index < sectionCount; index++) {
@@ -94,6 +96,26 @@ public final class OutcomeEncoder {
     if (verdict.outcome() != Outcome.CONFLICT && pending.execution != null) {
       indexChanges(writer, pending.execution, verdict.csn());
     }
+  }
+
+  /**
+   * Loads what another processor recorded for {@code writes}. Each loop follows one more reference,
+   * so that its misses overlap.
+   */
+  private static void prefetchWrites(List<PendingWrite> writes) {
+    long sum = 0;
+    for (PendingWrite pending : writes) {
+      Verdict verdict = pending.verdict;
+      sum += Prefetching.loadBytes(pending.predictedResult);
+      sum += verdict == null ? 0 : Prefetching.loadBytes(verdict.detail());
+    }
+    for (PendingWrite pending : writes) {
+      Execution execution = pending.execution;
+      for (int index = 0; execution != null && index < execution.getEffectCount(); index++) {
+        sum += Prefetching.loadBytes(execution.getEffectKey(index).getEncoded());
+      }
+    }
+    Prefetching.keepLoads(sum);
   }
 
   private static void indexChanges(BatchWriter writer, Execution execution, long csn) {

@@ -65,6 +65,7 @@ final class PendingWrite {
   int accessIndex;
 
   int readCount;
+  int accessEndIndex;
 
   /** Whether {@code execution} read a range, so that no later pass can validate and reuse it. */
   boolean hasRangeRead;

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * A speculative pass that has also written verdicts and sessions, from the CSN at which its command
@@ -24,6 +25,9 @@ import java.util.Set;
  * @param chargedBytes what the pass took from its {@code MemoryBudget}
  */
 record ProvisionalPass(CommandPass pass, Catalog catalog, long startCsn, long chargedBytes) {
+  /** A longer chain of writes, each of which precedes the one that makes it stale, repeats all. */
+  private static final int MAX_SWEEP_COUNT = 6;
+
   /** Returns whether a speculative pass over {@code command} should write verdicts. */
   static boolean supportsCommand(Command command) {
     return command.sections().stream()
@@ -62,15 +66,56 @@ record ProvisionalPass(CommandPass pass, Catalog catalog, long startCsn, long ch
     }
     // Writes that run again are charged twice, so the total is at least that of a final pass.
     records.getBudget().chargeBytes(chargedBytes);
-    return (!records.hasChangedBase() || repeatWrites(records, runner))
+    return (!records.hasChangedBase() || repeatStaleWrites(records, runner))
         && hintedUploads.stream().allMatch(HintedUpload::confirmInstallation)
         && !records.getBudget().isExhausted();
   }
 
-  private boolean repeatWrites(WorkingSet records, CommandWriteRunner runner) {
+  private boolean repeatStaleWrites(WorkingSet records, CommandWriteRunner runner) {
     List<DecidedWrite> writes = pass.getRecorder().getExecutedWrites();
-    writes.forEach(decided -> runner.revertWrite(decided.write()));
     Set<SessionProgress> changedSessions = new LinkedHashSet<>();
+    List<DecidedWrite> staleWrites = selectStaleWrites(writes, runner);
+    boolean isRepeated =
+        repeatWrites(staleWrites, records, runner, changedSessions)
+            // A new execution may have reached a key of the other writes, and seen it too late.
+            && (staleWrites.size() == writes.size()
+                || !runner.hasReachedUnmarkedKey()
+                || repeatWrites(writes, records, runner, changedSessions));
+    return isRepeated && changedSessions.stream().allMatch(pass.getRecorder()::rewriteSession);
+  }
+
+  /**
+   * Returns the writes that access a changed key, or share a key with another such write. No other
+   * write accesses their keys, so they can be repeated alone.
+   */
+  private static List<DecidedWrite> selectStaleWrites(
+      List<DecidedWrite> writes, CommandWriteRunner runner) {
+    boolean[] isStale = new boolean[writes.size()];
+    for (int sweepCount = 0; sweepCount < MAX_SWEEP_COUNT; sweepCount++) {
+      boolean hasGrown = false;
+      for (int index = 0; index < isStale.length; index++) {
+        if (!isStale[index] && runner.spreadStaleness(writes.get(index).write())) {
+          isStale[index] = true;
+          hasGrown = true;
+        }
+      }
+      if (!hasGrown) {
+        return IntStream.range(0, isStale.length)
+            .filter(index -> isStale[index])
+            .mapToObj(writes::get)
+            .toList();
+      }
+    }
+    return writes;
+  }
+
+  /** Adds the sessions whose verdicts must be recorded again to {@code changedSessions}. */
+  private boolean repeatWrites(
+      List<DecidedWrite> writes,
+      WorkingSet records,
+      CommandWriteRunner runner,
+      Set<SessionProgress> changedSessions) {
+    writes.forEach(decided -> runner.revertWrite(decided.write()));
     for (DecidedWrite decided : writes) {
       PendingWrite pending = decided.write();
       Execution previous = Objects.requireNonNull(pending.execution);
@@ -97,7 +142,7 @@ record ProvisionalPass(CommandPass pass, Catalog catalog, long startCsn, long ch
         changedSessions.add(pending.session);
       }
     }
-    return changedSessions.stream().allMatch(pass.getRecorder()::rewriteSession);
+    return true;
   }
 
   private static boolean hasSameVerdictAndKeys(Execution left, Execution right) {

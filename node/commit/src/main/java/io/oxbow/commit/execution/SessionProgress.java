@@ -20,16 +20,16 @@ final class SessionProgress {
   long lastCsn;
 
   /** The partitions that need a mark after the current pass. */
-  final List<String> partitionsToMark = new ArrayList<>();
+  final List<String> partitionsToMark = new ArrayList<>(2);
 
   /** What the session's verdicts take if they equal their predictions or hints. */
   long expectedVerdictBytes;
 
   /** The writes that a provisional pass has decided, in order. */
-  final List<DecisionRecorder.Decision> decisions = new ArrayList<>();
+  final List<DecisionRecorder.Decision> decisions = new ArrayList<>(2);
 
   /** The marks and exceptions that the current pass has written for the session's writes. */
-  final List<Slot> derivedSlots = new ArrayList<>();
+  final List<Slot> derivedSlots = new ArrayList<>(2);
 
   /** Whether its verdicts bear on another session, on a reply, or the reverse. */
   boolean hasExternalDependency;

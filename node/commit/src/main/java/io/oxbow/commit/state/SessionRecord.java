@@ -8,7 +8,6 @@ import io.oxbow.engine.write.Write;
 import io.oxbow.replication.OneWriteSessions;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +34,8 @@ public final class SessionRecord {
    */
   private static final int FORMAT_VERSION = 2;
 
-  /** For sizing only: a name, or all of the counters. */
-  private static final int BYTES_PER_FIELD = 16;
+  /** For sizing only: all but the window and the names. */
+  private static final int COUNTER_BYTES = 16;
 
   private static final int WINDOW_WORDS = Write.MAX_REQUIRES_DISTANCE / Long.SIZE;
   private static final byte[] SESSION_PREFIX = RecordKey.of(PARTITION, "s").getEncoded();
@@ -45,8 +44,8 @@ public final class SessionRecord {
   /** Whether each of the most recent sequences was rejected, at the sequence modulo the length. */
   private final long[] rejectedWindow = new long[WINDOW_WORDS];
 
-  private final List<String> replicaSets = new ArrayList<>(1);
-  private final List<String> markedPartitions = new ArrayList<>();
+  private EncodedNames replicaSets = EncodedNames.EMPTY;
+  private EncodedNames markedPartitions = EncodedNames.EMPTY;
   private final OpenSequences openSequences = new OpenSequences();
   private long highWaterMark;
   private long acknowledgedSequence;
@@ -101,13 +100,9 @@ public final class SessionRecord {
     }
     if (version > 1) {
       record.openSequences.readFrom(input);
-      for (int count = input.readLength(); count > 0; count--) {
-        record.markedPartitions.add(input.readString());
-      }
+      record.markedPartitions = EncodedNames.readCountedNames(input);
     }
-    while (input.hasRemaining()) {
-      record.replicaSets.add(input.readString());
-    }
+    record.replicaSets = EncodedNames.readRemainingNames(input);
     return record;
   }
 
@@ -116,25 +111,23 @@ public final class SessionRecord {
     for (int index = 0; index < WINDOW_WORDS; index++) {
       nonZeroWords |= rejectedWindow[index] == 0 ? 0 : 1L << index;
     }
-    int fieldCount = 1 + markedPartitions.size() + replicaSets.size();
+    int nameBytes = markedPartitions.getByteCount() + replicaSets.getByteCount();
     ByteWriter output =
-        new ByteWriter(Long.BYTES * Long.bitCount(nonZeroWords) + BYTES_PER_FIELD * fieldCount);
-    int version = openSequences.isEmpty() && markedPartitions.isEmpty() ? 1 : FORMAT_VERSION;
+        new ByteWriter(Long.BYTES * Long.bitCount(nonZeroWords) + COUNTER_BYTES + nameBytes);
+    int version = openSequences.isEmpty() && markedPartitions.getCount() == 0 ? 1 : FORMAT_VERSION;
     output.writeByte(version);
     output.writeVarint(highWaterMark);
     output.writeVarint(acknowledgedSequence);
     output.writeVarint(nonZeroWords);
-    for (long word : rejectedWindow) {
-      if (word != 0) {
-        output.writeLong(word);
-      }
+    for (long words = nonZeroWords; words != 0; words &= words - 1) {
+      output.writeLong(rejectedWindow[Long.numberOfTrailingZeros(words)]);
     }
     if (version > 1) {
       openSequences.writeTo(output);
-      output.writeVarint(markedPartitions.size());
-      markedPartitions.forEach(output::writeString);
+      output.writeVarint(markedPartitions.getCount());
+      markedPartitions.writeTo(output);
     }
-    replicaSets.forEach(output::writeString);
+    replicaSets.writeTo(output);
     return output.toByteArray();
   }
 
@@ -149,22 +142,21 @@ public final class SessionRecord {
 
   /** Returns the replica sets whose partitions hold the session's first verdicts. */
   public List<String> getReplicaSets() {
-    return replicaSets;
+    return replicaSets.listNames();
   }
 
   public boolean hasSiteVerdicts() {
-    return replicaSets.stream().anyMatch(replicaSet -> !replicaSet.equals(Catalog.HEADQUARTERS));
+    return getReplicaSets().stream()
+        .anyMatch(replicaSet -> !replicaSet.equals(Catalog.HEADQUARTERS));
   }
 
   /** Returns the partitions in which the session has had a mark; see {@code SessionMarks}. */
   public List<String> getMarkedPartitions() {
-    return markedPartitions;
+    return markedPartitions.listNames();
   }
 
   public void addMarkedPartition(String partition) {
-    if (!markedPartitions.contains(partition)) {
-      markedPartitions.add(partition);
-    }
+    markedPartitions = markedPartitions.withName(partition);
   }
 
   /** Returns whether {@code sequence} has a verdict, so that a write with it is a duplicate. */
@@ -238,9 +230,7 @@ public final class SessionRecord {
   }
 
   public void addReplicaSet(String replicaSet) {
-    if (!replicaSets.contains(replicaSet)) {
-      replicaSets.add(replicaSet);
-    }
+    replicaSets = replicaSets.withName(replicaSet);
   }
 
   private static int getWordIndex(long sequence) {

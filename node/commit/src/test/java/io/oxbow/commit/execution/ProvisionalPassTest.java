@@ -3,12 +3,14 @@ package io.oxbow.commit.execution;
 import static java.util.stream.IntStream.range;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.commit.execution.TestBlocks.Call;
 import io.oxbow.commit.hints.HintStore.HeldHint;
 import io.oxbow.commit.log.Command;
 import io.oxbow.testkit.SimulatedDisk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -35,6 +37,21 @@ final class ProvisionalPassTest {
 
     assertThat(member.takeCount("commit_confirmed_passes")).isEqualTo(2);
     assertThat(member.takeCount("commit_serial_executions")).isEqualTo(1);
+  }
+
+  @Test
+  void aRepeatedWriteThatReachesALaterWritesKeyRepeatsThatToo() {
+    Map<String, ?> move =
+        Map.of(
+            "partition", "global", "pallet_id", "p", "from", "A", "to", "B", "to_partition", "a");
+
+    // Speculation finds no pallet to move, so only the second creation accesses the partition a.
+    applyTogether(
+        otherSite.buildPredictedCalls(List.of(createPallet("global"))),
+        site.buildPredictedCalls(List.of(new Call("move_pallet", move, 0), createPallet("a"))));
+
+    assertThat(member.takeCount("commit_confirmed_passes")).isEqualTo(2);
+    assertThat(member.takeCount("commit_serial_executions")).isGreaterThanOrEqualTo(2);
   }
 
   @Test
@@ -163,6 +180,11 @@ final class ProvisionalPassTest {
 
   private TestMember createMember() {
     return new TestMember(new SimulatedDisk(1), TestBlocks.CATALOG, tasks::add, tasks::add);
+  }
+
+  private static Call createPallet(String partition) {
+    return new Call(
+        "create_pallet", Map.of("partition", partition, "pallet_id", "p", "location", "A"), 0);
   }
 
   private void deliverHint(Command.Section block) {

@@ -70,6 +70,7 @@ public final class HintProducer {
     MemoryBudget budget = new MemoryBudget(MAX_RECORD_BYTES, MAX_RECORD_BYTES);
     Command command = new Command(/* timeMillis= */ 0, MAX_RECORD_BYTES, List.of(block));
     CommandJob job = new CommandJob(state, command, predecessors, budget, executor);
+    job.getRecords().ignoreSuppliedValues();
     job.speculate(
         fetcher,
         () -> {

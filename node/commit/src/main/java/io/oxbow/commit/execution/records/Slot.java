@@ -44,6 +44,12 @@ public final class Slot {
   /** Whether an execution has accessed the key, or more than one hint has it. */
   public boolean isExecutionKey;
 
+  /**
+   * Whether the writes of a provisional pass that access the key must be repeated: its base has
+   * changed since, or one of them accesses another such key.
+   */
+  public boolean isStale;
+
   /** The pass in which {@link MemoryBudget} was last charged for the key. */
   int chargedPass;
 

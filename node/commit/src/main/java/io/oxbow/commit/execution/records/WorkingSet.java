@@ -62,6 +62,7 @@ public final class WorkingSet implements Predecessor {
    */
   private boolean defersStoreReads = true;
 
+  private boolean takesSuppliedValues = true;
   private int batchCount;
 
   private boolean speculating = true;
@@ -88,6 +89,11 @@ public final class WorkingSet implements Predecessor {
     this.startAddress = state.getApplied().endAddress();
     this.table = new SlotTable(expectedKeyCount);
     this.slots = table.getSlots();
+  }
+
+  /** Leaves the supplied values to the live commands, for which they were read. */
+  public void ignoreSuppliedValues() {
+    takesSuppliedValues = false;
   }
 
   public int getStoreReadCount() {
@@ -218,7 +224,11 @@ public final class WorkingSet implements Predecessor {
    * need the store are left to {@link #loadAssumedSlots}.
    */
   public void requestBases(List<Slot> batch) {
-    prefetchBases(batch);
+    int[] hashes = listLocalityHashes(batch);
+    cache.prefetchChains(hashes, 0);
+    if (takesSuppliedValues) {
+      state.getSuppliedValues().prefetchKeys(hashes);
+    }
     long remainingBytes = budget.getRemainingBytes() / 2;
     for (Slot slot : batch) {
       if (slot.source == Source.UNREAD && remainingBytes > 0) {
@@ -371,6 +381,7 @@ public final class WorkingSet implements Predecessor {
   private void compareBase(Slot slot, byte @Nullable [] seenValue) {
     if (!Arrays.equals(seenValue, slot.baseValue)) {
       hasChangedBase = true;
+      slot.isStale = true;
       hasChangedRuleBase |= slot.isRuleKey;
     }
   }
@@ -399,7 +410,10 @@ public final class WorkingSet implements Predecessor {
   private void prefetchSlots() {
     long sum = 0;
     for (Slot slot : slots) {
-      sum += Prefetching.loadBytes(slot.key.getEncoded()) + Prefetching.loadBytes(slot.baseValue);
+      sum +=
+          Prefetching.loadBytes(slot.key.getEncoded())
+              + Prefetching.loadBytes(
+                  slot.writtenValue != null ? slot.writtenValue : slot.baseValue);
     }
     Prefetching.keepLoads(sum);
   }
@@ -460,7 +474,7 @@ public final class WorkingSet implements Predecessor {
 
   /** Returns false unless another member has read the key of {@code slot}, a cache miss. */
   private boolean loadSuppliedBase(Slot slot) {
-    Effect record = state.takeSuppliedRecord(slot.key, cache);
+    Effect record = takesSuppliedValues ? state.takeSuppliedRecord(slot.key, cache) : null;
     if (record != null) {
       setStoredBase(slot, record);
     }

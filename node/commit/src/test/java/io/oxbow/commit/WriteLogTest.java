@@ -50,6 +50,23 @@ final class WriteLogTest {
     assertHasVerdicts(group, "hq-1", second);
   }
 
+  @Test
+  void duplicatesResolveNoRunOfLaterWrites() {
+    TestGroup group = new TestGroup(2, settings);
+    ScriptedSite first = group.addSite("site-1");
+    ScriptedSite second = group.addSite("site-2");
+    ScriptedSite third = group.addSite("site-3");
+    addReceipts(group, first, 1, 100);
+    addReceipts(group, second, 101, 100);
+    restartMembers(group);
+
+    addReceipts(group, third, 1, 100);
+
+    // Each of the five entries needs one run of the first site, and none of the second's.
+    assertThat(getCount(group, "hq-1", "commit_resolved_verdict_runs")).isBetween(1L, 20L);
+    assertThat(third.listVerdicts("s")).hasSize(100);
+  }
+
   @ParameterizedTest
   @CsvSource({"4096, 86400000", "65536, 1000"})
   void verdictsOutliveTheirPartOfTheLog(long retentionBytes, long retentionMillis) {

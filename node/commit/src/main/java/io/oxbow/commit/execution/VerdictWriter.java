@@ -17,7 +17,6 @@ import io.oxbow.replication.CopyPredictions;
 import io.oxbow.replication.LaterCopies;
 import io.oxbow.replication.ResultChange;
 import io.oxbow.replication.ScheduledRuns;
-import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.UnpredictedVerdicts;
 import io.oxbow.replication.Verdict;
@@ -39,7 +38,7 @@ final class VerdictWriter {
 
   private static final int MAX_PRESIZED_BYTES = 64 << 10;
 
-  private final CommitState state;
+  private final StoredRuns storedRuns;
   private final WorkingSet records;
   private final long timeMillis;
   private final int commandVersion;
@@ -84,7 +83,7 @@ final class VerdictWriter {
   }
 
   VerdictWriter(CommitState state, WorkingSet records, long timeMillis, int commandVersion) {
-    this.state = state;
+    storedRuns = new StoredRuns(state);
     this.records = records;
     this.timeMillis = timeMillis;
     this.commandVersion = commandVersion;
@@ -399,10 +398,7 @@ final class VerdictWriter {
       }
     }
     if (found == null) {
-      SetRecords set = new SetRecords(replicaSet);
-      found =
-          state.<@Nullable VerdictRun>readView(
-              view -> new SetReader(view, set).findRun(session.key, sequence));
+      found = storedRuns.findRun(replicaSet, session.key, sequence);
     }
     if (found != null) {
       session.storedRun = found;

@@ -109,9 +109,14 @@ public final class WriteLog implements AutoCloseable {
 
   /** Returns a view of {@code store} in which every {@link RunReference} is resolved. */
   public StateView openView(CommittedStore store) {
-    // The range advances after the store has changed, so the hold covers a view opened after it.
-    IndexedLog.Hold hold = log.addHold(range.startCsn());
+    IndexedLog.Hold hold = holdReferences();
     return new ResolvingView(this, hold, store.openView());
+  }
+
+  /** Keeps what the references of a view that is opened next refer to. */
+  public IndexedLog.Hold holdReferences() {
+    // The range advances after the store has changed, so the hold covers a view opened after it.
+    return log.addHold(range.startCsn());
   }
 
   /** Makes {@code batch} durable. It precedes the store's flush of the references to it. */

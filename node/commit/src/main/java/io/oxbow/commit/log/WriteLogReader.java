@@ -47,7 +47,7 @@ public final class WriteLogReader {
   }
 
   /** Returns {@code record} with its verdict run if it holds a {@link RunReference}, else as is. */
-  Effect resolveRecord(Effect record) {
+  public Effect resolveRecord(Effect record) {
     RunReference reference = RunReference.find(record);
     if (reference == null) {
       return record;

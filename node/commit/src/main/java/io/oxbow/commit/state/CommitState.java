@@ -262,6 +262,16 @@ public final class CommitState implements AutoCloseable {
     return readOverlay(CommittedStore::openView, reader);
   }
 
+  /** Like {@link #readUnresolvedView}, and {@code reader} may resolve references itself. */
+  public <T extends @Nullable Object> T readHeldView(Function<StateView, T> reader) {
+    return useStore(
+        _ -> {
+          try (var _ = writeLog.holdReferences()) {
+            return readUnresolvedView(reader);
+          }
+        });
+  }
+
   private <T extends @Nullable Object> T readOverlay(
       Function<CommittedStore, StateView> openView, Function<StateView, T> reader) {
     return useStore(

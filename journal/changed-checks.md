@@ -327,3 +327,8 @@ A model that had written none of them compared each with its form at 81877d70, b
 
 `WriteApi` counts a second, unanswered sending of each write whose node, during the request, gave up on a peer to which it had forwarded a batch. That is looser for those writes only. In seed 4700001109 the peer had predicted `applied`,
 and the node then answered the retry with a conflict. The verdict rightly had `changed`, since every copy's prediction counts, but the checker knew of no lost reply. `torture` does not record such sendings.
+
+`ProgressCheck` takes the large write's CSN from the ledger if its verdict may have expired. In seed 4700010027 a peer site had reported the verdict, which had expired when the snapshot arrived, after 129 s. The site must still reach that CSN within the same limit.
+
+`SimulationTest` runs seeds 81 to 200, eight at a time, while a required path has not run. That is looser, since a path may now be rarer. Its first 40 seeds and all its counters stay, and a further seed's violation fails it too.
+Of 297 new seeds, 11 resumed a link and 8 detected a gap, so about one change of the product in three would have failed the test by chance.

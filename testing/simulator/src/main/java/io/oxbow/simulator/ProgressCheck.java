@@ -104,7 +104,16 @@ final class ProgressCheck {
         return null;
       }
       if (verdictCsn[0] == Long.MAX_VALUE) {
-        sendWrite(node, request, verdict -> verdictCsn[0] = verdict.csn(), () -> {});
+        sendWrite(
+            node,
+            request,
+            verdict -> verdictCsn[0] = verdict.csn(),
+            () -> {
+              // Once a peer site has the verdict, it can expire before this site gets its frame.
+              if (run.ledger().mayHaveExpired(request.getId())) {
+                verdictCsn[0] = run.ledger().getVerdictCsn(request.getId());
+              }
+            });
       }
       cluster.getSimulation().runFor(LARGE_WRITE_POLL_MILLIS);
     }

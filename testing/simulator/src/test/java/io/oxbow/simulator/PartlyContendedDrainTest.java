@@ -1,6 +1,7 @@
 package io.oxbow.simulator;
 
 import static io.oxbow.simulator.RecoveryCluster.NODE_A;
+import static io.oxbow.simulator.RecoveryCluster.NODE_B;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -39,6 +40,17 @@ final class PartlyContendedDrainTest {
     assertThat(longReplayCount).isLessThan(2 * SIZE_FACTOR * shortReplayCount);
   }
 
+  /** The queue fills long before the next rebase is due, as it does at a node that catches up. */
+  @Test
+  void rebaseTakesAllBatchesOfAFullQueue() {
+    int writeCount = 24_000;
+    RecoveryCluster fleet = createBacklog(writeCount, 8, 2 << 20);
+
+    drainBacklog(fleet, writeCount / 8);
+
+    assertThat(getReplayCount(fleet, NODE_B)).isBetween(writeCount / 8L, writeCount / 2L);
+  }
+
   @Test
   void catalogChangeReplaysLittleOfATailThatDrains() {
     int writeCount = SIZE_FACTOR * SHORT_WRITE_COUNT;
@@ -54,7 +66,7 @@ final class PartlyContendedDrainTest {
     assertThat(node.getCatalog().isPrincipalRevoked("lost")).as("the view has it too").isFalse();
     fleet.simulation.runUntil(() -> node.getCatalog().isPrincipalRevoked("lost"), 60_000);
 
-    assertThat(getReplayCount(fleet)).isLessThan(writeCount / 10);
+    assertThat(getReplayCount(fleet, NODE_A)).isLessThan(writeCount / 10);
   }
 
   @Test
@@ -78,11 +90,17 @@ final class PartlyContendedDrainTest {
   }
 
   private static RecoveryCluster createBacklog(int writeCount) {
+    return createBacklog(writeCount, 3, REBASE_BYTES);
+  }
+
+  /** One write in every {@code contendedInterval} uses the record that headquarters changes. */
+  private static RecoveryCluster createBacklog(
+      int writeCount, int contendedInterval, int rebaseBytes) {
     RecoveryCluster fleet =
         new RecoveryCluster(
             1,
             SettingsRecords.replaceComponents(
-                SiteSettings.DEFAULTS, Map.of("siteRebaseBytes", REBASE_BYTES)),
+                SiteSettings.DEFAULTS, Map.of("siteRebaseBytes", rebaseBytes)),
             SITE);
     fleet.startSite(SITE);
     fleet.cutSite(SITE);
@@ -91,7 +109,8 @@ final class PartlyContendedDrainTest {
           LongStream.range(first, first + BATCH_WRITE_COUNT)
               .mapToObj(
                   sequence ->
-                      new WriteSubmission(createWrite(sequence, fleet.simulation.getRandom())))
+                      new WriteSubmission(
+                          createWrite(sequence, contendedInterval, fleet.simulation.getRandom())))
               .toList();
       List<WriteResult> results =
           fleet.sendRequest(
@@ -107,30 +126,35 @@ final class PartlyContendedDrainTest {
 
   private static long countReplays(int writeCount) {
     RecoveryCluster fleet = createBacklog(writeCount);
+    drainBacklog(fleet, writeCount / 3);
+    return getReplayCount(fleet, NODE_A);
+  }
+
+  private static void drainBacklog(RecoveryCluster fleet, int contendedWriteCount) {
     fleet.simulation.getNetwork().healAll();
     long receiptCount = 0;
     while (fleet.getStatus(NODE_A).tentativeCount() > 0) {
       assertThat(receiptCount).as("receipts during the drain").isLessThan(2_000);
       fleet.commitWrite("hq-1", createReceipt("hq", ++receiptCount, 1));
       fleet.simulation.runFor(10);
-      assertThat(fleet.readStock(NODE_A, ReadView.TENTATIVE) - writeCount / 3)
+      assertThat(fleet.readStock(NODE_A, ReadView.TENTATIVE) - contendedWriteCount)
           .isBetween(0L, receiptCount);
     }
-    return getReplayCount(fleet);
   }
 
-  private static long getReplayCount(RecoveryCluster fleet) {
-    return ((SiteNode) fleet.cluster.findService(NODE_A))
+  private static long getReplayCount(RecoveryCluster fleet, String nodeName) {
+    return ((SiteNode) fleet.cluster.findService(nodeName))
         .readPublishedView()
         .view()
         .getCounters()
         .replayCount();
   }
 
-  private static WriteRequest createWrite(long sequence, RandomGenerator random) {
+  private static WriteRequest createWrite(
+      long sequence, int contendedInterval, RandomGenerator random) {
     byte[] label = new byte[LABEL_BYTES];
     random.nextBytes(label);
-    return sequence % 3 == 0
+    return sequence % contendedInterval == 0
         ? createReceipt("tail", sequence, 1)
         : WriteRequest.createCall(
             "tail",

@@ -30,7 +30,7 @@ final class ViewDriver {
   private final DemandMonitor demand;
   private final int stepBudget;
   private final Runnable requestRound;
-  private final LongPredicate mayPublishCsn;
+  private final LongPredicate isCsnStable;
   private final IntervalTimer applyTimer;
   private final IntervalTimer rebaseTimer;
   private final FullReplayDelay fullReplayDelay;
@@ -62,7 +62,7 @@ final class ViewDriver {
     applyTimer = new IntervalTimer(environment, requestRound);
     rebaseTimer = new IntervalTimer(environment, requestRound);
     fullReplayDelay = new FullReplayDelay(new IntervalTimer(environment, requestRound));
-    mayPublishCsn = csn -> parts.durability.isCsnStable(csn) && checkRebaseDue();
+    isCsnStable = parts.durability::isCsnStable;
   }
 
   void handleTick(long elapsedMillis) {
@@ -113,7 +113,7 @@ final class ViewDriver {
     int callCount = 0;
     do {
       long csn = replica.getCsn();
-      busy = replica.step(stepBudget, mayPublishCsn);
+      busy = replica.step(stepBudget, isCsnStable, this::checkRebaseDue);
       if (replica.getCsn() != csn) {
         handlePublication();
       }

@@ -225,17 +225,19 @@ public final class FrameApplier {
     }
   }
 
+  /** Returns whether {@link #takeBatches} would return a batch. */
+  boolean hasStableBatch(LongPredicate isCsnStable) {
+    return !batches.isEmpty() && isCsnStable.test(batches.getFirst().prefix().getCsn());
+  }
+
   /** Removes the batches that may be published, and returns them as one; null if there are none. */
-  @Nullable Batch takeBatches(LongPredicate mayPublishCsn) {
-    if (batches.isEmpty()) {
-      return null;
-    }
+  @Nullable Batch takeBatches(LongPredicate isCsnStable) {
     CommittedPrefix prefix = null;
     ChangeList changes = new ChangeList(segmentPool);
     Map<SessionKey, Long> verdictSequences = new LinkedHashMap<>();
     boolean areChangesKnown = true;
     boolean areVerdictsKnown = true;
-    while (!batches.isEmpty() && mayPublishCsn.test(batches.getFirst().prefix().getCsn())) {
+    while (hasStableBatch(isCsnStable)) {
       Batch batch = batches.removeFirst();
       queuedBytes -= batch.getHeapBytes();
       if (prefix != null) {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -282,9 +283,10 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   /**
    * Does about {@code stepBudget} steps of bringing received entries and commits into the view.
    *
+   * @param isRebaseDue whether a rebase onto commits may start, which then takes all stable ones
    * @return whether there may be more to do
    */
-  public boolean step(int stepBudget, LongPredicate mayPublishCsn) {
+  public boolean step(int stepBudget, LongPredicate isCsnStable, BooleanSupplier isRebaseDue) {
     sessions.evictSessions();
     if (pass == null
         && insertionsDeferred
@@ -298,9 +300,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
       beginRebase(null);
     }
     // Commits go first, so that entries which they cover are not executed at all.
-    FrameApplier.Batch batch = pass == null ? applier.takeBatches(mayPublishCsn) : null;
-    if (batch != null) {
-      beginRebase(batch);
+    if (pass == null && applier.hasStableBatch(isCsnStable) && isRebaseDue.getAsBoolean()) {
+      beginRebase(applier.takeBatches(isCsnStable));
     }
     boolean appended = appendReceivedEntries(stepBudget);
     if (pass == null) {

@@ -1,0 +1,130 @@
+package io.oxbow.systemtests;
+
+import static io.oxbow.systemtests.Commands.runCommand;
+import static io.oxbow.systemtests.Commands.runForError;
+import static io.oxbow.systemtests.Commands.runForJson;
+import static io.oxbow.systemtests.Commands.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.oxbow.cluster.LocalCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code oxbow recall} on a cluster whose site owns its partition. */
+final class RecallCommandTest {
+  private static final String SITE = "site-001";
+  private static final String PARTITION = "depot";
+
+  @TempDir private static Path directory;
+  private static LocalCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster =
+        ClassArchive.startCluster(
+            TestClusters.createOptions(directory.resolve("cluster"), 1)
+                .addOwnedPartition(SITE, PARTITION));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void listsACutSiteAndItsEarlierClaim() throws Exception {
+    run("index register lots pallet/ value.attributes.lot");
+    write("create_pallet pallet_id=A location=x attributes={\"lot\":\"L1\"}");
+    write("create_pallet pallet_id=B location=x attributes={\"lot\":\"L1\"}");
+    cluster.cut(SITE);
+    try {
+      JsonNode recall =
+          run("recall place lot-1 --index lots --equals [\"L1\"] --reason mould --wait 0s");
+      assertThat(recall.at("/pending_sites/0/site").asText()).isEqualTo(SITE);
+      assertThat(recall.at("/pending_sites/0/has_learned").asBoolean(true)).isFalse();
+      assertThat(getStatusExitCode("lot-1")).isEqualTo(1);
+      assertThat(write("claim_pallet pallet_id=A holder=x").path("outcome").asText())
+          .isEqualTo("applied");
+    } finally {
+      cluster.heal(SITE);
+    }
+    waitUntil("the site confirms", () -> getStatusExitCode("lot-1") == 0);
+
+    JsonNode exceptions = run("exceptions list --site " + SITE);
+    assertThat(exceptions.findValues("causes"))
+        .singleElement()
+        .asString()
+        .contains("pallet_quarantined", "pallet/A");
+    assertThat(predictClaim("B")).contains("pallet_quarantined", "mould");
+    assertThat(fetchBody("/v1/records/*/pallet/B")).contains("\"names\":[\"lot-1\"]");
+    assertThat(fetchBody("/v1/records/depot/pallet/B")).contains("\"names\":[\"lot-1\"]");
+    run("recall lift lot-1");
+    waitUntil("the site learns of the lifting", () -> predictClaim("B").contains("applied"));
+  }
+
+  @Test
+  void dividesALongListOfIdsAndRepeatsWithoutChange() throws IOException {
+    write("create_pallet pallet_id=id-29999 location=x");
+    Path file = directory.resolve("ids.txt");
+    Files.write(file, IntStream.range(0, 30_000).mapToObj(index -> "id-" + index).toList());
+    String command = "recall place ids --pallets-file " + file + " --reason dented --wait 2m";
+
+    JsonNode first = run(command);
+
+    assertThat(first.path("selections")).hasSize(2);
+    assertThat(first.path("complete").asBoolean()).isTrue();
+    assertThat(run(command).path("selections")).isEqualTo(first.path("selections"));
+    assertThat(predictClaim("id-29999")).contains("pallet_quarantined");
+  }
+
+  @Test
+  void explainsMistakes() {
+    assertThat(runForFailure("recall lift absent")).contains("no restriction named 'absent'");
+    assertThat(runForFailure("recall place a --index lots --equals L1 --reason r"))
+        .contains("--equals must be a JSON list");
+    assertThat(runForFailure("recall place a --pallet P --reason r --site " + SITE))
+        .contains("place_quarantine");
+  }
+
+  private static JsonNode run(String command) {
+    return runForJson(command + " --dir %s", cluster.getDirectory());
+  }
+
+  private static String runForFailure(String command) {
+    return runForError(command + " --dir %s", cluster.getDirectory());
+  }
+
+  private static JsonNode write(String call) {
+    return run("write " + call + " partition=" + PARTITION + " --site " + SITE);
+  }
+
+  private static String predictClaim(String palletId) {
+    return runCommand(
+            "write claim_pallet partition=%s pallet_id=%s holder=x --dry-run --site %s --dir %s",
+            PARTITION, palletId, SITE, cluster.getDirectory())
+        .toString();
+  }
+
+  private static int getStatusExitCode(String name) {
+    return runCommand("recall status %s --dir %s", name, cluster.getDirectory()).exitCode();
+  }
+
+  private static String fetchBody(String path) throws IOException, InterruptedException {
+    URI url = cluster.getNodes("hq-1").getFirst().url().resolve(path + "?view=latest");
+    HttpRequest request =
+        HttpRequest.newBuilder(url)
+            .header("Authorization", "Bearer " + cluster.getAdminToken())
+            .build();
+    return cluster.getHttpClient().send(request, HttpResponse.BodyHandlers.ofString()).body();
+  }
+}

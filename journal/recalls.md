@@ -25,14 +25,14 @@ A recall by value stores a copy of the index's expressions, and evaluates them o
 | Run all record rules for every write | Rejected. Each pallet write would run a second program |
 | **A guard, which runs only for a restricted record** | Chosen. Other writes pay a prefix comparison for each effect, and a search for one field in two rows |
 
-Only `claim_pallet` and `reserve_oldest_pallet` changed, so that they skip such a pallet. `reserve_oldest_pallet` looks up 1, 32 and then 1,000 entries. It cannot loop, so 1,000 quarantined pallets in front of a SKU stop it.
+Only `claim_pallet` and `reserve_oldest_pallet` changed, so that they skip such a pallet. `reserve_oldest_pallet` looks up 1, 32, 256 and then 1,000 entries. It cannot loop, so 1,000 quarantined pallets in front of a SKU stop it.
 A second guard covers `title/`, because a provisional record has no lot until a write takes its title.
 
 ## Late writes
 
 The accepted CSN alone does not decide. A claim that had predicted pallet Q could lose it, and fall back to a pallet P that was recalled meanwhile. Nobody was told of P, so it must stay.
 So a write first runs with all restrictions. Only if that changes its prediction does it run without those that its node had not applied, and then without the fields, which have no CSN.
-A run counts only if it reproduces the prediction. Waiving both kinds at once is wrong: a claim that had skipped a quarantined alternative would then take it, and differ from its prediction.
+A run counts only if it reproduces the prediction. A field is waived only for a record that the prediction was about (bug-known-quarantine-waived.md).
 
 A lifted recall stays in the catalog until the seal, and binds the writes that were predicted under it. Otherwise a predicted rejection of site scope would commit.
 
@@ -55,3 +55,5 @@ A retry can leave copies of one write at two nodes, of which only one knew of a 
 | A lot of 10 | 1.7 to 3.7 s | 2.9 to 5.0 s |
 | A lot of 100,000 | 1.6 to 3.0 s | 3.3 to 5.1 s, after the command has counted the pallets |
 | 100,000 ids of 18 digits, in 10 writes | 2.8 to 3.3 s | 4.5 to 5.2 s |
+
+Without any quarantine, `ExecutorBenchmark` took 1276, 1862 and 1248 ns a write before the guards, and 1348, 1314 and 1337 ns with them. Those are the best rounds of alternating runs on a loaded machine, so the cost is about 70 ns.

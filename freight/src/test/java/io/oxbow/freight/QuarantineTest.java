@@ -197,6 +197,57 @@ final class QuarantineTest {
         .isEqualTo(QUARANTINED);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void callWithoutAResultGetsNoPalletWhoseQuarantineItsSiteKnew(Kind kind) throws Exception {
+    call(
+        "register_procedure",
+        "'definition':{'name':'take','parameters':{'partition':'partition','first':'string','second':'string'},"
+            + "'let':{'key':'read(partition, first) == null ? second : first'},"
+            + "'update':[{'delete':{'partition':'partition','key':'key'}}]}");
+    place(kind);
+    FreightStore cut = admin.cutSiteAtCurrentCsn("second");
+    cut.assertApplied("take", "'first':'pallet/Q','second':'pallet/P'");
+    connectSite()
+        .assertApplied(
+            "move_pallet", "'pallet_id':'Q','from':'A','to':'A','to_partition':'region'");
+
+    assertThat(admin.commitWrites(cut)).containsExactly(QUARANTINED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void predictedAlternativeCommitsBehindAKnownQuarantine(Kind kind) throws Exception {
+    place(kind);
+    FreightStore cut = admin.cutSiteAtCurrentCsn("site");
+    cut.assertVerdict("claim_pallet", CLAIM + ",'alternatives':['Q']", "MERGED");
+    cut.assertApplied(
+        "move_pallet", "'pallet_id':'Q','from':'A','to':'A','holder':'x','to_partition':'region'");
+    admin.assertApplied("place_quarantine", "'pallet_id':'Q','reason':'wet'");
+
+    assertThat(commitWithCauses(cut))
+        .containsExactly("MERGED [pallet_quarantined]", "APPLIED [pallet_quarantined]");
+  }
+
+  @Test
+  void oldestPalletIsFoundBehindRecalledTitles() throws Exception {
+    FreightStore site = connectSite();
+    for (int index = 0; index <= 20; index++) {
+      createPallet("T" + index, index < 20 ? "L1" : "L2", index < 20 ? 1 : 2);
+      String leg = "'pallet_id':'T" + index + "','shipment_id':'T','transit_partition':'region'";
+      site.assertApplied("receive_pallet", leg + ",'partition':'region','location':'B'");
+      site.assertApplied("ship_pallet", leg + ",'to_partition':'region'");
+    }
+    place(Kind.RECALL_BY_LOT);
+
+    connectSite()
+        .assertResult(
+            "reserve_oldest_pallet",
+            "'partition':'region','sku':'S','holder':'x'",
+            Outcome.APPLIED,
+            "{'pallet_id':'T20'}");
+  }
+
   @Test
   void sealEndsTheLateWrites() throws Exception {
     FreightStore cut = admin.cutSiteAtCurrentCsn("site");

@@ -35,6 +35,10 @@ public final class Guard {
     return record;
   }
 
+  public String getPrefix() {
+    return prefix;
+  }
+
   public String getExceptionCode() {
     return exceptionCode;
   }

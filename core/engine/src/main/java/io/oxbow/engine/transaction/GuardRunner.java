@@ -37,7 +37,7 @@ public final class GuardRunner {
     NONE,
     /** Those of the catalog that the accepting node had not applied, as in {@code CutoffRule}. */
     LATER_RESTRICTIONS,
-    /** Those in the records' own fields, which have no CSN to compare. */
+    /** Those in the fields of the {@link PredictedKeys}. A field has no CSN to compare. */
     FIELDS
   }
 
@@ -179,7 +179,9 @@ public final class GuardRunner {
   private byte @Nullable [] findDescription(Guard guard, Frame frame, int key, int record) {
     byte[] fieldValue = guard.findFieldValue(frame.getBytes(), record);
     if (fieldValue != null) {
-      if (waiver != Waiver.FIELDS) {
+      if (waiver != Waiver.FIELDS
+          || !PredictedKeys.containsKey(
+              catalog, getWrite(), guard.getPrefix(), frame.getString(key))) {
         return fieldValue;
       }
       addCause(guard, frame.getString(key), null);

@@ -1,0 +1,67 @@
+package io.oxbow.engine.transaction;
+
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.ProcedureRecord;
+import io.oxbow.engine.procedure.Footprint;
+import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.Write;
+import io.oxbow.runtime.MalformedDataException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Infers the records that a prediction changed, which a write does not store. */
+final class PredictedKeys {
+  private PredictedKeys() {}
+
+  /**
+   * Returns whether the prediction of {@code write} was about {@code key}: its result names that
+   * record, or the write can change no other key with {@code prefix}. The caller has validated the
+   * write's arguments.
+   */
+  static boolean containsKey(Catalog catalog, Write write, String prefix, String key) {
+    if (containsText(decodeResult(write), List.of(key, key.substring(prefix.length())))) {
+      return true;
+    }
+    ProcedureRecord record = catalog.getProcedure(write);
+    if (record == null) {
+      // An import changes exactly the keys in its arguments.
+      return !write.isInline();
+    }
+    Map<String, ?> arguments = Values.toJavaMap(write.getArgs());
+    for (Footprint.Target target : record.procedure().getFootprint().getTargets()) {
+      String resolved = target.key().resolve(arguments);
+      String start = target.key().prefix();
+      boolean mayBeOtherKey =
+          resolved == null
+              ? start.startsWith(prefix) || prefix.startsWith(start)
+              : resolved.startsWith(prefix) && !resolved.equals(key);
+      if (mayBeOtherKey) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static @Nullable Object decodeResult(Write write) {
+    byte[] result = write.getPredictedResult();
+    if (result == null) {
+      return null;
+    }
+    try {
+      Values.validate(result);
+    } catch (MalformedDataException _) {
+      return null;
+    }
+    return Values.toJava(result);
+  }
+
+  private static boolean containsText(@Nullable Object value, List<String> texts) {
+    return switch (value) {
+      case String text -> texts.contains(text);
+      case List<?> list -> list.stream().anyMatch(element -> containsText(element, texts));
+      case Map<?, ?> map -> map.values().stream().anyMatch(field -> containsText(field, texts));
+      case null, default -> false;
+    };
+  }
+}

@@ -89,6 +89,10 @@ public final class FeedServer implements FeedPlacement {
   private final SnapshotSource snapshots;
   private final Set<FeedLink> links = new LinkedHashSet<>();
   private final Map<String, List<FeedLink>> linksBySetPartition = new HashMap<>();
+
+  /** The links with verdicts in an epoch that {@link #sendVerdicts} has yet to follow. */
+  private final Set<FeedLink> linksWithVerdicts = new LinkedHashSet<>();
+
   private boolean suspended;
   private volatile Map<String, SiteFeed> siteFeeds = Map.of();
 
@@ -118,6 +122,7 @@ public final class FeedServer implements FeedPlacement {
             settings,
             source,
             retention,
+            new CompressionBudget(environment.getClock()),
             components.state().getUnprotectedCsns(),
             new HashMap<>(),
             environment.getMetrics().getCounter("commit_feed_bytes", "Chunk bytes in frames"),
@@ -170,18 +175,30 @@ public final class FeedServer implements FeedPlacement {
   }
 
   public void addEpoch(Epoch epoch) {
+    long submitMillis = environment.getClock().getMonotonicMillis();
     loop.execute(
         () -> {
+          context.compression().recordLoopTask(submitMillis);
           source.addEpoch(epoch);
+          boolean isScheduled = !linksWithVerdicts.isEmpty();
           for (PartitionChanges changes : epoch.partitions()) {
-            for (FeedLink link :
-                linksBySetPartition.getOrDefault(changes.getPartition(), List.of())) {
-              if (link.subscription != null) {
-                link.subscription.sendUrgently();
-              }
-            }
+            linksWithVerdicts.addAll(
+                linksBySetPartition.getOrDefault(changes.getPartition(), List.of()));
+          }
+          // Behind the epochs that are queued, so that a late loop sends fewer frames.
+          if (!isScheduled && !linksWithVerdicts.isEmpty()) {
+            loop.execute(this::sendVerdicts);
           }
         });
+  }
+
+  private void sendVerdicts() {
+    for (FeedLink link : linksWithVerdicts) {
+      if (link.subscription != null) {
+        link.subscription.sendUrgently();
+      }
+    }
+    linksWithVerdicts.clear();
   }
 
   @Override

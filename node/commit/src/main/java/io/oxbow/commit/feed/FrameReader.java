@@ -119,7 +119,7 @@ final class FrameReader {
           MAX_MERGE_INPUT_BYTES,
           range -> compressColumns(mergeIfWorthwhile(range, afterCsn, maxBytes), usesColumns),
           onResult);
-    } else if (isSlow || nowMillis < limitedUntilMillis) {
+    } else if (isSlow || (nowMillis < limitedUntilMillis && context.compression().tryAcquire())) {
       source.transformChanges(
           partitions,
           afterCsn,
@@ -131,7 +131,12 @@ final class FrameReader {
                       ? new Result(ChangeMerger.mergeChanges(range, afterCsn), true)
                       : new Result(range, false),
                   usesColumns),
-          onResult);
+          result -> {
+            if (!isSlow) {
+              context.compression().release();
+            }
+            onResult.accept(result);
+          });
     } else {
       source.readChanges(
           partitions,

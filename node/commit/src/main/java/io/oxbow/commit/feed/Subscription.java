@@ -35,6 +35,7 @@ final class Subscription {
       FeedSettings settings,
       ChangeSource source,
       FeedRetention retention,
+      CompressionBudget compression,
       UnprotectedCsns unprotectedCsns,
       Map<String, Deque<FrameReader.Plan>> plansBySite,
       Metrics.Counter bytes,

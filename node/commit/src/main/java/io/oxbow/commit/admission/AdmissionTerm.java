@@ -301,6 +301,7 @@ final class AdmissionTerm {
       slowMembers.setBusyLeader(isStorm ? nodeName : null);
       slowMembers.handleTick(readySessions, backlogLinkCount > 0);
       balancer.moveUpload(readySessions);
+      siteBalancer.setStorm(isStorm);
       siteBalancer.handleTick(readySessions, slowMembers::isStrained);
       proposer
           .getBudget()

@@ -19,6 +19,9 @@ import java.util.function.Predicate;
 final class SiteBalancer {
   private static final int LINKS_PER_TOLERATED_LINK = 20;
 
+  /** A storm demotes a member every few seconds, and two members cannot carry all its feeds. */
+  private static final int STORM_HEALTH_DIVISOR = 4;
+
   enum LinkKind {
     FEED,
     LIVE_UPLOAD
@@ -45,12 +48,18 @@ final class SiteBalancer {
   /** The consecutive ticks in which each member has been ready and not strained. */
   private Map<String, Integer> healthyTickCounts = Map.of();
 
+  private boolean isStorm;
+
   SiteBalancer(PlacementSettings settings, Metrics metrics) {
     minHealthyTickCount = (int) (settings.healthyMillis() / AdmissionTerm.TICK_MILLIS);
     toleratedLinkCount = settings.toleratedLinkCount();
     linkTicksPerMove = (int) (settings.linkMoveIntervalMillis() / AdmissionTerm.TICK_MILLIS);
     offeredMoves =
         metrics.getCounter("commit_offered_moves", "Links asked to move to a member with fewer");
+  }
+
+  void setStorm(boolean isStorm) {
+    this.isStorm = isStorm;
   }
 
   void handleTick(List<? extends Member> readyMembers, Predicate<String> isStrained) {
@@ -60,7 +69,7 @@ final class SiteBalancer {
       String name = member.getMemberName();
       int count = isStrained.test(name) ? 0 : healthyTickCounts.getOrDefault(name, 0) + 1;
       tickCounts.put(name, Math.min(count, minHealthyTickCount));
-      if (count >= minHealthyTickCount) {
+      if (count >= Math.ceilDiv(minHealthyTickCount, isStorm ? STORM_HEALTH_DIVISOR : 1)) {
         targets.add(member);
       }
     }

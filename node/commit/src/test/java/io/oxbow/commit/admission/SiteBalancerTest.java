@@ -44,6 +44,17 @@ final class SiteBalancerTest {
   }
 
   @Test
+  void aMemberGetsSitesBackSoonerInAStorm() {
+    addMembers(500, 0);
+    runTicks(MIN_HEALTHY_TICK_COUNT / 4);
+    assertThat(listFeedCounts()).containsExactly(500, 0);
+
+    balancer.setStorm(true);
+    runTicks(10);
+    assertThat(listFeedCounts()).containsExactly(490, 10);
+  }
+
+  @Test
   void aFiftiethOfTheSitesMoveEachSecondUntilTheCountsAreClose() {
     addMembers(500, 500, 0, 0, 0);
     runTicks(MIN_HEALTHY_TICK_COUNT - 1);

@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class BlockPreparerTest {
   private static final int MAX_LOOKAHEAD = WorkingSet.MAX_PREDECESSOR_COUNT + 1;
@@ -32,11 +34,13 @@ final class BlockPreparerTest {
           simulation.addNode("hq-1", "hq").start(),
           PipelineSettings.DEFAULTS,
           member.createProducer(hints::add),
+          () -> this.executionDelayMicros,
           suppliedPayloads::add);
   private final UploadStream stream = preparer.openStream("a");
   private final List<Integer> releasedNumbers = new ArrayList<>();
   private final List<ByteString> digests = new ArrayList<>();
   private int blockCount;
+  private int executionDelayMicros;
 
   @Test
   void aLargeLiveBlockGetsValuesInPlaceOfAHintWhileBacklogArrives() {
@@ -120,16 +124,33 @@ final class BlockPreparerTest {
   @Test
   void noBlockIsPreparedWhileEnoughAreQueuedAtTheLeader() {
     preparer.setQueuedUploadCount(20);
-    range(0, 20).forEach(_ -> addBlock(preparer.openStream("a"), createLargePayload()));
+    range(0, 25).forEach(_ -> addBlock(preparer.openStream("a"), createLargePayload()));
     simulation.runFor(300);
-    assertThat(releasedNumbers).hasSize(8);
+    assertThat(releasedNumbers).hasSize(11);
 
     preparer.setQueuedUploadCount(0);
     simulation.runFor(300);
-    assertThat(releasedNumbers).hasSize(16);
+    assertThat(releasedNumbers).hasSize(22);
 
     simulation.runFor(2_000);
-    assertThat(releasedNumbers).hasSize(20);
+    assertThat(releasedNumbers).hasSize(25);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 8", "25000, 5", "250000, 3"})
+  void fewerBlocksArePreparedAtOnceWhileOrderedCommandsWait(int delayMicros, int expectedCount) {
+    executionDelayMicros = delayMicros;
+    for (int seed = 0; seed < 10; seed++) {
+      byte[] payload = new TestBlocks("a").buildReceipts(new Random(seed).ints(1_000)).payload();
+      addBlock(preparer.openStream("a"), payload);
+    }
+    // The disk reads are held back, so no preparation ends.
+    simulation.runFor(300);
+    while (!diskReads.isEmpty()) {
+      diskReads.removeFirst().run();
+    }
+
+    assertThat(hints).hasSize(expectedCount);
   }
 
   @Test
@@ -142,6 +163,7 @@ final class BlockPreparerTest {
                 simulation.addNode("hq-2", "hq").start(),
                 settings,
                 diskMember.createProducer(hints::add),
+                () -> 0,
                 _ -> {})
             .openStream("a");
     TestBlocks blocks = new TestBlocks("a");

@@ -133,6 +133,7 @@ public final class ExecutionPipeline {
             environment,
             settings,
             new HintProducer(state, prefetcher, metrics, components.host()::publishHint),
+            executionDelay::getMicros,
             new ValueSupplier(environment, state, fetcher, components.host()::publishValues)
                 ::addBlock);
     queue = createQueue();

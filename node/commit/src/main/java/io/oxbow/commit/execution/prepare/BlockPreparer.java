@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,16 +71,20 @@ public final class BlockPreparer {
   private static final long TIMEOUT_CHECK_MILLIS = 500;
 
   /**
-   * The blocks that may be in preparation or queued at the leader, unless there are more workers.
-   * Fewer would leave the leader without a block whenever a preparation is slow.
+   * The blocks that may be queued at the leader while all allowed preparations run. Fewer would
+   * leave the leader without a block whenever a preparation is slow.
    */
-  private static final int MAX_UNPROPOSED_BLOCK_COUNT = 8;
+  private static final int MAX_QUEUED_BLOCK_COUNT = 3;
 
   /**
-   * A preparer on every processor prepares no more, and delays the ordered commands in spite of its
-   * low priority. See journal/storm-order.md.
+   * Preparations delay the ordered commands in spite of their low priority. So the share of the
+   * preparers that may run falls as the execution delay rises between these bounds. See
+   * journal/storm-order.md.
    */
-  private static final double PREPARERS_PER_WORKER = 0.625;
+  private static final double MIN_THROTTLING_DELAY_MICROS = 10_000;
+
+  private static final double MAX_THROTTLING_DELAY_MICROS = 35_000;
+  private static final double MIN_RUNNING_SHARE = 0.375;
 
   /** A leader reports its queue at least ten times as often. Without one, nothing is queued. */
   private static final long QUEUED_COUNT_TIMEOUT_MILLIS = 1_000;
@@ -101,6 +106,7 @@ public final class BlockPreparer {
   private final Clock clock;
   private final EventLoop loop;
   private final HintProducer producer;
+  private final IntSupplier executionDelayMicros;
 
   /** Gets the payload of each block that is released without a hint. */
   private final Consumer<byte[]> supplyValues;
@@ -151,13 +157,15 @@ public final class BlockPreparer {
       Environment environment,
       PipelineSettings settings,
       HintProducer producer,
+      IntSupplier executionDelayMicros,
       Consumer<byte[]> supplyValues) {
     this.supplyValues = supplyValues;
     this.clock = environment.getClock();
     this.loop = environment.getMainLoop();
     this.producer = producer;
+    this.executionDelayMicros = executionDelayMicros;
     order = new BacklogOrder(clock);
-    maxRunningCount = (int) Math.ceil(PREPARERS_PER_WORKER * settings.workerThreadCount());
+    maxRunningCount = settings.workerThreadCount();
     workers =
         producer.readsOnCallingThread()
             ? environment.createIdlePool("commit-prepare", maxRunningCount)
@@ -381,10 +389,18 @@ public final class BlockPreparer {
         : 0;
   }
 
+  private int computeRunningLimit() {
+    double throttledShare =
+        (executionDelayMicros.getAsInt() - MIN_THROTTLING_DELAY_MICROS)
+            / (MAX_THROTTLING_DELAY_MICROS - MIN_THROTTLING_DELAY_MICROS);
+    double share = 1 - (1 - MIN_RUNNING_SHARE) * Math.clamp(throttledShare, 0, 1);
+    return (int) Math.ceil(share * maxRunningCount);
+  }
+
   private void startPreparations() {
-    while (runningCount < maxRunningCount && !isStalled()) {
-      if (runningCount + countQueuedBlocks()
-          >= Math.max(maxRunningCount, MAX_UNPROPOSED_BLOCK_COUNT)) {
+    int runningLimit = computeRunningLimit();
+    while (runningCount < runningLimit && !isStalled()) {
+      if (runningCount + countQueuedBlocks() >= runningLimit + MAX_QUEUED_BLOCK_COUNT) {
         limits.enterState(Limit.LEADER);
         return;
       }
@@ -410,8 +426,10 @@ public final class BlockPreparer {
     checkCountWithoutProgress = 0;
     long nanos = clock.getMonotonicNanos() - startNanos;
     preparationLatency.recordNanos(nanos);
+    // A throttled member has less capacity than the time of one preparation suggests.
+    long scaledNanos = nanos * maxRunningCount / computeRunningLimit();
     pace.addSample(
-        Blocks.peekRawBytes(block.section().payload()), nanos, clock.getMonotonicMillis());
+        Blocks.peekRawBytes(block.section().payload()), scaledNanos, clock.getMonotonicMillis());
     preparedBlocks.increment();
     if (block.equals(stream.running)) {
       stream.releasePreparedBlock(preparation);

@@ -145,15 +145,9 @@ final class SlowMembers {
     sparesLeader = followerNames.size() >= MIN_FAST_MEMBER_COUNT;
     List<String> targetNames = sparesLeader ? followerNames : fastNames;
     boolean isLeaderSlow =
-        sparesLeader
-            && readyMembers.stream()
-                .anyMatch(
-                    member ->
-                        member.getMemberName().equals(busyLeaderName)
-                            && !member.isFlushLagging()
-                            && member.getExecutionDelayMicros()
-                                >= MIN_LEADER_DELAY_FACTOR * medianMicros
-                                    + MIN_LEADER_EXCESS_MICROS);
+        readyMembers.stream()
+            .filter(member -> member.getMemberName().equals(busyLeaderName))
+            .anyMatch(leader -> isFarSlowerThanFollowers(leader, readyMembers));
     slowLeaderTickCount = Math.max(0, slowLeaderTickCount + (isLeaderSlow ? 1 : -1));
     boolean isMoveDue = ++tickCount % MOVE_INTERVAL_TICK_COUNT == 0;
     for (Member member : readyMembers) {
@@ -196,6 +190,23 @@ final class SlowMembers {
             .toList();
     boolean skipsSlowest = delays.size() == readyMembers.size() && delays.size() > 1;
     return delays.isEmpty() ? Integer.MAX_VALUE : delays.get(skipsSlowest ? 1 : 0);
+  }
+
+  /** A follower's briefly lagging flush hides its delay, and must not excuse the leader. */
+  private boolean isFarSlowerThanFollowers(Member leader, List<? extends Member> readyMembers) {
+    int maxDelayMicros =
+        (leader.getExecutionDelayMicros() - MIN_LEADER_EXCESS_MICROS) / MIN_LEADER_DELAY_FACTOR;
+    List<? extends Member> fasterFollowers =
+        readyMembers.stream()
+            .filter(member -> !slowNames.contains(member.getMemberName()))
+            .filter(
+                member ->
+                    member.isFlushLagging() || member.getExecutionDelayMicros() <= maxDelayMicros)
+            .toList();
+    return !leader.isFlushLagging()
+        && fasterFollowers.size() >= MIN_FAST_MEMBER_COUNT
+        && fasterFollowers.stream().filter(Member::isFlushLagging).count()
+            <= fasterFollowers.size() / 2;
   }
 
   private void updateRelease(Member member, int readyCount) {

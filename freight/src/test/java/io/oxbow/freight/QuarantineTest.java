@@ -3,6 +3,7 @@ package io.oxbow.freight;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.schedule.Seal;
 import io.oxbow.engine.value.Values;
@@ -249,6 +250,33 @@ final class QuarantineTest {
   }
 
   @Test
+  void repeatedRecallRejectsNoCommitThatAGapLost() throws Exception {
+    FreightStore cut = admin.cutSiteAtCurrentCsn("site");
+    cut.deferCall("claim_pallet", CLAIM + ",'alternatives':['Q']");
+    place(Kind.RECALL_BY_LOT);
+
+    assertThat(executeLostCommit(cut, "{'pallet_id':'P'}")).isEqualTo("APPLIED");
+    assertThat(executeLostCommit(cut, "{'pallet_id':'Q'}")).isEqualTo("MERGED");
+  }
+
+  @Test
+  void repeatedLiftingRejectsNoWriteThatFollowedTheLostOne() throws Exception {
+    FreightStore restored = admin.cutSite("site").connectCaller("hq", Role.ADMIN);
+    restored.executeRequest(
+        createCall("place_restriction", "'name':'n','reason':'r','keys':['pallet/P']"));
+    FreightStore cut = admin.cutSiteAtCurrentCsn("site");
+    cut.assertApplied("ship_pallet", SHIPMENT);
+    restored.executeRequest(createCall("lift_restriction", "'name':'n'"));
+
+    Execution execution =
+        restored.executor.executeCommitted(
+            restored.getCatalog(), cut.getLastWrite(), null, null, restored.records::get);
+
+    assertThat(execution.getOutcome()).isEqualTo(Outcome.APPLIED);
+    assertThat(execution.getCauses()).isEmpty();
+  }
+
+  @Test
   void sealEndsTheLateWrites() throws Exception {
     FreightStore cut = admin.cutSiteAtCurrentCsn("site");
     cut.assertApplied("ship_pallet", SHIPMENT);
@@ -426,6 +454,13 @@ final class QuarantineTest {
                 ? call("lift_quarantine", "'partition':'site','pallet_id':'P'")
                 : call("lift_restriction", "'name':'recall-1'"))
         .isEqualTo("APPLIED");
+  }
+
+  private String executeLostCommit(FreightStore cut, String resultJson) {
+    byte[] result = Values.fromJava(FreightStore.parseJson(resultJson));
+    return FreightStore.formatVerdict(
+        admin.executor.executeCommitted(
+            admin.getCatalog(), cut.getLastWrite(), null, result, admin.records::get));
   }
 
   private void sealSites() {

@@ -133,14 +133,28 @@ public final class WriteExecutor {
 
   /**
    * Runs a write whose commit a gap has lost. It passed the checks of its caller, its version and
-   * its site then, so no revocation, closing or retirement that an admin has repeated since rejects
-   * it.
+   * its site then, so no revocation, closing, retirement or restriction that an admin has repeated
+   * since rejects it.
    *
    * @param usedPartitions those of the lost verdict, which are the evidence of a right that was
    *     both granted and removed in the gap; null if they are unknown
    * @param result that of the lost verdict, or null
    */
   public Execution executeCommitted(
+      Catalog catalog,
+      Write write,
+      @Nullable List<String> usedPartitions,
+      byte @Nullable [] result,
+      RecordReader reader) {
+    guards.beginLostCommit(result);
+    try {
+      return executeWithLostRights(catalog, write, usedPartitions, result, reader);
+    } finally {
+      guards.endLostCommit();
+    }
+  }
+
+  private Execution executeWithLostRights(
       Catalog catalog,
       Write write,
       @Nullable List<String> usedPartitions,
@@ -241,7 +255,7 @@ public final class WriteExecutor {
         rows.enableJoins();
         execution = runAttempt(catalog, write, site, GuardRunner.Waiver.NONE);
       }
-      return guards.hasFoundRestriction() && write.differsFromPrediction(execution)
+      return guards.hasFoundRestriction() && !guards.isExpected(execution)
           ? keepPrediction(catalog, write, site, execution)
           : execution;
     } catch (SplitRecords.MissingBodyException e) {
@@ -251,15 +265,17 @@ public final class WriteExecutor {
     }
   }
 
-  /** Returns the first run with a waiver that equals the prediction, or else {@code execution}. */
+  /**
+   * Returns the first run with a waiver that has the expected result, or else {@code execution}.
+   */
   private Execution keepPrediction(
       Catalog catalog, Write write, @Nullable SiteRecord site, Execution execution) {
     rows.enableJoins();
     counterKey = null;
     for (GuardRunner.Waiver waiver :
-        List.of(GuardRunner.Waiver.LATER_RESTRICTIONS, GuardRunner.Waiver.FIELDS)) {
+        List.of(GuardRunner.Waiver.LATER_RESTRICTIONS, GuardRunner.Waiver.PREDICTED_RECORDS)) {
       Execution waived = runAttempt(catalog, write, site, waiver);
-      if (!write.differsFromPrediction(waived)) {
+      if (guards.isExpected(waived)) {
         return waived.isSuccess() ? waived.withCauses(guards.listCauses()) : waived;
       }
     }

@@ -16,6 +16,7 @@ import io.oxbow.engine.schedule.Seal;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.write.Write;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,8 +38,11 @@ public final class GuardRunner {
     NONE,
     /** Those of the catalog that the accepting node had not applied, as in {@code CutoffRule}. */
     LATER_RESTRICTIONS,
-    /** Those in the fields of the {@link PredictedKeys}. A field has no CSN to compare. */
-    FIELDS
+    /**
+     * Those of the {@link PredictedKeys} that have no CSN to compare: their own fields, and after a
+     * gap those of the catalog, whose lost changes an admin has repeated at later CSNs.
+     */
+    PREDICTED_RECORDS
   }
 
   private static final int STEPS_PER_CALL = 256;
@@ -56,6 +60,10 @@ public final class GuardRunner {
   private boolean hasFoundRestriction;
   private boolean hasCheckedEffects;
   private boolean hasRun;
+  private boolean isLostCommit;
+
+  /** The result of the lost verdict, if {@link #isLostCommit} and it is known. */
+  private byte @Nullable [] lostResult;
 
   public GuardRunner(RowMapper rows, boolean isCommitGroup) {
     this.rows = rows;
@@ -76,6 +84,25 @@ public final class GuardRunner {
     hasRun = false;
     causesByKey.clear();
     usedKeys.clear();
+  }
+
+  /** Until {@link #endLostCommit}, runs must reproduce a commit that a gap has lost. */
+  public void beginLostCommit(byte @Nullable [] result) {
+    isLostCommit = true;
+    lostResult = result;
+  }
+
+  public void endLostCommit() {
+    isLostCommit = false;
+    lostResult = null;
+  }
+
+  /** Returns whether {@code execution} agrees with the lost commit, or else with the prediction. */
+  public boolean isExpected(Execution execution) {
+    return isLostCommit
+        ? execution.isSuccess()
+            && (lostResult == null || Arrays.equals(lostResult, execution.getResult()))
+        : !getWrite().differsFromPrediction(execution);
   }
 
   /** Returns whether a restriction applied in this run, so that a waiver could change it. */
@@ -179,9 +206,7 @@ public final class GuardRunner {
   private byte @Nullable [] findDescription(Guard guard, Frame frame, int key, int record) {
     byte[] fieldValue = guard.findFieldValue(frame.getBytes(), record);
     if (fieldValue != null) {
-      if (waiver != Waiver.FIELDS
-          || !PredictedKeys.containsKey(
-              catalog, getWrite(), guard.getPrefix(), frame.getString(key))) {
+      if (!isWaivedRecord(guard, frame.getString(key))) {
         return fieldValue;
       }
       addCause(guard, frame.getString(key), null);
@@ -191,11 +216,18 @@ public final class GuardRunner {
       return null;
     }
     String keyName = frame.getString(key);
+    boolean isWaivedAfterGap =
+        (isLostCommit || !catalog.getRestores().containsCsn(getWrite().getAcceptedCsn()))
+            && isWaivedRecord(guard, keyName);
     List<Restriction> applying = new ArrayList<>();
     for (Restriction restriction :
         matcher.listSelecting(restrictions, keyName, frame.copyValue(record))) {
       long liftedCsn = restrictions.getLiftedCsn(restriction);
-      if (liftedCsn != Restrictions.NOT_LIFTED) {
+      if (isWaivedAfterGap) {
+        if (liftedCsn == Restrictions.NOT_LIFTED) {
+          addCause(guard, keyName, restriction);
+        }
+      } else if (liftedCsn != Restrictions.NOT_LIFTED) {
         long acceptedCsn = getWrite().getAcceptedCsn();
         if (hasPrediction(getWrite())
             && restriction.placedCsn() <= acceptedCsn
@@ -209,6 +241,15 @@ public final class GuardRunner {
       }
     }
     return applying.isEmpty() ? null : Restriction.encodeDescription(applying);
+  }
+
+  private boolean isWaivedRecord(Guard guard, String key) {
+    if (waiver != Waiver.PREDICTED_RECORDS) {
+      return false;
+    }
+    byte[] result = isLostCommit ? lostResult : getWrite().getPredictedResult();
+    return (isLostCommit && result == null)
+        || PredictedKeys.containsKey(catalog, getWrite(), result, guard.getPrefix(), key);
   }
 
   /** Returns whether a site has told the client an outcome of {@code write}. */

@@ -15,12 +15,13 @@ final class PredictedKeys {
   private PredictedKeys() {}
 
   /**
-   * Returns whether the prediction of {@code write} was about {@code key}: its result names that
-   * record, or the write can change no other key with {@code prefix}. The caller has validated the
-   * write's arguments.
+   * Returns whether the prediction of {@code write} was about {@code key}: {@code result} names
+   * that record, or the write can change no other key with {@code prefix}. The caller has validated
+   * the write's arguments.
    */
-  static boolean containsKey(Catalog catalog, Write write, String prefix, String key) {
-    if (containsText(decodeResult(write), List.of(key, key.substring(prefix.length())))) {
+  static boolean containsKey(
+      Catalog catalog, Write write, byte @Nullable [] result, String prefix, String key) {
+    if (containsText(decodeResult(result), List.of(key, key.substring(prefix.length())))) {
       return true;
     }
     ProcedureRecord record = catalog.getProcedure(write);
@@ -43,8 +44,7 @@ final class PredictedKeys {
     return true;
   }
 
-  private static @Nullable Object decodeResult(Write write) {
-    byte[] result = write.getPredictedResult();
+  private static @Nullable Object decodeResult(byte @Nullable [] result) {
     if (result == null) {
       return null;
     }

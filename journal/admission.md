@@ -84,7 +84,7 @@ from other sites, and a member's memory is bounded by the sum of the windows.
 | Backlog | Otherwise | An equal share of 96 MiB, from 256 KiB to 2 MiB | By weighted fair queuing, within the pipeline budget |
 | Costly | Its recent blocks were interrupted, or took far more steps than their bytes pay for | As in its previous lane | One command in flight for all such links, by fair queuing of steps |
 
-Backlogs get equal shares, except that one above the mean length gets more in proportion, up to four shares.
+The members choose which backlogs they [prepare first](storm-order.md#backlogs-in-their-order-of-arrival). At the leader, backlogs get equal shares, except that one above the mean length gets more in proportion, up to four shares.
 
 The leader moves backlog uploads between members, so that each has a number in proportion to the pace of its preparers (`admission.UploadBalancer`). Those run at low priority, so their pace shows the capacity that a member has left.
 
@@ -104,7 +104,7 @@ With or without a drain, so is a member whose delay stays 70 ms above twice the 
 - Its feeds and live uploads [move](../docs/internals/commit-group.md#where-sites-connect) to the other members.
 - Its share of the backlog uploads is halved.
 - Its delay no longer shrinks the budget. It may lag by what it executes in 0.2 s, so that it still finds its hints.
-- If its delay then stays above 150 ms, or its flushing lags, for 3 s, the backlog stops waiting for it, as long as three others remain. It still syncs the log and votes, but becomes [lagging](../docs/internals/consensus.md#slow-members), and executes the backlog afterwards. A leader in that state resigns.
+- If its delay then stays above 150 ms, or its flushing lags, for 3 s, the backlog stops waiting for it, as long as three others remain. For the first such follower in a storm, 0.3 s of that delay suffice. It still syncs the log and votes, but becomes [lagging](../docs/internals/consensus.md#slow-members), and executes the backlog afterwards. A leader in that state resigns.
 
 `commit_demoted_members` counts these at the leader. A leader on a slow machine also replicates slowly, so in a storm it resigns once its delay has been three times the median, and 10 ms more, for 2.5 s.
 

@@ -28,6 +28,6 @@ A link that replaces an open one no longer does.
 ## The balancer's thresholds
 
 A site first tries the member that its name selects, and then the next ones. So a restart or a demotion leaves a member without sites. The leader evens that out for the feeds and for the live uploads (`admission.SiteBalancer`).
-While one member has over 4 more than another, and over a twentieth of all, it asks 2% of the sites each second to move. A member gets sites only after it has been ready and fast for 20 s. `commit_offered_moves` counts the requests.
+While one member has over 4 more than another, and over a twentieth of all, it asks 2% of the sites each second to move. A member gets sites only after it has been ready and fast for 20 s, or 5 s in a storm. `commit_offered_moves` counts the requests.
 
 A site opens its new link before it closes the old one, so a move delays its verdicts by about one round trip. It stays if its link is slow, or if it cannot reach the other member, unless its own member is demoted.

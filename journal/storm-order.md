@@ -69,4 +69,6 @@ What was wrong at first:
 | Supplied values stay encoded while a member lags | Beyond a lag of 3 s it used 87 supplied records a second, in place of 33,000 | |
 | A storm stops waiting for its first slow follower after 0.3 s, in place of 3 s, and one of the other four may still lag | The slowest member held the backlog back for 10% of a storm | 5%, in another storm |
 
+A slow leader resigns after 2.5 s. A follower whose flush lagged for a tick made that tick count in the leader's favour, and with the new rounds a directed test's leader stayed. Such a follower now counts as faster, if half of the faster ones are measured.
+
 With the leader killed, the storm healed in 85 s, in one run. The kill itself cost about 2 s. The hosts were better than in the run of 143 s, so those two do not compare.

@@ -52,7 +52,7 @@ One verdict beside its scans took 101 ms, and the cause is unknown; the p99 rose
 The export misses 500,000 records/s. One read is sequential, since each page names the next, and a member reads a page and then encodes it before the client can ask again. A client that parses nothing
 waited 25 ms for each page of 10,000 on a loaded machine, about as long as the export did there. A member that reads the next page while it encodes one would shorten that.
 
-The simulator catches the planted bugs `fleet-page-ends-inside-a-generation` with seed 1, and `fleet-scan-skips-a-partition` with seed 8.
+The simulator catches the planted bugs `fleet-page-ends-inside-a-generation` with seed 1, `fleet-scan-skips-a-partition` with seed 8, and `fleet-read-ignores-rights` with seed 2.
 
 ## Timings on a local cluster
 

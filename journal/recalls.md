@@ -36,6 +36,12 @@ A run counts only if it reproduces the prediction. A field is waived only for a 
 
 A lifted recall stays in the catalog until the seal, and binds the writes that were predicted under it. Otherwise a predicted rejection of site scope would commit.
 
+## Checks
+
+The model binds headquarters' writes exactly. For a site's write it follows the verdict, unless every node that got the write had already applied the recall (`SubmissionCsn`).
+A second `OwnedWriter` checks that predictions of site scope stand, and `torture`'s `RecallWriter` checks the exceptions. One run of 60 s had 113 rejections and 30 listed writes.
+`OwnedOutcomeStands` catches the planted bugs `recall-is-waived-for-a-site-that-knew` with seed 1, and `recall-rejects-earlier-writes` with seed 2. The model catches `guard-ignores-deletions` with seeds 6 and 8.
+
 ## Mistakes
 
 - The guard first compared the first restriction of the old and the new value. A pallet that was also recalled by id could then be given another lot. `find_restriction` now lists all names.

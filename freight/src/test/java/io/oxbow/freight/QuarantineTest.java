@@ -276,6 +276,18 @@ final class QuarantineTest {
     assertThat(execution.getCauses()).isEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void earlierInlineClaimCommitsAndIsListed(Kind kind) throws Exception {
+    FreightStore cut = admin.cutSite("site").connectCaller("site", Role.ADMIN);
+    Map<String, Object> claimed = cut.getRecord("site", "pallet/P");
+    claimed.put("holder", "x");
+    cut.importRecords("site", Map.of("pallet/P", claimed), /* isInline= */ true);
+    place(kind);
+
+    assertThat(commitWithCauses(cut)).containsExactly("APPLIED [pallet_quarantined]");
+  }
+
   @Test
   void sealEndsTheLateWrites() throws Exception {
     FreightStore cut = admin.cutSiteAtCurrentCsn("site");

@@ -3,6 +3,7 @@ package io.oxbow.engine.transaction;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.ProcedureRecord;
 import io.oxbow.engine.procedure.Footprint;
+import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Write;
 import io.oxbow.runtime.MalformedDataException;
@@ -17,7 +18,7 @@ final class PredictedKeys {
   /**
    * Returns whether the prediction of {@code write} was about {@code key}: {@code result} names
    * that record, or the write can change no other key with {@code prefix}. The caller has validated
-   * the write's arguments.
+   * the write's arguments or inline program.
    */
   static boolean containsKey(
       Catalog catalog, Write write, byte @Nullable [] result, String prefix, String key) {
@@ -25,12 +26,13 @@ final class PredictedKeys {
       return true;
     }
     ProcedureRecord record = catalog.getProcedure(write);
-    if (record == null) {
+    if (record == null && !write.isInline()) {
       // An import changes exactly the keys in its arguments.
-      return !write.isInline();
+      return true;
     }
-    Map<String, ?> arguments = Values.toJavaMap(write.getArgs());
-    for (Footprint.Target target : record.procedure().getFootprint().getTargets()) {
+    Procedure procedure = record == null ? Procedure.link(write.getProgram()) : record.procedure();
+    Map<String, ?> arguments = record == null ? Map.of() : Values.toJavaMap(write.getArgs());
+    for (Footprint.Target target : procedure.getFootprint().getTargets()) {
       String resolved = target.key().resolve(arguments);
       String start = target.key().prefix();
       boolean mayBeOtherKey =

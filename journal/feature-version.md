@@ -72,6 +72,19 @@ The successor changes no effects, so the run does not show that a future `Comman
 | --- | --- | --- | --- | --- | --- |
 | 0.6.0 | 0.7.0 | 550,172 | 1.1 s, after the members' restart of 10.9 s | 1.2 s, after it | 0 |
 | 0.7.0 | Its successor | 588,804 | 1.4 s | 1.4 s | 0 |
+| The same, again | | 590,872 | 1.4 s | 2.0 s | 0 |
 
 The first script upgraded the excluded site after its link had returned, and 502 and 653 acknowledgements covered one disk. Its first upgraded node learns of the finalization, and then refuses its old peers, which could not read its writes.
 The guide now says to upgrade such a site while it is cut, and the script does. A rerun of the upgrade from 0.6.0 also found that [a group could finalize itself](bug-old-group-finalizes-itself.md).
+
+## Moves of sites in a mixed fleet
+
+With ten sites, `bench upgrade` from 0.6.0 had a longest gap of 1.2 s and no violation, but the leader offered no move. So another fleet had three upgraded sites, two mixed ones and five of 0.6.0, and four members were restarted in turn.
+All ten uploads then ended at the fifth member. The three upgraded sites moved away within 30 s, and the others stayed, since they get no offer. No verdict took over 1.9 s.
+The leader goes on counting offers for them in `commit_offered_moves`.
+
+## Mixed versions in the simulator
+
+Only directed tests have them (`OldPeerTest`, `SlowUplinkTest`). A trial had about half of the site nodes speak protocol 6 in every fifth seed, until each was upgraded.
+Seven of eight seeds passed. The eighth failed `ConsistentView`: three reservations that depend only on their session were decided against their predictions.
+The cause is unknown, so the trial is not in the simulator. Its fleet was finalized, where real nodes refuse protocol 6, but the failure may also be unrelated to the protocols.

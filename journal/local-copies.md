@@ -33,10 +33,22 @@ The members' 14 days were not taken: procedures scan on the site's main loop, an
 - An idle copy does not sync at each heartbeat. Its reported CSN therefore advances only with a sync, or a crash would lower it.
 - A record that is created and deleted between two pages changes nothing on the device, but the cursor must be synced: after a crash, a node between the two CSNs would bring the record back.
 
-## What is not explained
+## The slowest read
 
-The [measurements](#timings-of-a-shift-change) leave two outliers, and neither has been profiled. The slowest of 200 reads in a new JVM takes 12-21 ms, against a goal of 5 ms.
-Beside 20 continuous downloads, a scanner's slowest read at the node takes about 70 ms. Class loading and a collection of the pages' garbage are the first suspects.
+The slowest of 200 reads in a new JVM [took](#timings-of-a-shift-change) 12-21 ms, against a goal of 5 ms. It was the first read, during which 40 classes were loaded.
+About half were the read's own. The others were those of the copy's first request, which another thread loaded under the lock that `listPendingWrites` needs.
+
+A small program opened a stored copy of 50,000 records offline, and read 200. Each range spans four or eight runs on 8 cores, alternating with the unchanged code.
+
+| Code | First read | Slowest other read |
+| --- | --- | --- |
+| Unchanged | 7.7-13.4 ms | 0.7-1.7 ms |
+| The opening reads one record | 7.6-9.4 ms | 0.8-4.0 ms |
+| It also sends the first request itself | 0.5-1.6 ms | 0.4-1.0 ms |
+
+The opening takes about 40 ms longer. The table of the next section is from before this change.
+
+One outlier has not been profiled: beside 20 continuous downloads, a scanner's slowest read at the node takes about 70 ms.
 
 ## Timings of a shift change
 

@@ -163,10 +163,15 @@ final class ViewDriver {
     if (!fullReplayDelay.checkDue(isFullReplay ? countRemainingWrites() : 0)) {
       return false;
     }
+    long remainingWriteCount = countRemainingWrites();
     return (applier.isQueueFull() && !isQueueCollapseDue())
+        || PacingPolicy.isEarlyRebaseDue(
+            lastRebaseReplays.count(),
+            replica.getTail().getWriteCount() - remainingWriteCount,
+            remainingWriteCount)
         || rebaseTimer.checkDue(
             policy.computeRebaseIntervalMillis(
-                demand.getDemand(), lastRebaseReplays, countRemainingWrites()));
+                demand.getDemand(), lastRebaseReplays, remainingWriteCount));
   }
 
   private boolean isQueueCollapseDue() {

@@ -34,6 +34,9 @@ public record PacingPolicy(long hedgeDelayMillis, long maxRebaseDelayMillis) {
   /** Replays serve only reads and new writes, so a node without them waits this much longer. */
   private static final long UNUSED_VIEW_DELAY_FACTOR = 4;
 
+  /** A replay costs about as much as the removal of this many committed writes. */
+  private static final long REMOVALS_PER_REPLAY = 4;
+
   /** A shorter tail is replayed in less time than its watchers need to scan again. */
   private static final long MIN_COLLAPSE_WRITES = 4096;
 
@@ -105,6 +108,20 @@ public record PacingPolicy(long hedgeDelayMillis, long maxRebaseDelayMillis) {
     return Math.min(
         factor * Math.min(delayMillis, maxRebaseDelayMillis),
         remainingWriteCount / REPLAYS_PER_DELAY_MILLI);
+  }
+
+  /**
+   * Returns whether a rebase starts before its interval has elapsed, because it removes at least
+   * half of the tail. The removals that follow a drain's last commit delay its end, and this keeps
+   * them few.
+   *
+   * @param replayCount the replays of the previous rebase
+   * @param queuedWriteCount the writes that the queued commits remove from the tail
+   * @param remainingWriteCount the writes that will stay in the tail after the queued commits
+   */
+  public static boolean isEarlyRebaseDue(
+      long replayCount, long queuedWriteCount, long remainingWriteCount) {
+    return queuedWriteCount >= Math.max(remainingWriteCount, REMOVALS_PER_REPLAY * replayCount);
   }
 
   /**

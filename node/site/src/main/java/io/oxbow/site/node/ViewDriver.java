@@ -164,14 +164,15 @@ final class ViewDriver {
       return false;
     }
     long remainingWriteCount = countRemainingWrites();
+    long queuedWriteCount = replica.getTail().getWriteCount() - remainingWriteCount;
     return (applier.isQueueFull() && !isQueueCollapseDue())
         || PacingPolicy.isEarlyRebaseDue(
             lastRebaseReplays.count(),
-            replica.getTail().getWriteCount() - remainingWriteCount,
+            queuedWriteCount,
             remainingWriteCount)
         || rebaseTimer.checkDue(
             policy.computeRebaseIntervalMillis(
-                demand.getDemand(), lastRebaseReplays, remainingWriteCount));
+                demand.getDemand(), lastRebaseReplays, queuedWriteCount, remainingWriteCount));
   }
 
   private boolean isQueueCollapseDue() {

@@ -34,6 +34,9 @@ public record PacingPolicy(long hedgeDelayMillis, long maxRebaseDelayMillis) {
   /** Replays serve only reads and new writes, so a node without them waits this much longer. */
   private static final long UNUSED_VIEW_DELAY_FACTOR = 4;
 
+  /** The same at a node without clients, while replays would be most of its next rebase. */
+  private static final long IDLE_NODE_DELAY_FACTOR = 16;
+
   /** A replay costs about as much as the removal of this many committed writes. */
   private static final long REMOVALS_PER_REPLAY = 4;
 
@@ -91,16 +94,22 @@ public record PacingPolicy(long hedgeDelayMillis, long maxRebaseDelayMillis) {
   /**
    * Returns the least interval between a publication and the next rebase onto commits. In a drain,
    * each rebase replays the writes that depend on contended records, however few commits it brings.
+   * A node without clients waits longest, but only until the removals would cost as much as the
+   * replays, so the rebase that its first request starts takes at most twice as long.
    *
    * @param lastReplays the replays of the previous rebase
+   * @param queuedWriteCount the writes that the queued commits remove from the tail
    * @param remainingWriteCount the writes that will stay in the tail, which alone can be replayed
    */
   public long computeRebaseIntervalMillis(
-      Demand demand, ReplayCost lastReplays, long remainingWriteCount) {
+      Demand demand, ReplayCost lastReplays, long queuedWriteCount, long remainingWriteCount) {
     if (demand.forbidsDelay()) {
       return 0;
     }
     long factor = demand == Demand.RECORDS ? 1 : UNUSED_VIEW_DELAY_FACTOR;
+    if (demand == Demand.NONE && queuedWriteCount < REMOVALS_PER_REPLAY * lastReplays.count()) {
+      factor = IDLE_NODE_DELAY_FACTOR;
+    }
     long delayMillis =
         Math.max(
             lastReplays.count() / REPLAYS_PER_DELAY_MILLI,

@@ -15,7 +15,7 @@ class PacingPolicyTest {
       assertThat(policy.computeFrameIntervalMillis(demand, 50, 400_000)).isZero();
       assertThat(policy.computeApplyIntervalMillis(demand, false, 400_000)).isZero();
       assertThat(
-              policy.computeRebaseIntervalMillis(demand, new ReplayCost(400_000, 4_000), 400_000))
+              policy.computeRebaseIntervalMillis(demand, new ReplayCost(400_000, 4_000), 0, 400_000))
           .isZero();
       assertThat(policy.isViewDue(demand, false, 0)).isTrue();
     }
@@ -26,7 +26,7 @@ class PacingPolicyTest {
     for (Demand demand : List.of(Demand.VERDICTS, Demand.RECORDS)) {
       assertThat(policy.computeFrameIntervalMillis(demand, 0.3, 0)).isZero();
       assertThat(policy.computeApplyIntervalMillis(demand, false, 100)).isZero();
-      assertThat(policy.computeRebaseIntervalMillis(demand, new ReplayCost(19, 0), 100)).isZero();
+      assertThat(policy.computeRebaseIntervalMillis(demand, new ReplayCost(19, 0), 0, 100)).isZero();
     }
   }
 
@@ -53,18 +53,36 @@ class PacingPolicyTest {
     long count = 12_000_000;
     ReplayCost replays = new ReplayCost(count, 60_000);
     assertThat(policy.computeApplyIntervalMillis(Demand.RECORDS, false, count)).isEqualTo(500);
-    assertThat(policy.computeRebaseIntervalMillis(Demand.RECORDS, replays, count)).isEqualTo(1000);
-    assertThat(policy.computeRebaseIntervalMillis(Demand.NONE, replays, count)).isEqualTo(4000);
-    assertThat(policy.computeRebaseIntervalMillis(Demand.NONE, replays, 0)).isZero();
+    assertThat(policy.computeRebaseIntervalMillis(Demand.RECORDS, replays, 0, count)).isEqualTo(1000);
+    assertThat(policy.computeRebaseIntervalMillis(Demand.NONE, replays, 4 * count, count)).isEqualTo(4000);
+    assertThat(policy.computeRebaseIntervalMillis(Demand.NONE, replays, count, 0)).isZero();
+  }
+
+  @Test
+  void nodeWithoutClientsWaitsLongestWhileReplaysWouldOutweighRemovals() {
+    ReplayCost replays = new ReplayCost(10_000, 200);
+    assertThat(policy.computeRebaseIntervalMillis(Demand.NONE, replays, 39_999, 400_000))
+        .isEqualTo(16_000);
+    assertThat(policy.computeRebaseIntervalMillis(Demand.NONE, replays, 40_000, 400_000))
+        .isEqualTo(4000);
+    assertThat(policy.computeRebaseIntervalMillis(Demand.VERDICTS, replays, 0, 400_000))
+        .isEqualTo(4000);
+  }
+
+  @Test
+  void rebaseStartsEarlyIfItRemovesHalfOfTheTailAndReplaysLittle() {
+    assertThat(PacingPolicy.isEarlyRebaseDue(10_000, 200_000, 200_000)).isTrue();
+    assertThat(PacingPolicy.isEarlyRebaseDue(10_000, 199_999, 200_001)).isFalse();
+    assertThat(PacingPolicy.isEarlyRebaseDue(200_000, 200_000, 200_000)).isFalse();
   }
 
   @Test
   void slowReplaysLengthenRebaseIntervalOnlyWithLongTail() {
     ReplayCost fast = new ReplayCost(4_000, 20);
     ReplayCost slow = new ReplayCost(4_000, 60);
-    assertThat(policy.computeRebaseIntervalMillis(Demand.RECORDS, fast, 400_000)).isEqualTo(200);
-    assertThat(policy.computeRebaseIntervalMillis(Demand.RECORDS, slow, 400_000)).isEqualTo(540);
-    assertThat(policy.computeRebaseIntervalMillis(Demand.RECORDS, slow, 19)).isZero();
+    assertThat(policy.computeRebaseIntervalMillis(Demand.RECORDS, fast, 0, 400_000)).isEqualTo(200);
+    assertThat(policy.computeRebaseIntervalMillis(Demand.RECORDS, slow, 0, 400_000)).isEqualTo(540);
+    assertThat(policy.computeRebaseIntervalMillis(Demand.RECORDS, slow, 0, 19)).isZero();
   }
 
   @Test

@@ -158,6 +158,13 @@ final class AccessTable {
     heap.putInt(writer, OUTPUT, values.replace(heap.getInt(writer, OUTPUT), output, similar));
   }
 
+  /** Moves the outputs of {@code writeNode} to the page that is being filled. */
+  void relocateOutputs(int writeNode) {
+    for (int node = writes.getFirstAccess(writeNode); node != NULL; node = getNextOfWrite(node)) {
+      heap.putInt(node, OUTPUT, values.relocate(heap.getInt(node, OUTPUT)));
+    }
+  }
+
   /** Returns the previous writer's output, or else the key's cached base value, even if stale. */
   private int findInputHandle(int writer) {
     int previous = writers.getPrevious(writer);

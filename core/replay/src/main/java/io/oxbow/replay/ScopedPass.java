@@ -265,6 +265,10 @@ final class ScopedPass {
       }
       visit.addEffects(execution);
       recordAccesses(visit);
+      // Every pass tends to replay the same few writes. Packed together, they load fewer pages.
+      if (!isInserted && !isInSuffix && writes.tryRelocateBlobs(writeNode)) {
+        accesses.relocateOutputs(writeNode);
+      }
     } else {
       visit.getAccesses().forEach(this::cacheBaseValue);
     }

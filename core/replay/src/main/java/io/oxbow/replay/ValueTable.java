@@ -53,6 +53,11 @@ final class ValueTable {
         : versions.store(value, versions.isVersion(similar) ? similar : PagedHeap.NULL);
   }
 
+  /** Frees {@code handle} and returns one to its value. Only a {@link Blobs#relocate blob} moves. */
+  int relocate(int handle) {
+    return isBlob(handle) ? blobs.relocate(handle) : handle;
+  }
+
   /** Returns whether {@code value} can be stored as a delta. */
   static boolean isLarge(byte @Nullable [] value) {
     return value != null && value.length >= MIN_VERSION_BYTES;

@@ -56,6 +56,7 @@ final class WriteTable {
   private static final int FIRST_ACCESS = 32;
   private static final int NEXT_MODIFIED = 36;
   private static final int ORIGIN_LINKS = 40;
+  private static final int IS_RELOCATED = ORIGIN_LINKS + Treap.LINK_BYTES;
   private static final int NODE_BYTES = 64;
   private static final int OWNER_BYTES = 16;
 
@@ -169,6 +170,20 @@ final class WriteTable {
   Write loadWrite(int node) {
     Write write = Write.wrap(bodies.load(heap.getInt(node, WRITE)));
     return (hasFlag(node, FALLBACK) ? write.asFallback() : write).withPromotion(getPromotion(node));
+  }
+
+  /**
+   * Moves the write's body and prediction to the pages that are being filled. Returns false, and
+   * changes nothing, if it has done so before.
+   */
+  boolean tryRelocateBlobs(int node) {
+    if (heap.getInt(node, IS_RELOCATED) != 0) {
+      return false;
+    }
+    heap.putInt(node, IS_RELOCATED, 1);
+    heap.putInt(node, WRITE, bodies.relocate(heap.getInt(node, WRITE)));
+    heap.putInt(node, PREDICTION, predictions.relocate(heap.getInt(node, PREDICTION)));
+    return true;
   }
 
   Promotion getPromotion(int node) {

@@ -70,6 +70,13 @@ public final class Blobs {
     return store(bytes);
   }
 
+  /** Frees {@code blob} and returns a blob of its content in the page that is being filled. */
+  public int relocate(int blob) {
+    byte[] bytes = load(blob);
+    free(blob);
+    return store(bytes);
+  }
+
   public byte[] load(int blob) {
     byte[] bytes = new byte[getLength(blob)];
     int offset = 0;

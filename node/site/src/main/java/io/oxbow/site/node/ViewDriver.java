@@ -167,9 +167,7 @@ final class ViewDriver {
     long queuedWriteCount = replica.getTail().getWriteCount() - remainingWriteCount;
     return (applier.isQueueFull() && !isQueueCollapseDue())
         || PacingPolicy.isEarlyRebaseDue(
-            lastRebaseReplays.count(),
-            queuedWriteCount,
-            remainingWriteCount)
+            lastRebaseReplays.count(), queuedWriteCount, remainingWriteCount)
         || rebaseTimer.checkDue(
             policy.computeRebaseIntervalMillis(
                 demand.getDemand(), lastRebaseReplays, queuedWriteCount, remainingWriteCount));

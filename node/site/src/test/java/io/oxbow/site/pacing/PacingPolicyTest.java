@@ -15,7 +15,8 @@ class PacingPolicyTest {
       assertThat(policy.computeFrameIntervalMillis(demand, 50, 400_000)).isZero();
       assertThat(policy.computeApplyIntervalMillis(demand, false, 400_000)).isZero();
       assertThat(
-              policy.computeRebaseIntervalMillis(demand, new ReplayCost(400_000, 4_000), 0, 400_000))
+              policy.computeRebaseIntervalMillis(
+                  demand, new ReplayCost(400_000, 4_000), 0, 400_000))
           .isZero();
       assertThat(policy.isViewDue(demand, false, 0)).isTrue();
     }
@@ -26,7 +27,8 @@ class PacingPolicyTest {
     for (Demand demand : List.of(Demand.VERDICTS, Demand.RECORDS)) {
       assertThat(policy.computeFrameIntervalMillis(demand, 0.3, 0)).isZero();
       assertThat(policy.computeApplyIntervalMillis(demand, false, 100)).isZero();
-      assertThat(policy.computeRebaseIntervalMillis(demand, new ReplayCost(19, 0), 0, 100)).isZero();
+      assertThat(policy.computeRebaseIntervalMillis(demand, new ReplayCost(19, 0), 0, 100))
+          .isZero();
     }
   }
 
@@ -53,8 +55,10 @@ class PacingPolicyTest {
     long count = 12_000_000;
     ReplayCost replays = new ReplayCost(count, 60_000);
     assertThat(policy.computeApplyIntervalMillis(Demand.RECORDS, false, count)).isEqualTo(500);
-    assertThat(policy.computeRebaseIntervalMillis(Demand.RECORDS, replays, 0, count)).isEqualTo(1000);
-    assertThat(policy.computeRebaseIntervalMillis(Demand.NONE, replays, 4 * count, count)).isEqualTo(4000);
+    assertThat(policy.computeRebaseIntervalMillis(Demand.RECORDS, replays, 0, count))
+        .isEqualTo(1000);
+    assertThat(policy.computeRebaseIntervalMillis(Demand.NONE, replays, 4 * count, count))
+        .isEqualTo(4000);
     assertThat(policy.computeRebaseIntervalMillis(Demand.NONE, replays, count, 0)).isZero();
   }
 

@@ -41,7 +41,7 @@ final class ViewDriver {
   /** The time that the running rebase has spent on replays, less its pauses. */
   private long unpausedReplayNanos;
 
-  /** The time of the slices since the last pause. */
+  /** The time of the slices since the last pause, less the credit for its late end. */
   private long busyNanos;
 
   /** The time of the slices with any replay, since the last publication. */
@@ -138,9 +138,18 @@ final class ViewDriver {
       if (!demand.getDemand().forbidsDelay()) {
         pauseMillis = Math.max(pauseMillis, PacingPolicy.computeBusyPauseMillis(busyNanos));
       }
-      busyNanos = pauseMillis > 0 ? 0 : busyNanos;
-      mainLoop.schedule(pauseMillis, this::runSlice);
+      long deadlineNanos = startNanos + sliceNanos + TimeUnit.MILLISECONDS.toNanos(pauseMillis);
+      mainLoop.schedule(
+          pauseMillis, pauseMillis == 0 ? this::runSlice : () -> finishPause(deadlineNanos));
     }
+  }
+
+  private void finishPause(long deadlineNanos) {
+    long creditNanos =
+        PacingPolicy.computePauseCreditNanos(clock.getMonotonicNanos() - deadlineNanos);
+    busyNanos = -creditNanos;
+    unpausedReplayNanos -= creditNanos;
+    runSlice();
   }
 
   private void handlePublication() {

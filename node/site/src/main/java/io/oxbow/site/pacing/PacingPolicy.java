@@ -60,6 +60,11 @@ public record PacingPolicy(long hedgeDelayMillis, long maxRebaseDelayMillis) {
   /** With pauses of 1 ms, a drain of 80,000 writes a second still gets enough of the loop. */
   private static final long MAX_BUSY_NANOS = 800_000;
 
+  /** A pause on an idle machine ends within this time of its deadline. */
+  private static final long TIMER_SLACK_NANOS = 1_000_000;
+
+  private static final long MAX_PAUSE_CREDIT_NANOS = 20_000_000;
+
   /** The replays of one rebase, and the time of the slices that ran them. */
   public record ReplayCost(long count, long millis) {}
 
@@ -197,6 +202,15 @@ public record PacingPolicy(long hedgeDelayMillis, long maxRebaseDelayMillis) {
    */
   public static long computeBusyPauseMillis(long busyNanos) {
     return busyNanos >= MAX_BUSY_NANOS ? 1 : 0;
+  }
+
+  /**
+   * Returns how much work on the view needs no pause, after one that ended {@code delayNanos} late.
+   * On an overloaded machine a pause of 1 ms lasts several, which would leave a rebase a small part
+   * of the loop's time. See journal/site-heal.md.
+   */
+  public static long computePauseCreditNanos(long delayNanos) {
+    return Math.clamp(delayNanos - TIMER_SLACK_NANOS, 0, MAX_PAUSE_CREDIT_NANOS);
   }
 
   /**

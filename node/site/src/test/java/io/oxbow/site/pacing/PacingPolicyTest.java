@@ -117,6 +117,13 @@ class PacingPolicyTest {
   }
 
   @Test
+  void pauseThatEndsLateEarnsABoundedCredit() {
+    assertThat(PacingPolicy.computePauseCreditNanos(900_000)).isZero();
+    assertThat(PacingPolicy.computePauseCreditNanos(5_000_000)).isEqualTo(4_000_000);
+    assertThat(PacingPolicy.computePauseCreditNanos(5_000_000_000L)).isEqualTo(20_000_000);
+  }
+
+  @Test
   void loopPausesAfterABurstOfBackgroundWork() {
     assertThat(PacingPolicy.computeBusyPauseMillis(200_000)).isZero();
     assertThat(PacingPolicy.computeBusyPauseMillis(1_000_000)).isOne();

@@ -53,7 +53,9 @@ final class ValueTable {
         : versions.store(value, versions.isVersion(similar) ? similar : PagedHeap.NULL);
   }
 
-  /** Frees {@code handle} and returns one to its value. Only a {@link Blobs#relocate blob} moves. */
+  /**
+   * Frees {@code handle} and returns one to its value. Only a {@link Blobs#relocate blob} moves.
+   */
   int relocate(int handle) {
     return isBlob(handle) ? blobs.relocate(handle) : handle;
   }

@@ -37,7 +37,7 @@ import io.oxbow.storage.Disk;
  * @param siteRebaseWrites the out-of-order writes that one rebase may insert
  * @param siteReplaySteps the steps of replay between two looks at the clock
  * @param siteMaxRebaseDelayMillis how long commits may wait after a rebase with many replays; four
- *     times as long at a node that gets no reads or writes
+ *     times as long at a node that gets no reads or writes, and up to 16 times without clients
  * @param retentionVerdictMillis the age from which a resend is deferred, since the marks of its
  *     first copy may have expired
  * @param siteIdleSessions how many sessions stay cached on the heap

@@ -129,13 +129,16 @@ final class ViewDriver {
     busyNanos = busy ? busyNanos + sliceNanos : 0;
     if (busy) {
       sliceQueued = true;
+      // Behind a full queue the node falls further behind with every pause.
+      boolean isLagging = applier.isQueueFull();
+      unpausedReplayNanos = isLagging ? 0 : unpausedReplayNanos;
       long pauseMillis =
           policy.computeSlicePauseMillis(
               demand.getDemand(),
               TimeUnit.NANOSECONDS.toMillis(unpausedReplayNanos),
               replica.getTotalCostSteps() - startCostSteps);
       unpausedReplayNanos -= TimeUnit.MILLISECONDS.toNanos(pauseMillis);
-      if (!demand.getDemand().forbidsDelay()) {
+      if (!isLagging && !demand.getDemand().forbidsDelay()) {
         pauseMillis = Math.max(pauseMillis, PacingPolicy.computeBusyPauseMillis(busyNanos));
       }
       long deadlineNanos = startNanos + sliceNanos + TimeUnit.MILLISECONDS.toNanos(pauseMillis);

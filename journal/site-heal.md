@@ -77,3 +77,17 @@ upload and the feed go on. Each write with `requires` looked for its required ve
 every run of the session that had arrived since: quadratic time. A prefix now remembers each session's last verdict, and seeks only at or below it.
 `bench storm --sites 2 --cut-sites 1 --set log.retention_millis=3000` on eight busy CPUs healed in 24.7 s before, with a profiler attached for nine of
 them, and in 13.1 s after; one run each. [snapshots.md](snapshots.md#the-rebase-after-a-snapshot) has the removal of the replay itself.
+
+## Drains that last a minute
+
+**Problem.** In a fleet's storm, a site's verdicts arrive over 60 to 100 s, among other sites' changes to shared records. Every rebase replays the same 2 to 5% of the tail, and for them it loads nearly
+every page of a view of 310 MB through a cache of 80 MiB: 12 to 14 KB for each replay. A profile gave the view 54 to 73% of the main loop's time, and page loads 29% of that.
+Nodes on hosts that took half of their CPU time needed about 20 s for one rebase. The worst of it was [a bug](bug-full-queue-rebases-once-per-batch.md).
+
+**Method.** A temporary build enabled the changes at one of two cut sites: `bench storm --workload warehouse --sites 3 --cut-sites 2 --records 50000 --body-share 0.028 --uplink-mbit 3`, on CPUs
+that were overloaded several times. The two sites' backlogs differ, so only the figures for each replay or rebase belong to one change.
+
+| Change | Without | With |
+| --- | --- | --- |
+| A replayed write's body, prediction and outputs move to the newest pages, once. KB read for each replay at the scanners' node | 13.6, 13.2 | 8.5, 10.7 |
+| A pause that ends late earns as much time without pauses. Rebases at that node | 12 in 51 s, 11 in 33 s | 23 in 56 s, 12 in 32 s |

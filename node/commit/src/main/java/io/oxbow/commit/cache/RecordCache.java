@@ -26,6 +26,7 @@ public final class RecordCache {
   public static final long STALE_WINDOW = -1;
 
   private static final int BYTES_PER_BUCKET = 64;
+  private static final int BUCKET_BATCH_COUNT = 32;
   private static final int SEGMENTS_PER_CAPACITY = 64;
   private static final int MIN_SEGMENT_BYTES = 256;
 
@@ -186,6 +187,22 @@ public final class RecordCache {
   /** Prepares puts of the keys with these {@link RecordKey#getLocalityHash}es. */
   public void prefetchPuts(int[] localityHashes) {
     prefetchChains(localityHashes, tailSegmentAddress - UNLINK_DISTANCE);
+  }
+
+  /**
+   * Call it for each {@code index} of a loop over {@code localityHashes}. At the start of each
+   * batch, it loads the batch's buckets.
+   */
+  public void prefetchBuckets(int[] localityHashes, int index) {
+    if (index % BUCKET_BATCH_COUNT != 0) {
+      return;
+    }
+    long sum = 0;
+    int endIndex = Math.min(localityHashes.length, index + BUCKET_BATCH_COUNT);
+    for (int next = index; next < endIndex; next++) {
+      sum += buckets[localityHashes[next] & (buckets.length - 1)];
+    }
+    Prefetching.keepLoads(sum);
   }
 
   /**

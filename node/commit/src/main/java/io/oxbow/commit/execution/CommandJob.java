@@ -269,7 +269,6 @@ public final class CommandJob {
       metrics.rewrittenSessions().add(pass.getRecorder().getRewrittenSessionCount());
     } else {
 
-      runner.prefetchExecutions(allWrites);
       pass = runFinalPasses(maxCsn);
       metrics.finalPasses().increment();
     }

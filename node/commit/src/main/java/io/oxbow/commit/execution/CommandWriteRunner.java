@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommandWriteRunner implements RecordReader {
   private static final int ACCESSES_PER_WRITE = 5;
-  private static final int PREFETCHED_WRITE_COUNT = 16;
+  private static final int PREFETCHED_WRITE_COUNT = 32;
 
   private final WorkingSet records;
   private final WriteExecutor executor;
@@ -87,23 +87,26 @@ final class CommandWriteRunner implements RecordReader {
     return accessedValues[accessIndex];
   }
 
-  /** Loads what another processor recorded for {@code writes} into this one's cache. */
-  void prefetchExecutions(List<PendingWrite> writes) {
-    long sum = 0;
-    for (PendingWrite pending : writes) {
-      Execution execution = pending.execution;
-      if (execution != null) {
-        sum += execution.getEffectCount() + Prefetching.loadBytes(execution.getDetail());
-      }
+  /**
+   * Call it for each {@code index} of a loop over {@code writes}. At the start of each batch, it
+   * loads the batch's executions into the processor's cache.
+   */
+  void prefetchExecutions(List<PendingWrite> writes, int index) {
+    if (index % PREFETCHED_WRITE_COUNT != 0) {
+      return;
     }
-    for (int index = 0; index < accessCount; index++) {
-      sum += Prefetching.loadBytes(accessedValues[index]);
+    long sum = 0;
+    for (int next = index; next < Math.min(writes.size(), index + PREFETCHED_WRITE_COUNT); next++) {
+      sum += loadExecution(writes.get(next));
     }
     Prefetching.keepLoads(sum);
   }
 
   /** Applies the write's effects at {@code csn}, and returns its execution. */
   Execution run(PendingWrite pending, Catalog catalog, String replicaSet, long csn) {
+    if (pending.prefetchedPass != records.getPass()) {
+      prefetchWrites(pending);
+    }
     Execution execution = pending.execution;
     if (execution == null
         || pending.hasRangeRead
@@ -205,9 +208,6 @@ final class CommandWriteRunner implements RecordReader {
 
   private Execution execute(PendingWrite pending, Catalog catalog, String replicaSet) {
     executionCount++;
-    if (!pending.isPrefetched) {
-      prefetchWrites(pending);
-    }
     startExecution(pending);
     long startSteps = executor.getTotalCostSteps();
     Execution execution = evaluateWrite(pending, catalog, replicaSet);
@@ -220,20 +220,34 @@ final class CommandWriteRunner implements RecordReader {
     return execution;
   }
 
-  /** A large block does not stay in the processor's cache from its decoding to its execution. */
+  /** A large block does not stay in the processor's cache from one pass to the next. */
   private void prefetchWrites(PendingWrite first) {
     long sum = 0;
     PendingWrite pending = first;
     for (int count = 0;
         pending != null && count < PREFETCHED_WRITE_COUNT;
         count++, pending = pending.next) {
-      pending.isPrefetched = true;
-      sum += pending.write.loadBytes() + Prefetching.loadBytes(pending.predictedResult);
-      if (pending.predictedSlot != null) {
-        sum += records.getTable().loadSlot(pending.predictedSlot);
+      pending.prefetchedPass = records.getPass();
+      if (pending.execution != null) {
+        sum += loadExecution(pending);
+      } else {
+        sum += pending.write.loadBytes() + Prefetching.loadBytes(pending.predictedResult);
+        sum +=
+            pending.predictedSlot == null ? 0 : records.getTable().loadSlot(pending.predictedSlot);
       }
     }
     Prefetching.keepLoads(sum);
+  }
+
+  private int loadExecution(PendingWrite pending) {
+    Execution execution = pending.execution;
+    int sum = execution == null ? 0 : Prefetching.loadBytes(execution.getDetail());
+    for (int index = pending.accessIndex; index < pending.accessEndIndex; index++) {
+      sum +=
+          Prefetching.loadBytes(accessedSlots[index].key.getEncoded())
+              + Prefetching.loadBytes(accessedValues[index]);
+    }
+    return sum + Prefetching.loadBytes(pending.predictedResult);
   }
 
   private Execution evaluateWrite(PendingWrite pending, Catalog catalog, String replicaSet) {

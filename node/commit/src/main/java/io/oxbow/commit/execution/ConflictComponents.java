@@ -58,6 +58,7 @@ final class ConflictComponents {
 
   private final boolean[] isExcluded;
   private final int[] components;
+  private final Predicate<RecordKey> isShared;
   private int componentCount;
 
   ConflictComponents(
@@ -65,12 +66,14 @@ final class ConflictComponents {
       List<PendingWrite> writes,
       Catalog catalog,
       Predicate<RecordKey> isShared) {
+    this.isShared = isShared;
     keys = new ArrayList<>(2 * writes.size());
     parents = new int[writes.size()];
     isExcluded = new boolean[writes.size()];
     // A range read would make every member discard all components in its turn.
     boolean hasRangeRead = writes.stream().anyMatch(pending -> pending.hasRangeRead);
     for (int index = 0; index < parents.length; index++) {
+      runner.prefetchExecutions(writes, index);
       parents[index] = index;
       PendingWrite pending = writes.get(index);
       Execution execution = runner.findCurrentExecution(pending);
@@ -82,7 +85,7 @@ final class ConflictComponents {
         addAccesses(runner, pending, execution, index);
       }
     }
-    excludeRareSharedKeys(isShared);
+    excludeRareSharedKeys();
     components = new int[parents.length];
     for (int index = 0; index < parents.length; index++) {
       int root = findRoot(index);
@@ -100,16 +103,9 @@ final class ConflictComponents {
     return components[writeIndex];
   }
 
-  private void excludeRareSharedKeys(Predicate<RecordKey> isShared) {
+  private void excludeRareSharedKeys() {
     boolean[] hasSharedKey = new boolean[parents.length];
-    KeyHistory previous = null;
     for (KeyHistory key : keys) {
-      if (previous != null && key.slot.key.hasSamePartition(previous.slot.key)) {
-        key.isShared = previous.isShared;
-      } else {
-        key.isShared = isShared.test(key.slot.key);
-      }
-      previous = key;
       hasSharedKey[findRoot(key.firstWriteIndex)] |= key.isShared;
     }
     int sharedWriteCount = 0;
@@ -154,7 +150,7 @@ final class ConflictComponents {
       boolean isRead = index < effectIndex;
       if (slot.hintIndex == Slot.NOT_IN_HINT) {
         slot.hintIndex = keys.size();
-        keys.add(new KeyHistory(slot, writeIndex, isRead, value));
+        addKey(new KeyHistory(slot, writeIndex, isRead, value));
       }
       KeyHistory key = keys.get(slot.hintIndex);
       int root = joinComponents(key.firstWriteIndex, writeIndex);
@@ -169,6 +165,15 @@ final class ConflictComponents {
         key.lastWriterIndex = writeIndex;
       }
     }
+  }
+
+  private void addKey(KeyHistory key) {
+    KeyHistory previous = keys.isEmpty() ? null : keys.getLast();
+    key.isShared =
+        (previous != null && key.slot.key.hasSamePartition(previous.slot.key))
+            ? previous.isShared
+            : isShared.test(key.slot.key);
+    keys.add(key);
   }
 
   private int joinComponents(int leftIndex, int rightIndex) {

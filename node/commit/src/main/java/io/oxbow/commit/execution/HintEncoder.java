@@ -97,16 +97,14 @@ public final class HintEncoder {
     contentHashes = new ByteWriter(Long.BYTES * writes.size());
     carriesWrites = countParsedWrites() * MIN_WRITES_PER_CARRIED_WRITE <= writes.size();
     encodedKeyIndexes = new int[components.keys.size()];
-    for (KeyHistory key : components.keys) {
-      if (components.getComponent(key.firstWriteIndex) == ConflictComponents.NONE) {
-        encodedKeyIndexes[key.slot.hintIndex] = freeValues.size();
-        writeFreeKey(key.slot);
-      } else {
-        encodedKeyIndexes[key.slot.hintIndex] = keyCount++;
-        writeKey(key);
-      }
-    }
+    // The keys are in the order of their first writes, so one visit of each write's objects does.
+    int keyIndex = 0;
     for (int index = 0; index < writes.size(); index++) {
+      runner.prefetchExecutions(writes, index);
+      while (keyIndex < components.keys.size()
+          && components.keys.get(keyIndex).firstWriteIndex == index) {
+        addKey(components.keys.get(keyIndex++));
+      }
       PendingWrite pending = writes.get(index);
       if (components.getComponent(index) != ConflictComponents.NONE) {
         results.writeVarint(HintFormat.WRITE_IN_COMPONENT);
@@ -222,6 +220,16 @@ public final class HintEncoder {
       body.writeLong(origin.originId());
       body.writeVarint(origin.firstTimestamp());
       body.writeVarint(origin.lastTimestamp());
+    }
+  }
+
+  private void addKey(KeyHistory key) {
+    if (components.getComponent(key.firstWriteIndex) == ConflictComponents.NONE) {
+      encodedKeyIndexes[key.slot.hintIndex] = freeValues.size();
+      writeFreeKey(key.slot);
+    } else {
+      encodedKeyIndexes[key.slot.hintIndex] = keyCount++;
+      writeKey(key);
     }
   }
 

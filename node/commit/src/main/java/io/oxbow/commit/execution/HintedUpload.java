@@ -44,9 +44,8 @@ final class HintedUpload implements DecodedSection {
 
     /** Records their verdicts again, or returns false if one's dependency is now rejected. */
     boolean recordVerdicts(DecisionRecorder recorder, SessionRecord record) {
-      SessionProgress session = writes.getSession(firstIndex);
       for (int index = firstIndex; index <= lastIndex; index++) {
-        if (isInstalled(index) && writes.getSession(index).equals(session)) {
+        if (writes.hasSameSession(index, firstIndex) && isInstalled(index)) {
           if (!writes.followsSession(index, record)) {
             return false;
           }

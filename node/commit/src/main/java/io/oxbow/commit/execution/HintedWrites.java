@@ -143,6 +143,10 @@ final class HintedWrites {
     return sessions[sessionIndexes[index]];
   }
 
+  boolean hasSameSession(int index, int otherIndex) {
+    return sessionIndexes[index] == sessionIndexes[otherIndex];
+  }
+
   private Shape getShape(int index) {
     return shapes[shapeIndexes[index]];
   }

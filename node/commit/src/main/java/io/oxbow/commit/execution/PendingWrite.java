@@ -47,8 +47,8 @@ final class PendingWrite {
   /** That of the last key which the write's arguments name. */
   @Nullable Slot predictedSlot;
 
-  /** Whether {@link CommandWriteRunner} has loaded the write into the processor's cache. */
-  boolean isPrefetched;
+  /** The last pass for which {@link CommandWriteRunner} has prefetched the write. */
+  int prefetchedPass;
 
   @Nullable Execution execution;
 

@@ -22,6 +22,9 @@ final class SessionProgress {
   /** The partitions that need a mark after the current pass. */
   final List<String> partitionsToMark = new ArrayList<>(2);
 
+  /** Consecutive writes mostly add the same instance. */
+  private List<String> lastAddedPartitions = List.of();
+
   /** What the session's verdicts take if they equal their predictions or hints. */
   long expectedVerdictBytes;
 
@@ -54,7 +57,12 @@ final class SessionProgress {
     storedRun = null;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   void addPartitionsToMark(List<String> partitions) {
+    if (partitions == lastAddedPartitions && !partitionsToMark.isEmpty()) {
+      return;
+    }
+    lastAddedPartitions = partitions;
     for (int index = 0; index < partitions.size(); index++) {
       if (!partitionsToMark.contains(partitions.get(index))) {
         partitionsToMark.add(partitions.get(index));

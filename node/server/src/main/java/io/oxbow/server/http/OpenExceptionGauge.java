@@ -3,6 +3,9 @@ package io.oxbow.server.http;
 import io.oxbow.replication.ExceptionScan;
 import io.oxbow.service.Responders;
 import io.oxbow.service.SessionToken;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -10,8 +13,11 @@ import java.util.concurrent.atomic.LongAdder;
  * with the first count, and keeps its value while the node cannot count. Main loop only.
  */
 final class OpenExceptionGauge {
-  /** The pause after a scan, as a multiple of its duration. */
+  /** The pause after scanning, as a multiple of its duration. */
   private static final int PAUSE_FACTOR = 50;
+
+  /** A count pauses between two replica sets once it has scanned for this long. */
+  private static final long SLICE_MILLIS = 200;
 
   private static final long MIN_PAUSE_MILLIS = 5_000;
   private static final long RETRY_DELAY_MILLIS = 1_000;
@@ -19,21 +25,36 @@ final class OpenExceptionGauge {
   private final ApiContext api;
   private final ExceptionRequests requests;
 
+  /** The replica sets that the current count has yet to scan, and what the others had. */
+  private final Queue<String> remainingSets = new ArrayDeque<>();
+
+  private long partialCount;
+
+  /** The time spent scanning since the last pause. */
+  private long scanNanos;
+
   private OpenExceptionGauge(ApiContext api, ExceptionRequests requests) {
     this.api = api;
     this.requests = requests;
   }
 
   static void start(ApiContext api, ExceptionRequests requests) {
-    api.threads().getMainLoop().execute(new OpenExceptionGauge(api, requests)::startScan);
+    api.threads().getMainLoop().execute(new OpenExceptionGauge(api, requests)::startCount);
   }
 
-  private void startScan() {
+  private void startCount() {
+    remainingSets.clear();
+    remainingSets.addAll(requests.listReplicaSets(ExceptionRequests.ALL_SITES));
+    partialCount = 0;
+    scanNextSet();
+  }
+
+  private void scanNextSet() {
     long startNanos = System.nanoTime();
     LongAdder count = new LongAdder();
     ExceptionScan scan =
         new ExceptionScan(
-            requests.listReplicaSets(ExceptionRequests.ALL_SITES),
+            List.of(remainingSets.remove()),
             0,
             exception -> {
               count.add(exception.resolution() == null ? 1 : 0);
@@ -44,20 +65,34 @@ final class OpenExceptionGauge {
             SessionToken.EMPTY,
             scan,
             Responders.create(
-                (_, _) -> publishCount(count.sum(), (System.nanoTime() - startNanos) / 1_000_000),
-                _ -> scheduleScan(RETRY_DELAY_MILLIS)));
+                (_, _) -> finishSet(count.sum(), System.nanoTime() - startNanos),
+                _ -> api.threads().getMainLoop().schedule(RETRY_DELAY_MILLIS, this::startCount)));
   }
 
-  private void publishCount(long count, long scanMillis) {
+  private void finishSet(long count, long nanos) {
+    partialCount += count;
+    scanNanos += nanos;
+    if (remainingSets.isEmpty()) {
+      publishCount(partialCount);
+      pauseBefore(this::startCount);
+    } else if (scanNanos >= SLICE_MILLIS * 1_000_000) {
+      pauseBefore(this::scanNextSet);
+    } else {
+      scanNextSet();
+    }
+  }
+
+  private void publishCount(long count) {
     api.metrics()
         .registerGauge(
             "open_exceptions",
             "Unresolved exceptions of the replica set, or of the fleet at a commit node",
             () -> count);
-    scheduleScan(Math.max(MIN_PAUSE_MILLIS, PAUSE_FACTOR * scanMillis));
   }
 
-  private void scheduleScan(long delayMillis) {
-    api.threads().getMainLoop().schedule(delayMillis, this::startScan);
+  private void pauseBefore(Runnable action) {
+    long delayMillis = Math.max(MIN_PAUSE_MILLIS, PAUSE_FACTOR * scanNanos / 1_000_000);
+    scanNanos = 0;
+    api.threads().getMainLoop().schedule(delayMillis, action);
   }
 }

@@ -218,6 +218,7 @@ public final class HintedKeys {
   /** Puts the keys that {@code pass} wrote, and that have no slot, in the cache. */
   void install(int pass, RecordCache cache, FlushUnit flushUnit) {
     for (int index = 0; writtenPass == pass && index < slots.length; index++) {
+      cache.prefetchBuckets(localityHashes, index);
       if (slots[index] == null && isWritten(index, isDiscarded)) {
         KeySlice slice = getSlice(index);
         int length = getField(index, LAST_VALUE + 1);

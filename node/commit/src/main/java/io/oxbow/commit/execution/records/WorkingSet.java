@@ -392,7 +392,9 @@ public final class WorkingSet implements Predecessor {
     cache.prefetchPuts(finalPassHashes);
     table.getHintedKeySets().forEach(keys -> keys.install(getPass(), cache, flushUnit));
     long agingAddress = cache.getAgingAddress();
-    for (Slot slot : slots) {
+    for (int index = 0; index < slots.size(); index++) {
+      cache.prefetchBuckets(localityHashes, index);
+      Slot slot = slots.get(index);
       boolean mayBeCached = slot.source != Source.STORE;
       if (slot.writtenPass == getPass()) {
         long address = cache.put(slot.key, slot.writtenVersion, slot.writtenValue, mayBeCached);

@@ -2,6 +2,7 @@ package io.oxbow.engine.expression;
 
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.RecordHead;
+import java.util.List;
 
 /** Construction of and access to lists and maps. */
 final class ContainerExpressions {
@@ -68,6 +69,17 @@ final class ContainerExpressions {
       for (Expression operand : operands) {
         frame.push(operand.evaluate(frame));
       }
+      return popEntries(frame, base);
+    }
+
+    @Override
+    public void emitCode(CodeGenerator generator) {
+      generator.emitOperation(
+          (frame, base, _, _) -> popEntries(frame, base),
+          _ -> generator.emitPushes(List.of(operands)));
+    }
+
+    private int popEntries(Frame frame, int base) {
       if (needsSorting) {
         sortEntries(frame, base);
       }
@@ -110,8 +122,16 @@ final class ContainerExpressions {
 
     @Override
     int compute(Frame frame) {
-      int target = container.evaluate(frame);
-      int key = index.evaluate(frame);
+      return getEntry(frame, container.evaluate(frame), index.evaluate(frame));
+    }
+
+    @Override
+    public void emitCode(CodeGenerator generator) {
+      generator.emitOperation(
+          (frame, target, key, _) -> getEntry(frame, target, key), container, index);
+    }
+
+    private static int getEntry(Frame frame, int target, int key) {
       if (frame.getTag(target) == Encoding.LIST) {
         return getElement(frame, target, frame.getInt(key));
       }
@@ -148,9 +168,16 @@ final class ContainerExpressions {
 
     @Override
     int compute(Frame frame) {
-      int target = map.evaluate(frame);
-      int key = name.evaluate(frame);
-      int fallback = defaultValue.evaluate(frame);
+      return getOrDefault(
+          frame, map.evaluate(frame), name.evaluate(frame), defaultValue.evaluate(frame));
+    }
+
+    @Override
+    public void emitCode(CodeGenerator generator) {
+      generator.emitOperation(GetField::getOrDefault, map, name, defaultValue);
+    }
+
+    private static int getOrDefault(Frame frame, int target, int key, int fallback) {
       frame.checkString(key);
       int value = frame.getTag(target) == Encoding.NULL ? NOT_FOUND : findField(frame, target, key);
       return value == NOT_FOUND ? fallback : value;
@@ -171,9 +198,16 @@ final class ContainerExpressions {
 
     @Override
     int compute(Frame frame) {
-      int target = map.evaluate(frame);
-      int key = name.evaluate(frame);
-      int value = newValue.evaluate(frame);
+      return copyWithField(
+          frame, map.evaluate(frame), name.evaluate(frame), newValue.evaluate(frame));
+    }
+
+    @Override
+    public void emitCode(CodeGenerator generator) {
+      generator.emitOperation(SetField::copyWithField, map, name, newValue);
+    }
+
+    private static int copyWithField(Frame frame, int target, int key, int value) {
       frame.checkString(key);
       frame.checkComplete(value);
       int start = 0;

@@ -407,10 +407,6 @@ public final class WriteExecutor {
       rows.enableJoins();
     }
     Procedure procedure = record.procedure();
-    // A site runs too few calls to repay the memory of the generated classes.
-    if (isCommitGroup) {
-      procedure.countCall();
-    }
     bindArguments(procedure, write);
     Execution execution =
         counterKey == null || isSuperseded

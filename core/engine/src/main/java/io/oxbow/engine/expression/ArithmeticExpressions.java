@@ -36,11 +36,6 @@ final class ArithmeticExpressions {
     }
   }
 
-  private static int checkInt(Frame frame, int value) {
-    var _ = frame.getInt(value);
-    return value;
-  }
-
   static final class Binary extends Expression {
     private final Operator operator;
     private final Expression left;
@@ -57,15 +52,6 @@ final class ArithmeticExpressions {
       long leftNumber = frame.getInt(left.evaluate(frame));
       return frame.appendInt(operator.apply(leftNumber, frame.getInt(right.evaluate(frame))));
     }
-
-    @Override
-    public void emitCode(CodeGenerator generator) {
-      generator.emitOperation(
-          (frame, first, second, _) ->
-              frame.appendInt(operator.apply(frame.getInt(first), frame.getInt(second))),
-          _ -> generator.emitOperation((frame, first, _, _) -> checkInt(frame, first), left),
-          right);
-    }
   }
 
   /** A chain of {@code +} over ints, strings or lists, with no intermediate values. */
@@ -79,71 +65,36 @@ final class ArithmeticExpressions {
     @Override
     int compute(Frame frame) {
       int first = operands[0].evaluate(frame);
-      if (!isConcatenated(frame, first)) {
-        long sum = frame.getInt(first);
-        for (int index = 1; index < operands.length; index++) {
-          sum = Operator.ADD.apply(sum, frame.getInt(operands[index].evaluate(frame)));
-        }
-        return frame.appendInt(sum);
+      byte tag = frame.getTag(first);
+      if (Encoding.isString(tag)) {
+        return concatenateOperands(frame, Encoding.STRING, first);
       }
-      int base = frame.getStackSize();
-      frame.push(first);
+      if (tag == Encoding.LIST) {
+        return concatenateOperands(frame, Encoding.LIST, first);
+      }
+      long sum = frame.getInt(first);
       for (int index = 1; index < operands.length; index++) {
-        pushPart(frame, first, operands[index].evaluate(frame));
+        sum = Operator.ADD.apply(sum, frame.getInt(operands[index].evaluate(frame)));
       }
-      return popConcatenation(frame, base);
+      return frame.appendInt(sum);
     }
 
-    /** Longer chains are mostly messages, and stay trees. */
-    @Override
-    public void emitCode(CodeGenerator generator) {
-      if (operands.length > 2) {
-        super.emitCode(generator);
-        return;
-      }
-      generator.emitOperation(
-          (frame, first, second, _) -> addPair(frame, first, second),
-          _ ->
-              generator.emitOperation(
-                  (frame, first, _, _) ->
-                      isConcatenated(frame, first) ? first : checkInt(frame, first),
-                  operands[0]),
-          operands[1]);
-    }
-
-    private static int addPair(Frame frame, int first, int second) {
-      if (!isConcatenated(frame, first)) {
-        return frame.appendInt(Operator.ADD.apply(frame.getInt(first), frame.getInt(second)));
-      }
+    private int concatenateOperands(Frame frame, byte tag, int first) {
       int base = frame.getStackSize();
-      frame.push(first);
-      pushPart(frame, first, second);
-      return popConcatenation(frame, base);
-    }
-
-    private static boolean isConcatenated(Frame frame, int first) {
-      return Encoding.isString(frame.getTag(first)) || frame.getTag(first) == Encoding.LIST;
-    }
-
-    private static void pushPart(Frame frame, int first, int part) {
-      if (frame.getTag(first) != Encoding.LIST) {
-        frame.checkString(part);
-      } else if (frame.getTag(part) != Encoding.LIST) {
-        throw frame.createTypeError("a list", part);
-      }
-      frame.push(part);
-    }
-
-    private static int popConcatenation(Frame frame, int base) {
       long contentLength = 0;
-      for (int index = base; index < frame.getStackSize(); index++) {
-        int part = frame.getStackEntry(index);
+      for (int index = 0; index < operands.length; index++) {
+        int part = index == 0 ? first : operands[index].evaluate(frame);
+        if (tag == Encoding.STRING) {
+          frame.checkString(part);
+        } else if (frame.getTag(part) != Encoding.LIST) {
+          throw frame.createTypeError("a list", part);
+        }
         contentLength += frame.getEnd(part) - frame.getContentStart(part);
+        frame.push(part);
       }
-      boolean isList = frame.getTag(frame.getStackEntry(base)) == Encoding.LIST;
-      int result = frame.appendHeader(isList ? Encoding.LIST : Encoding.STRING, contentLength);
-      for (int index = base; index < frame.getStackSize(); index++) {
-        int part = frame.getStackEntry(index);
+      int result = frame.appendHeader(tag, contentLength);
+      for (int index = 0; index < operands.length; index++) {
+        int part = frame.getStackEntry(base + index);
         frame.appendRange(frame.getContentStart(part), frame.getEnd(part));
       }
       frame.truncateStack(base);

@@ -6,8 +6,4 @@ package io.oxbow.engine.expression;
  * @param values the encoded constants
  * @param initialSlots a reference per slot: null for the variables, then one for each constant
  */
-public record ConstantPool(byte[] values, int[] initialSlots) {
-  boolean isConstant(int slot) {
-    return initialSlots[slot] != Frame.NULL;
-  }
-}
+public record ConstantPool(byte[] values, int[] initialSlots) {}

@@ -2,7 +2,6 @@ package io.oxbow.engine.expression;
 
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.RecordHead;
-import java.util.List;
 
 /** Construction of and access to lists and maps. */
 final class ContainerExpressions {
@@ -69,17 +68,6 @@ final class ContainerExpressions {
       for (Expression operand : operands) {
         frame.push(operand.evaluate(frame));
       }
-      return popEntries(frame, base);
-    }
-
-    @Override
-    public void emitCode(CodeGenerator generator) {
-      generator.emitOperation(
-          (frame, base, _, _) -> popEntries(frame, base),
-          _ -> generator.emitPushes(List.of(operands)));
-    }
-
-    private int popEntries(Frame frame, int base) {
       if (needsSorting) {
         sortEntries(frame, base);
       }
@@ -122,16 +110,8 @@ final class ContainerExpressions {
 
     @Override
     int compute(Frame frame) {
-      return getEntry(frame, container.evaluate(frame), index.evaluate(frame));
-    }
-
-    @Override
-    public void emitCode(CodeGenerator generator) {
-      generator.emitOperation(
-          (frame, target, key, _) -> getEntry(frame, target, key), container, index);
-    }
-
-    private static int getEntry(Frame frame, int target, int key) {
+      int target = container.evaluate(frame);
+      int key = index.evaluate(frame);
       if (frame.getTag(target) == Encoding.LIST) {
         return getElement(frame, target, frame.getInt(key));
       }
@@ -168,16 +148,9 @@ final class ContainerExpressions {
 
     @Override
     int compute(Frame frame) {
-      return getOrDefault(
-          frame, map.evaluate(frame), name.evaluate(frame), defaultValue.evaluate(frame));
-    }
-
-    @Override
-    public void emitCode(CodeGenerator generator) {
-      generator.emitOperation(GetField::getOrDefault, map, name, defaultValue);
-    }
-
-    private static int getOrDefault(Frame frame, int target, int key, int fallback) {
+      int target = map.evaluate(frame);
+      int key = name.evaluate(frame);
+      int fallback = defaultValue.evaluate(frame);
       frame.checkString(key);
       int value = frame.getTag(target) == Encoding.NULL ? NOT_FOUND : findField(frame, target, key);
       return value == NOT_FOUND ? fallback : value;
@@ -198,16 +171,9 @@ final class ContainerExpressions {
 
     @Override
     int compute(Frame frame) {
-      return copyWithField(
-          frame, map.evaluate(frame), name.evaluate(frame), newValue.evaluate(frame));
-    }
-
-    @Override
-    public void emitCode(CodeGenerator generator) {
-      generator.emitOperation(SetField::copyWithField, map, name, newValue);
-    }
-
-    private static int copyWithField(Frame frame, int target, int key, int value) {
+      int target = map.evaluate(frame);
+      int key = name.evaluate(frame);
+      int value = newValue.evaluate(frame);
       frame.checkString(key);
       frame.checkComplete(value);
       int start = 0;

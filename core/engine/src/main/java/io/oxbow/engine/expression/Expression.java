@@ -1,7 +1,7 @@
 package io.oxbow.engine.expression;
 
 /** A linked expression tree. Immutable, so threads share it and each brings its own frame. */
-public abstract class Expression implements Emitter {
+public abstract class Expression {
   private static final int COMPUTED = -1;
 
   private final int slot;
@@ -24,16 +24,6 @@ public abstract class Expression implements Emitter {
   }
 
   abstract int compute(Frame frame);
-
-  /** A node that does not override this evaluates its operands as trees. */
-  @Override
-  public void emitCode(CodeGenerator generator) {
-    if (slot == COMPUTED) {
-      generator.emitOperation((frame, _, _, _) -> compute(frame));
-    } else {
-      generator.emitSlot(slot);
-    }
-  }
 
   static int toReference(boolean condition) {
     return condition ? Frame.TRUE : Frame.FALSE;

@@ -67,24 +67,6 @@ final class FunctionCall extends Expression {
   int compute(Frame frame) {
     int first = operands.length > 0 ? operands[0].evaluate(frame) : Frame.NULL;
     int second = operands.length > 1 ? operands[1].evaluate(frame) : Frame.NULL;
-    return applyFunction(frame, first, second);
-  }
-
-  /** The most frequent functions bypass the switch, which is too large to be inlined. */
-  @Override
-  public void emitCode(CodeGenerator generator) {
-    Operation operation =
-        switch (function) {
-          case NOT -> (frame, value, _, _) -> toReference(!frame.getBoolean(value));
-          case READ -> (frame, partition, key, _) -> frame.getRecords().read(partition, key);
-          case HAS -> (frame, map, key, _) -> toReference(hasField(frame, map, key));
-          default -> (frame, first, second, _) -> applyFunction(frame, first, second);
-        };
-    generator.emitOperation(operation, Arrays.copyOf(operands, Math.min(2, operands.length)));
-  }
-
-  /** Evaluates the operands after the second, if there are any. */
-  private int applyFunction(Frame frame, int first, int second) {
     return switch (function) {
       case ACCEPT_TIME -> formatAcceptTime(frame);
       case PRINCIPAL -> frame.getWrite().appendPrincipal(frame);

@@ -11,10 +11,7 @@ import io.oxbow.engine.value.Encoding;
 public record Iteration(int slot, Expression range, int stepsPerElement) {
   /** Returns a reference to the list or map. */
   public int evaluateRange(Frame frame) {
-    return checkRange(frame, range.evaluate(frame));
-  }
-
-  static int checkRange(Frame frame, int container) {
+    int container = range.evaluate(frame);
     if (frame.getTag(container) != Encoding.LIST && frame.getTag(container) != Encoding.MAP) {
       throw frame.createTypeError("a list or a map", container);
     }

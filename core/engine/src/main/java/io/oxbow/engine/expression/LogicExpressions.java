@@ -1,8 +1,6 @@
 package io.oxbow.engine.expression;
 
 import io.oxbow.engine.value.Encoding;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Boolean operators, comparisons and the conditional. */
@@ -35,35 +33,11 @@ final class LogicExpressions {
 
     @Override
     int compute(Frame frame) {
-      return evaluateFrom(frame, 0, frame.getStackSize(), null);
-    }
-
-    @Override
-    public void emitCode(CodeGenerator generator) {
-      List<CodeGenerator.Step> steps = new ArrayList<>();
+      int stackSize = frame.getStackSize();
+      EvaluationException error = null;
       for (Expression operand : operands) {
-        int nextIndex = steps.size() + 1;
-        steps.add(
-            new CodeGenerator.Step(
-                step ->
-                    step.emitOperation(
-                        (frame, value, _, _) -> toReference(frame.getBoolean(value)), operand),
-                (error, frame, stackSize) ->
-                    evaluateFrom(
-                        frame,
-                        nextIndex,
-                        stackSize,
-                        recoverFromError(frame, stackSize, null, error))));
-      }
-      generator.emitSequence(steps, toReference(!decisiveValue));
-    }
-
-    private int evaluateFrom(
-        Frame frame, int firstIndex, int stackSize, @Nullable EvaluationException earlierError) {
-      EvaluationException error = earlierError;
-      for (int index = firstIndex; index < operands.length; index++) {
         try {
-          if (operands[index].evaluateBoolean(frame) == decisiveValue) {
+          if (operand.evaluateBoolean(frame) == decisiveValue) {
             return toReference(decisiveValue);
           }
         } catch (EvaluationException e) {
@@ -92,11 +66,6 @@ final class LogicExpressions {
     int compute(Frame frame) {
       return (condition.evaluateBoolean(frame) ? whenTrue : whenFalse).evaluate(frame);
     }
-
-    @Override
-    public void emitCode(CodeGenerator generator) {
-      generator.emitConditional(condition, whenTrue, whenFalse);
-    }
   }
 
   /** {@code ==} or {@code !=}. Values of different types are unequal. */
@@ -116,15 +85,6 @@ final class LogicExpressions {
       return toReference(
           frame.areEqual(left.evaluate(frame), right.evaluate(frame)) == resultIfEqual);
     }
-
-    @Override
-    public void emitCode(CodeGenerator generator) {
-      boolean expected = resultIfEqual;
-      generator.emitOperation(
-          (frame, first, second, _) -> toReference(frame.areEqual(first, second) == expected),
-          left,
-          right);
-    }
   }
 
   /** An order comparison, which holds if the sign of {@code left - right} is within a range. */
@@ -143,17 +103,7 @@ final class LogicExpressions {
 
     @Override
     int compute(Frame frame) {
-      return testOrder(frame, left.evaluate(frame), right.evaluate(frame));
-    }
-
-    @Override
-    public void emitCode(CodeGenerator generator) {
-      generator.emitOperation(
-          (frame, first, second, _) -> testOrder(frame, first, second), left, right);
-    }
-
-    private int testOrder(Frame frame, int first, int second) {
-      int sign = Integer.signum(compareValues(frame, first, second));
+      int sign = Integer.signum(compareValues(frame, left.evaluate(frame), right.evaluate(frame)));
       return toReference(sign >= minSign && sign <= maxSign);
     }
 

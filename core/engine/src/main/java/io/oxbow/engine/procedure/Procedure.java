@@ -1,12 +1,10 @@
 package io.oxbow.engine.procedure;
 
-import io.oxbow.engine.expression.CodeGenerator;
 import io.oxbow.engine.expression.ConstantPool;
 import io.oxbow.engine.expression.EvaluationException;
 import io.oxbow.engine.expression.Expression;
 import io.oxbow.engine.expression.ExpressionLinker;
 import io.oxbow.engine.expression.Frame;
-import io.oxbow.engine.expression.Operation;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.ValueNode;
@@ -17,7 +15,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,22 +64,9 @@ public final class Procedure {
   /** Leaves room for the catalog record around the program. */
   private static final int MAX_PROGRAM_DEPTH = Values.MAX_DEPTH - 4;
 
-  /** Generating and compiling a class costs about as much as this many calls save. */
-  private static final int CALLS_BEFORE_BYTECODE = 20_000;
-
   private static final List<String> ROLES = List.of("scanner", "supervisor", "admin", "scheduler");
 
-  private record Precondition(String field, String message, Expression condition) {
-    int checkResult(Frame frame, int result) {
-      if (!frame.getBoolean(result)) {
-        throw new InvalidFieldException(field, message);
-      }
-      return result;
-    }
-  }
-
-  /** The generated forms of the preconditions and the body. */
-  private record Bytecode(Operation preconditions, Operation body) {}
+  private record Precondition(String field, String message, Expression condition) {}
 
   private final int formatVersion;
   private final boolean observesWhenDeferred;
@@ -111,9 +95,6 @@ public final class Procedure {
   private volatile @Nullable Procedure tracingCopy;
 
   private final List<byte[]> counterNames;
-
-  private final AtomicInteger callCount = new AtomicInteger();
-  private volatile @Nullable Bytecode bytecode;
 
   private Procedure(byte[] encodedProgram, boolean isTracing) {
     this.encodedProgram = encodedProgram;
@@ -332,13 +313,10 @@ public final class Procedure {
         throw new InvalidFieldException("", "must be an object");
       }
       parameters.bindSlots(frame, frame.appendEncoded(buffer, start, end));
-      Bytecode generated = bytecode;
-      if (generated != null) {
-        var _ = generated.preconditions().apply(frame, 0, 0, 0);
-        return;
-      }
       for (Precondition precondition : preconditions) {
-        var _ = precondition.checkResult(frame, precondition.condition().evaluate(frame));
+        if (!precondition.condition().evaluateBoolean(frame)) {
+          throw new InvalidFieldException(precondition.field(), precondition.message());
+        }
       }
     } catch (InvalidFieldException e) {
       throw e.withParent("args");
@@ -353,42 +331,7 @@ public final class Procedure {
 
   /** Runs the body after {@link #bindArguments}. Only a malformed program ends in CONTINUE. */
   public Completion run(Frame frame) {
-    Bytecode generated = bytecode;
-    return generated == null
-        ? Statement.runBlock(body, frame)
-        : Completion.fromCode(generated.body().apply(frame, 0, 0, 0));
-  }
-
-  /** Counts a call, and generates bytecode once the procedure has proved hot. */
-  public void countCall() {
-    if (callCount.getPlain() < CALLS_BEFORE_BYTECODE
-        && callCount.incrementAndGet() == CALLS_BEFORE_BYTECODE) {
-      var _ = generateBytecode();
-    }
-  }
-
-  /**
-   * Makes later calls run as bytecode, with the same results and costs. Returns false, and keeps
-   * the tree, if the program is too large.
-   */
-  public boolean generateBytecode() {
-    Operation checks = CodeGenerator.generateClass(this::emitPreconditions, constants);
-    Operation statements =
-        CodeGenerator.generateClass(Statement.createBlockEmitter(body), constants);
-    if (checks == null || statements == null) {
-      return false;
-    }
-    bytecode = new Bytecode(checks, statements);
-    return true;
-  }
-
-  private void emitPreconditions(CodeGenerator generator) {
-    for (Precondition precondition : preconditions) {
-      generator.emitEffect(
-          (frame, result, _, _) -> precondition.checkResult(frame, result),
-          precondition.condition());
-    }
-    generator.emitInt(0);
+    return Statement.runBlock(body, frame);
   }
 
   /** Returns the reference of the result or the reason after {@link #run}. */

@@ -1,7 +1,5 @@
 package io.oxbow.engine.procedure;
 
-import io.oxbow.engine.expression.CodeGenerator;
-import io.oxbow.engine.expression.Emitter;
 import io.oxbow.engine.expression.EvaluationException;
 import io.oxbow.engine.expression.Expression;
 import io.oxbow.engine.expression.ExpressionLinker;
@@ -10,7 +8,6 @@ import io.oxbow.engine.expression.Iteration;
 import io.oxbow.engine.expression.WriteAccess;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.ValueNode;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -27,31 +24,8 @@ import org.jspecify.annotations.Nullable;
  * ["schedule_after_seal", procedure, args, site]                    ["choose", slot, block, value]
  * </pre>
  */
-sealed interface Statement extends Emitter {
-  /** In generated code, a completion is its {@link Completion#getCode}. */
-  int CONTINUE_CODE = Completion.CONTINUE.getCode();
-
+sealed interface Statement {
   Completion run(Frame frame);
-
-  /** A statement that does not override this runs as a tree. */
-  @Override
-  default void emitCode(CodeGenerator generator) {
-    generator.emitOperation((frame, _, _, _) -> run(frame).getCode());
-  }
-
-  /** Returns the generated form of {@link #runBlock}. */
-  static Emitter createBlockEmitter(Statement[] block) {
-    List<CodeGenerator.Step> steps = new ArrayList<>();
-    for (Statement statement : block) {
-      steps.add(
-          new CodeGenerator.Step(
-              statement,
-              (error, _, _) -> {
-                throw error.addStatement(statement);
-              }));
-    }
-    return generator -> generator.emitSequence(steps, CONTINUE_CODE);
-  }
 
   /** Returns the statements of {@code block}, each before those that are nested in it. */
   static Stream<Statement> flattenBlock(Statement[] block) {
@@ -152,11 +126,6 @@ sealed interface Statement extends Emitter {
     public Completion run(Frame frame) {
       return completion;
     }
-
-    @Override
-    public void emitCode(CodeGenerator generator) {
-      generator.emitInt(completion.getCode());
-    }
   }
 
   record Assignment(int slot, Expression value) implements Statement {
@@ -164,16 +133,6 @@ sealed interface Statement extends Emitter {
     public Completion run(Frame frame) {
       frame.setSlot(slot, value.evaluate(frame));
       return Completion.CONTINUE;
-    }
-
-    @Override
-    public void emitCode(CodeGenerator generator) {
-      generator.emitOperation(
-          (frame, result, _, _) -> {
-            frame.setSlot(slot, result);
-            return CONTINUE_CODE;
-          },
-          value);
     }
   }
 
@@ -184,28 +143,13 @@ sealed interface Statement extends Emitter {
     public Completion run(Frame frame) {
       int partitionName = partition.evaluate(frame);
       int keyName = key.evaluate(frame);
-      writeRecord(
-          frame, partitionName, keyName, value == null ? Frame.NULL : value.evaluate(frame));
-      return Completion.CONTINUE;
-    }
-
-    @Override
-    public void emitCode(CodeGenerator generator) {
-      generator.emitOperation(
-          (frame, partitionName, keyName, record) -> {
-            writeRecord(frame, partitionName, keyName, record);
-            return CONTINUE_CODE;
-          },
-          partition,
-          key,
-          value == null ? _ -> generator.emitInt(Frame.NULL) : value);
-    }
-
-    private void writeRecord(Frame frame, int partitionName, int keyName, int record) {
+      int record = Frame.NULL;
       if (value != null) {
+        record = value.evaluate(frame);
         frame.checkMapOrHead(record);
       }
       frame.getRecords().write(partitionName, keyName, record);
+      return Completion.CONTINUE;
     }
   }
 
@@ -214,12 +158,6 @@ sealed interface Statement extends Emitter {
     @Override
     public Completion run(Frame frame) {
       return runBlock(condition.evaluateBoolean(frame) ? whenTrue : whenFalse, frame);
-    }
-
-    @Override
-    public void emitCode(CodeGenerator generator) {
-      generator.emitConditional(
-          condition, createBlockEmitter(whenTrue), createBlockEmitter(whenFalse));
     }
   }
 
@@ -235,11 +173,6 @@ sealed interface Statement extends Emitter {
         completion = runBlock(body, frame);
       }
       return completion;
-    }
-
-    @Override
-    public void emitCode(CodeGenerator generator) {
-      generator.emitLoop(iteration, createBlockEmitter(body), CONTINUE_CODE);
     }
   }
 
@@ -300,16 +233,6 @@ sealed interface Statement extends Emitter {
       frame.setSlot(outputSlot, reason.evaluate(frame));
       return Completion.REJECTED;
     }
-
-    @Override
-    public void emitCode(CodeGenerator generator) {
-      generator.emitOperation(
-          (frame, base, _, _) -> {
-            frame.setSlot(outputSlot, Reason.popEntries(frame, base));
-            return Completion.REJECTED.getCode();
-          },
-          _ -> generator.emitPushes(reason.entries()));
-    }
   }
 
   /** {@code entries} are the keys and values of {@code code}, {@code details}, {@code message}. */
@@ -327,10 +250,6 @@ sealed interface Statement extends Emitter {
       for (Expression entry : entries) {
         frame.push(entry.evaluate(frame));
       }
-      return popEntries(frame, base);
-    }
-
-    static int popEntries(Frame frame, int base) {
       frame.checkMap(frame.getStackEntry(base + 3));
       frame.checkString(frame.getStackEntry(base + 5));
       return frame.popContainer(Encoding.MAP, base);

@@ -158,6 +158,12 @@ final class AdmissionTerm {
     return nowMillis - backlogStartMillisByNode.computeIfAbsent(nodeName, _ -> nowMillis);
   }
 
+  /** Records the age that a member knows from an earlier term. */
+  void recordBacklogAge(String nodeName, long ageMillis) {
+    backlogStartMillisByNode.merge(
+        nodeName, environment.getClock().getMonotonicMillis() - ageMillis, Math::min);
+  }
+
   void recordBacklogEnd(String nodeName) {
     backlogStartMillisByNode.remove(nodeName);
   }
@@ -306,6 +312,9 @@ final class AdmissionTerm {
       proposer
           .getBudget()
           .setExecutionDelayMicros(slowMembers.findPacingDelayMicros(readySessions));
+      proposer
+          .getBudget()
+          .setFastMemberDelayMicros(slowMembers.findFastMemberDelayMicros(readySessions));
       if (slowMembers.shouldReplaceLeader(nodeName)) {
         log.resignLeadership(term, "it is far slower than its followers even without sites");
       }

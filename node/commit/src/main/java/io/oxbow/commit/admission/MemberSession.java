@@ -343,8 +343,12 @@ final class MemberSession implements SlowMembers.Member, SiteBalancer.Member {
     if (upload == null) {
       // Any other event was sent before the member learned of the upload's end.
       if (event.hasStart()) {
-        leadership.closeUploads(event.getStart().getNodeName());
-        uploadsById.put(event.getUploadId(), new Upload(event.getUploadId(), event.getStart()));
+        UploadStart start = event.getStart();
+        leadership.closeUploads(start.getNodeName());
+        if (start.getBacklogAgeMillis() > 0) {
+          leadership.recordBacklogAge(start.getNodeName(), start.getBacklogAgeMillis());
+        }
+        uploadsById.put(event.getUploadId(), new Upload(event.getUploadId(), start));
       }
       return;
     }

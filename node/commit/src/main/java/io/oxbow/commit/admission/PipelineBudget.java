@@ -62,6 +62,16 @@ final class PipelineBudget {
   private static final double SPARE_DELAY_FACTOR = 2;
 
   /**
+   * In a storm, members that are starved of processors are slow whatever the budget is, and would
+   * shrink it until the others idle. So while the second fastest member has time to spare, the
+   * budget is at least this share of its upper bound. See journal/storm-order.md.
+   */
+  private static final double STORM_FLOOR_SHARE = 0.5;
+
+  /** That floor is also at most this share of what was executed in the throughput window. */
+  private static final double MAX_FLOOR_THROUGHPUT_SHARE = 0.25;
+
+  /**
    * The state of the pipeline when a round began.
    *
    * @param isProbe backlog was held back for this round or just before it, so its latency does not
@@ -94,6 +104,7 @@ final class PipelineBudget {
   private int remainingRefillRoundCount;
   private boolean hasSlowMember;
   private double executionDelayNanos = Double.POSITIVE_INFINITY;
+  private double fastMemberDelayNanos = Double.POSITIVE_INFINITY;
 
   /** Whether backlog has reached its budget since the last latency sample. */
   private boolean wasBudgetReached;
@@ -106,7 +117,18 @@ final class PipelineBudget {
   /** Returns the backlog's budget, which is at least a fifth of all bytes in flight. */
   long getBudgetBytes() {
     double limitBytes = Math.max(recentBacklogBytes, settings.commandBytes());
-    return Math.max((long) Math.min(budgetBytes, limitBytes), liveBytes / 4);
+    return Math.max(
+        (long) Math.min(Math.max(budgetBytes, computeFloorBytes()), limitBytes), liveBytes / 4);
+  }
+
+  /** It is whole up to a delay of half of the target, and 0 from the target on. */
+  private double computeFloorBytes() {
+    double spareShare =
+        Math.clamp(2 - 2 * fastMemberDelayNanos / (settings.targetLatencyMillis() * 1e6), 0, 1);
+    return spareShare
+        * Math.min(
+            STORM_FLOOR_SHARE * settings.maxPipelineBytes(),
+            MAX_FLOOR_THROUGHPUT_SHARE * recentBacklogBytes);
   }
 
   long getInFlightBytes() {
@@ -183,6 +205,11 @@ final class PipelineBudget {
   /** Sets the pacing member's recent time from a command's commit to its execution. */
   void setExecutionDelayMicros(int micros) {
     executionDelayNanos = 1e3 * micros;
+  }
+
+  /** Sets that time for the second fastest member, or {@link Integer#MAX_VALUE} without a storm. */
+  void setFastMemberDelayMicros(int micros) {
+    fastMemberDelayNanos = 1e3 * micros;
   }
 
   void addLaggingBytes(long bytes) {

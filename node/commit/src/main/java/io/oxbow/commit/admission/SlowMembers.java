@@ -245,11 +245,20 @@ final class SlowMembers {
             >= MIN_DELAY_FACTOR * medianMicros + MIN_SEVERE_EXCESS_MICROS;
   }
 
+  /** Returns the second least delay in a storm, and {@link Integer#MAX_VALUE} otherwise. */
+  int findFastMemberDelayMicros(List<? extends Member> readyMembers) {
+    return busyLeaderName == null ? Integer.MAX_VALUE : findDelayMicros(readyMembers, 1);
+  }
+
   private static int findMedianDelayMicros(List<? extends Member> members) {
+    return findDelayMicros(members, MIN_FAST_MEMBER_COUNT - 1);
+  }
+
+  private static int findDelayMicros(List<? extends Member> members, int fasterCount) {
     return members.stream()
         .mapToInt(Member::getExecutionDelayMicros)
         .sorted()
-        .skip(MIN_FAST_MEMBER_COUNT - 1)
+        .skip(fasterCount)
         .findFirst()
         .orElse(Integer.MAX_VALUE);
   }

@@ -113,7 +113,8 @@ final class UploadLink {
         UploadStart.newBuilder()
             .setNodeName(link.getPeerName())
             .setSite(link.getPeerSite())
-            .setReplicaSet(replicaSet);
+            .setReplicaSet(replicaSet)
+            .setBacklogAgeMillis(stream.getBacklog().getAgeMillis());
     forwarder.addEvent(createEvent().setStart(start));
     forwardedBlocks.forEach(block -> forwarder.addEvent(createEvent().setBlock(block)));
   }

@@ -23,6 +23,7 @@ final class PipelineBudgetTest {
   private double capacityBytesPerMilli = 60_000;
   private long liveBytesPerMilli = 6_000;
   private int delayMillis = 3;
+  private int starvedMemberMillis;
   private long nowMillis;
   private double busyUntilMillis;
   private long backlogBytes;
@@ -59,6 +60,19 @@ final class PipelineBudgetTest {
     budget.setExecutionDelayMicros(1_000 * TARGET_MILLIS);
     measureUtilization(4_000);
     assertThat(budget.getBudgetBytes()).isLessThan(budgetBytes * 5 / 4);
+  }
+
+  @Test
+  void aStarvedMemberShrinksAStormsBudgetOnlyIfNoOtherHasTimeToSpare() {
+    delayMillis = 60;
+    starvedMemberMillis = 100;
+    budget.setFastMemberDelayMicros(1_000 * TARGET_MILLIS);
+    measureUtilization(5_000);
+    assertThat(measureUtilization(5_000)).isLessThan(0.3);
+
+    budget.setFastMemberDelayMicros(10_000);
+    measureUtilization(5_000);
+    assertThat(measureUtilization(5_000)).isGreaterThan(0.9);
   }
 
   @Test
@@ -161,7 +175,8 @@ final class PipelineBudgetTest {
 
   private void completeProposal(Proposal proposal) {
     if (proposal.isLive()) {
-      budget.recordLatency(proposal.round(), nowMillis * 1_000_000);
+      int extraMillis = proposal.round().hasBacklogAhead() ? starvedMemberMillis : 0;
+      budget.recordLatency(proposal.round(), (nowMillis + extraMillis) * 1_000_000);
       maxLiveLatencyMillis =
           Math.max(maxLiveLatencyMillis, nowMillis - proposal.round().startNanos() / 1_000_000);
     } else {

@@ -60,6 +60,11 @@ public final class BacklogOrder {
       }
     }
 
+    /** Returns 0 without a backlog. */
+    public long getAgeMillis() {
+      return unsentWriteCount == 0 ? 0 : clock.getMonotonicMillis() - arrivalMillis;
+    }
+
     void recordPreparation() {
       deadlineMillis = clock.getMonotonicMillis() + MAX_WAIT_MILLIS;
     }

@@ -49,6 +49,7 @@ final class BacklogOrderTest {
     moved.setAgeMillis(1_000);
 
     assertThat(findFirst()).isSameAs(moved);
+    assertThat(moved.getAgeMillis()).isEqualTo(1_000);
   }
 
   @Test

@@ -61,6 +61,19 @@ What was wrong at first:
 - **A saturated feed loop gave 8 s with a p99 of 1 to 3 s.** Demotions had left two members with nearly all feeds. A late loop makes each link look saturated, and the merges for those links took another 1.5 cores.
   Those merges are now bounded, a late loop sends one frame for its queued epochs, and a recovered member gets sites back after 5 s of a storm.
 
+## With real sites
+
+In a run of 905 processes, with a spread of 60 s and the leader killed, half of the sites took over 92 s. The members always had blocks to prepare, so the sites did not limit the group.
+Its build had the order of arrival and a fixed five preparers, but not the changes to the feed. Hosts took 15 to 50% of two members.
+
+- **The budget was the limit for 60 to 90% of the time, often at 0.7 to 2 MB.** Starved members had execution delays of 35 to 75 ms without any backlog, so no budget met the target. The second fastest member's delay was mostly 5 to 20 ms.
+  Intervals with a budget near 1 MB gave 76,000 to 207,000 verdicts/s, and those above 8 MB up to 670,000. A storm's budget is now at least 8 MiB, or a quarter of a second's work, while that member's delay is under half of the target.
+  That trades the latency of a starved member's sites for heal time. The floor of 7 MB in run 2 above raised the p50 by 14 ms, and not the p99.
+- **The slowest machine led three times.** Its commit and release took 40 ms in place of 16. A deposed leader now stands for election half a second after the others, for two minutes.
+- **Each new leader forgot the backlogs' arrivals**, so a site that then moved went last. Members now report the ages to a new leader.
+
+None of these three has run with real sites.
+
 ## Lagging and restarted members
 
 | Change | Before | After |

@@ -20,6 +20,12 @@ final class HealthMonitor {
   /** Covers an election, and the time in which a deposed leader's lag as a follower shows. */
   private static final int DEPOSED_TICKS = 2 * MAX_LAG_TICKS;
 
+  /** A machine that was too slow to lead usually still is for this long. */
+  static final int DEFERRED_CANDIDACY_TICKS = 120 * HEARTBEATS_PER_LEADER_TIMEOUT;
+
+  /** Exceeds an election, which such a member then loses unless no other member can win it. */
+  static final int CANDIDACY_DELAY_TICKS = HEARTBEATS_PER_LEADER_TIMEOUT / 2;
+
   /** This member's index in one stage, and the index that a majority has reached in it. */
   record Progress(long ownIndex, long majorityIndex) {}
 
@@ -39,6 +45,7 @@ final class HealthMonitor {
   private long ticksWithoutCommit;
   private long commitIndex;
   private int remainingDeposedTicks;
+  private int remainingDeferralTicks;
 
   void recordObservation(Observation observation) {
     syncLag.recordProgress(observation.synced());
@@ -49,6 +56,7 @@ final class HealthMonitor {
     ticksWithoutCommit = awaitsCommit ? ticksWithoutCommit + 1 : 0;
     commitIndex = observation.commitIndex();
     remainingDeposedTicks = Math.max(0, remainingDeposedTicks - 1);
+    remainingDeferralTicks = Math.max(0, remainingDeferralTicks - 1);
   }
 
   /**
@@ -82,6 +90,7 @@ final class HealthMonitor {
   /** Makes a deposed leader, or a follower that failed a probe, count as lagging for a while. */
   void recordSlowness() {
     remainingDeposedTicks = DEPOSED_TICKS;
+    remainingDeferralTicks = DEFERRED_CANDIDACY_TICKS;
   }
 
   /** Names the conditions that make this member count as lagging, for the log. */
@@ -99,9 +108,15 @@ final class HealthMonitor {
         : MemberHealth.HEALTHY;
   }
 
-  /** A lagging member lets the others try first. It may still hold the only electable log. */
+  /**
+   * A member that lags, or has recently been slow, lets the others try first. It may still hold the
+   * only electable log.
+   */
   boolean permitsCandidacy() {
-    return !isLagging() || leaderlessTicks > MAX_LEADERLESS_TICKS;
+    if (isLagging()) {
+      return leaderlessTicks > MAX_LEADERLESS_TICKS;
+    }
+    return remainingDeferralTicks == 0 || leaderlessTicks > CANDIDACY_DELAY_TICKS;
   }
 
   private boolean isLagging() {

@@ -124,6 +124,31 @@ final class ReadTokenTest extends SessionTestBase {
     assertThat(stock == null ? 0L : stock.get("available")).isIn(0L, 1105L);
   }
 
+  @Test
+  void successorOfADeferredFollowerRunsOnceThatHasCommitted() {
+    startCluster(CommitSettings.DEFAULTS);
+    blockUploads();
+    new ScriptedScanner(cluster).logWrite(NODE_A, createReceipt("other", 1, 5));
+    assertThat(readStock(NODE_A)).isEqualTo(5L);
+    WriteRequest deferred = createPallet("follower", 1, SimulatedCluster.OPTIONAL_PARTITION);
+    submitFollower(deferred);
+    commitAtHeadquarters("put_site", cluster.describeSite("site-001", true, List.of()));
+    commitAtHeadquarters("put_site", cluster.describeSite("site-001", false, List.of()));
+    isolateNodes(List.of(NODE_A));
+    WriteRequest successor = createReceipt("follower", 2, 100);
+    scanner.logWrite(NODE_A, successor);
+    unblockUploads(List.of(NODE_B, NODE_C));
+    blockUploads();
+    healNetwork();
+
+    scanner.logWrite(NODE_A, createReceipt("follower", 3, 1000));
+
+    assertThat(scanner.awaitVerdict(NODE_A, deferred).isRejected()).isFalse();
+    assertThat(scanner.logWrite(NODE_A, successor).isTentative()).isTrue();
+    scanner = new ScriptedScanner(cluster);
+    assertThat(readStock(NODE_A)).isEqualTo(1105L);
+  }
+
   /**
    * Node c's transfer sorts before the follower, which never saw it, and arrives after the read.
    */
@@ -279,8 +304,11 @@ final class ReadTokenTest extends SessionTestBase {
   }
 
   private void submitFollower() {
-    List<WriteSubmission> follower =
-        List.of(new WriteSubmission(createReceipt("follower", 1, 100), 1, true));
+    submitFollower(createReceipt("follower", 1, 100));
+  }
+
+  private void submitFollower(WriteRequest request) {
+    List<WriteSubmission> follower = List.of(new WriteSubmission(request, 1, true));
     List<WriteResult> _ =
         scanner.requestValue(
             NODE_A,

@@ -9,7 +9,6 @@ import io.oxbow.engine.write.VersionVector;
 import io.oxbow.engine.write.Write;
 import io.oxbow.replay.Prediction;
 import io.oxbow.replay.TentativeValue;
-import io.oxbow.replay.TentativeView;
 import io.oxbow.replication.wire.Frame;
 import java.util.Iterator;
 import java.util.List;
@@ -89,9 +88,8 @@ public final class PublishedView {
 
   /** Returns whether {@link FollowerSuspension} hides the write. */
   public boolean isSuspendedFollower(SessionKey session, long sequence) {
-    TentativeView view = replica.getView();
-    return view.get(VirtualRecords.ANY_SUSPENDED_KEY) != null
-        && view.get(VirtualRecords.createSuspendedFollowerKey(session, sequence)) != null;
+    return replica.getView().get(VirtualRecords.createSuspendedFollowerKey(session, sequence))
+        != null;
   }
 
   public boolean hasDeferredWrite(SessionKey session) {

@@ -240,3 +240,279 @@ These are from other days and builds than the reservations in performance.md, on
 | 3,000,000 moves of 400,000 pallets of 1 KB: PostgreSQL with `--split-details` | 555,000 | 619,000 | 563,000 |
 | Oxbow | 627,000 | 557,000 | 716,000 |
 | Ratio | **1.13** | **0.90** | **1.27** |
+
+## The performance page before release 0.7.0
+
+The tables that compare with release 0.1.0 are of `0c94d0b9`. The others were recorded between `63144aa7` and `982da913`, and the targets are those of that time.
+
+One virtual machine runs all nodes, the fault proxy and the load driver, with Java 25. It has 32 AMD EPYC cores or, where stated, 8; its `fdatasync` takes about 0.15 ms. The hosts are shared, and
+the 8-core machines differ in speed by up to two times. Runs alternated with release 0.1.0, each with its own load driver. Every answer was checked, and no run had a violation.
+
+### Storm
+
+`./oxbow bench storm --sites 17 --cut-sites 7 --backlog 400000 --warmup-seconds 10`
+
+| | Target | Measured | Release 0.1.0 |
+| --- | --- | --- | --- |
+| Heal time, s | 60 for 120 sites | 14.4-16.3 | 9.3-13.1 |
+| Verdicts/s | 840,000 for 120 sites | 174,000-197,000 | 216,000-303,000 |
+| Acknowledgement p50, ms | | 6.2-6.9 | 4.3-5.9 |
+| Acknowledgement p99, ms | 20 | **65-204** | **25-37** |
+| Tentative read p99, ms | 20 | **22-132** | 18-**25** |
+| Live verdict p99, ms | 150 | **229-477** | **167-218** |
+| Upload per write, bytes | 40 | 29 | 23 |
+| Download per write, bytes | | 36 | Not measured |
+| CPU time of the members, s | | 120-130 | 51-60 |
+| CPU time of the cut sites, s | | 140-155 | 109-141 |
+
+**This storm is slower than with 0.1.0, and its latency is worse.** The 56 nodes share one disk and keep the CPUs about 80% busy, and the members use twice the CPU time
+([journal/drain-latency.md](drain-latency.md)). The uplinks alone need 4.6 s.
+
+### One warehouse site
+
+Each of the site's nodes has one core. The site has 200,000 pallets of about 1 KB. Release 0.1.0 has no such workload.
+
+```
+./oxbow bench storm --workload warehouse --sites 1 --cut-sites 1 --backlog 400000 --warmup-seconds 8 \
+  --cpus site-001-a=0 --cpus site-001-b=1 --cpus site-001-c=2
+```
+
+| On a shared machine of 32 cores | Target | 20 Mbit/s, seven runs | `--records 5800000 --body-share 0.005`, one run without pinning |
+| --- | --- | --- | --- |
+| Heal time, s | 8 | 7.6-**11.9** | 6.8 |
+| Upload per write, bytes | 34 | 23 | 23 |
+| Download per write, bytes | 40 | 36-**43** | 34 |
+| Acknowledgement p99 of the worst window, ms | 20 | 15-**41** | **31** |
+| Tentative read p99 of the worst window, ms | 20 | 9-**22** | 16 |
+| Peak memory of a site node, with its import, MiB | 400 | 365-390 | 317 |
+
+Other jobs shared the disk and the processors, and the slow runs cost the site up to 65% more CPU time than the fastest. The drain fills the core of the node with the uplink.
+With `--uplink-mbit 2 --records 20000` on an idle machine, the heal takes 50 to 51 s, with a p99 of 11 to 15 ms for acknowledgements and 7 to 11 ms for reads.
+[journal/split-records.md](split-records.md#one-site-with-7-gb) has the only runs of a site with 7 GB.
+
+### Bad uplinks
+
+One site heals 2,000 pallets of 200 bytes, which it wrote (*backlog*) or missed, over `oxbow fault throttle`, `delay` and `cut`, without TLS. The target is 1.3 times the link's own
+time, plus 10 s and three round trips, counted while the link is up. The round trip is 100 ms unless stated. [links.md](../docs/internals/links.md) explains the mechanism and its limits.
+
+| Workload | kbit/s | Up/down, s | Heal, s | Of that, up | Target |
+| --- | --- | --- | --- | --- | --- |
+| Backlog | 64; 16 | Steady | 61; 233 | 61; 233 | 81; 292 |
+| Backlog | 64 | 20/5; 10/5 | 75; 85 | 60; 60 | 81 |
+| Backlog | 16 | 20/5 | 286 | 231 | 292 |
+| Backlog | 256 | 5/5 | 35 | 20 | 28 |
+| Backlog, round trip 2; 5; 10 s | 1,000 | Steady | 12; 24; 44 | 12; 24; 44 | 21; 30; 45 |
+| Missed | 64; 32; 16 | Steady | 52; 101; 191 | 52; 101; 191 | 74; 139; 267 |
+| Missed | 256; 64 | 10/5; 20/5 | 19; 61 | 14; 51 | 26; 74 |
+| Missed, as a snapshot | 64; 16 | Steady | 54; 212 | 54; 212 | 74; 267 |
+| Missed, as a snapshot | 64 | 20/5; 10/5; 5/5 | 64; 78; 103 | 54; 53; 53 | 74 |
+| Missed, as a snapshot | 16 | 20/5 | 259 | 209 | 267 |
+
+`tools/bench/scripts/lossy_uplinks.py --bare` measures the same over real TCP, with TLS, 2% packet loss and an MTU of 1,500. The target is 1.3 times one bare TCP connection that carries the heal's bytes in both
+directions at once. Each row is one run.
+
+| Workload | kbit/s | Up/down, s | Congestion control | Heal, s | Bare TCP, s | Ratio |
+| --- | --- | --- | --- | --- | --- | --- |
+| Backlog; missed | 16 | 20/5 | CUBIC | 560; 356 | Over 560; 313 | Below 1; 1.1 |
+| Backlog | 16 | 5/5 | CUBIC | 27% done after 560 | Not run | |
+| Backlog | 64 | 10/5 | CUBIC | 138 | 234 | 0.6 |
+| Backlog | 256 | Steady | CUBIC; BBR | 23; 19 | 21; 16 | 1.1; 1.2 |
+| Backlog | 1,000 | Steady | CUBIC; BBR | 7.0; 8.2 | 4.6; 4.0 | **1.5; 2.1** |
+| Missed | 1,000 | Steady | CUBIC; BBR | 5.5; 5.4 | 4.7; 3.6 | 1.2; **1.5** |
+| Backlog, round trip 10 s | 1,000 | Steady | CUBIC; BBR | 135; 209 | 101; 191 | **1.34**; 1.1 |
+| Backlog; missed, 40,000 pallets, round trip 50 ms | 20,000 | Steady | BBR | 7.9; 6.6 | 5.4; 4.1 | **1.5; 1.6** |
+
+At 64 kbit/s, while a neighbour rewrites 3,000 shared records 1,500 times a second, a verdict takes 3 to 7 s.
+
+### Steady load
+
+| Command, after `./oxbow bench steady` | Figure | Target | Measured | Release 0.1.0 |
+| --- | --- | --- | --- | --- |
+| `--sites 3 --rate 300 --parts peak --duration 12s` | Acknowledgement p50, ms | 3 syncs and the LAN round trip: about 0.5 | **1.7-2.0** | **1.6-1.8** |
+| | Acknowledgement p99, ms | 5 | **5.0-6.1** | 3.4-3.8 |
+| | Tentative read p99, ms | 20 | 2.3-2.9 | 2.3-2.6 |
+| | Verdict p99, ms | 75 | 64-67 | 63 |
+| `--sites 3 --secure --parts kill,pause`, two runs on 8 CPUs | Longest wait after a kill, ms | 500 | 184-293 | Not run |
+| | Longest wait in a pause, ms | 500 | 213 | Not run |
+| `--sites 1 --parts capacity`, on a slow 8-core machine | Single writes/s | 20,000 | **5,500-6,100** | **5,900-7,700** |
+| | Batched writes/s | 200,000 | **23,000-26,000** | **32,000-35,000** |
+
+[journal/site-accept-path.md](site-accept-path.md) has the limits of one site's capacity. The busiest site of the standard workload needs 1,070 writes a second.
+
+### Replay
+
+`./oxbow bench replay --shape SHAPE --tail N`, on 8 cores. The tails of 40,000 and 4,000,000 ran once, side by side.
+
+| | Target | `disjoint` | `hot-key` | `merge` |
+| --- | --- | --- | --- | --- |
+| CPU time at 40,000, s | | 0.17 | 0.48 | 2.2 |
+| CPU time at 400,000, s | | 1.1-1.3 | 3.5-3.7 | 13.3 |
+| The same with release 0.1.0, s | | 0.9-1.0 | 3.5 | Not run |
+| CPU time at 4,000,000, s | | 15.8 | 36.8 | 149 |
+| Growth of the last step, from the median | 12 times | **14.1** | 10.2 | 11.2 |
+| Staleness at 400,000, s | 2 | 0.01 | 1.9-**2.3** | |
+| The same with release 0.1.0, s | 2 | 0.01-0.04 | **5.1-5.4** | |
+
+`disjoint` replays no write at any size.
+
+### Long tails
+
+`./oxbow bench long-tail --backlog N`, on 8 cores. The cut site's three nodes are killed and restarted before the link returns.
+
+| Tail | Figure | Target | Measured | Release 0.1.0 |
+| --- | --- | --- | --- | --- |
+| 400,000 | Restart, s | 5 | 4.1-4.8 | **6.7-7.6** |
+| | Heal time, s | | 13.0-14.3 | 6.8-7.5 |
+| | CPU time of the members in the heal, s | | 53-57 | 22-25 |
+| 400,000 with `--workload warehouse` | Restart, s | 5 | 4.0 | |
+| | Heal time, s | 15 | 10.1 | |
+| 12,000,000 | Restart, s | 30 | 10.0 | Not run |
+| | Heal time, s | | 218 | Not run |
+| | Acknowledgement p99 in the heal, ms | 20 | **204** | Not run |
+| | Tentative read p99 in the heal, ms | 20 | **403** | Not run |
+
+The standard tail **heals in twice the time of 0.1.0** here, where five newly started members share the site's CPUs. The warehouse run had 8 CPUs of the 32-core machine. The tail of 12,000,000 takes 6.4 GB for the view and 2.3 GB for the log
+at each node. To fit the disk, that run had one view on a tmpfs, `site.retained_write_bytes=0` and a `log.retention_bytes` of 256 MiB.
+
+### Costly batches
+
+`tools/bench/scripts/costly_batch.py` sends one batch of 1,000 writes to a site node. The longest waits of other clients should grow by at most 100 ms and 500 ms. This is one run, on 8 CPUs that other work kept busy.
+
+| Batch | Acknowledgement at that node, ms | Verdict at another site, ms |
+| --- | --- | --- |
+| None | 34 | 83 |
+| A procedure of 3,000,000 steps | 133 | 340 |
+| `book_dock` on one dock day, three batches | 60-94 | 257-499 |
+
+### Catching up
+
+`./oxbow bench snapshot`, on 8 cores: a site returns to 1,000,000 new records, under load. They take 5.5 s on the wire.
+
+| | Target | Measured | Release 0.1.0 |
+| --- | --- | --- | --- |
+| Heal time, s | 9.2 | 6.9-7.1 | 6.5-6.7 |
+| Worst window's acknowledgement p99, ms | 20 | **28-52** | **30-58** |
+| Worst window's tentative read p99, ms | 20 | 19-**35** | 16-**27** |
+
+`tools/bench/scripts/catch_up.py --records N` rewrites 10,000 records of 1 KB during each outage, without other load. The target is at most 1.5 times the bytes and CPU time in ten times the data.
+Each size ran once, on an 8-core machine of its own, with the data in the page cache. Reads include sockets, and all figures include compaction and idle work.
+
+| Stored data | 20 MB | 200 MB |
+| --- | --- | --- |
+| A site returns, s | 3.1 | 3.2 |
+| Sent, MB | 6.5 | 6.6 |
+| Members: read, MB | 15 | **36** |
+| Members: written, MB | 0 | 14 |
+| Members: CPU time, s | 6.1 | 7.9 |
+| The site's three nodes: read, MB | 123 | **235** |
+| The site's three nodes: written, MB | 107 | 228 |
+| The site's three nodes: CPU time, s | 5.9 | 5.9 |
+| A site node returns, with its start, s | 1.6 | 1.5 |
+| Sent, MB | 10.5 | **18.1** |
+| Peers: read, MB | 9 | **168** |
+| Peers: written, MB | 3 | 142 |
+| Peers: CPU time, s | 0.4 | **1.2** |
+| The node: read, MB | 62 | **195** |
+| The node: written, MB | 52 | 170 |
+| The node: CPU time, s | 4.7 | 5.5 |
+| Another site subscribes, s | 5.8 | 51 |
+| Its longest verdict meanwhile, s | 0.40 | 0.44 |
+
+Changes of random keys overlap every table file, so they can start a compaction of the whole store. A returning node may get the same frames from both peers.
+[journal/measurements.md](#earlier-figures-of-stalls-and-catching-up) has release 0.1.0's figures, and past runs of disk use and other stalls.
+
+### Memory
+
+| Peak resident memory, MB | Target | Measured | Release 0.1.0 | Run above |
+| --- | --- | --- | --- | --- |
+| Connected site node | 150 | **184-190** | **163-171** | Storm, steady load |
+| Site node with 400,000 tentative writes | 400 | 324-339 | 326-351 | Storm, long tails |
+| The same with the warehouse workload | 400 | 377-397 | | One warehouse site |
+| The same, while it imports its 200,000 pallets with 8 CPUs | 400 | **405-414** | | Long tails |
+| Site node with 12,000,000 tentative writes | 2,000 | 1,080 | Not run | Long tails |
+| Commit node with a resident heap of 3 GiB | Bounded | 3,520-3,610 | 3,500-3,540 | All on 32 cores |
+
+### Bulk load
+
+`import --bulk` loads 24 partitions on 8 cores, with the freight pack's record rules. The times include its start and the backup.
+
+```
+tools/bench/scripts/bulk_load_input.py input
+taskset -c 0-7 oxbow import --bulk input/csv --allow-unknown-partition --key 'pallet/{pallet_id}' --type weight=integer
+taskset -c 0-7 oxbow import --bulk input/jsonl --allow-unknown-partition
+```
+
+| Input | Target | Measured |
+| --- | --- | --- |
+| 24,000,000 pallets of three fields, records/s | 1,000,000 | **882,000-907,000** |
+| 200,000,000 of them, with `--partitions 200`, in one run | 1,000,000 | **934,000** |
+| 2,400,000 pallets of 1.2 KB, MB/s | 100 | 118-140 |
+
+At the second rate, 2 TB would take four to five hours. A partition that exceeds its share of a third of the heap is stored in several runs, which costs more.
+
+### A large store
+
+Five idle members share one machine with 32 cores, and have the default caches. The store's files are in the page cache. Each column is one run, with three restarts.
+
+```
+oxbow bench store --sites 300 --records 1520000 --body-share 0 --store stores       # or --records 152000
+tools/bench/scripts/large_store.py stores/warehouse-*
+```
+
+| | Target | 50,160,000 records | 501,600,000 records |
+| --- | --- | --- | --- |
+| Store, GB | | 1.3 | 11.9 |
+| A killed member serves again, s | 15 | 3.5-3.6 | 3.3 |
+| Its peak memory until then, MB | 1.5 times the small store's | 491-495 | 498-518 |
+| Blocks read for a new reservation | 0.02 | Under 0.0001 | Under 0.0001 |
+| Blocks read for a new pallet with a random barcode, from the 60,000th to the 120,000th | 0.02 | **0.24** | **1.19** |
+| Backup, s | | 2.6 | 9.8 |
+| Records that a member compares in a second, with `digest.interval_millis=1` | | 209,000 | 246,000 |
+
+A new pallet's id lies among all others, so it needs [their filters](../docs/operators/capacity.md#memory).
+
+The next table is one run on the machines of [the commit group alone](../docs/reference/performance.md#the-commit-group-on-five-machines), with 237,600,000 records in 5.4 GB and 40,000 live writes/s. One member is killed, backed up, killed again and wiped.
+The limit of a live verdict's p99 is 150 ms.
+
+| Operation | Result | Median and worst of each second's p99, ms | Seconds above the limit |
+| --- | --- | --- | --- |
+| None, at the end | | 97, 137 | 0 of 50 |
+| First kill, while it led | Serves after 8.5 s | Worst **1,842** | **All**, as in the 8 s before it |
+| Backup | 6.5 GB at 430 MB/s | 106, **379** | **5 of 17**, at its start |
+| Second kill | Serves after 11.2 s | 93, 115 | 0 of 13 |
+| Rebuild | 7.3 GB at **167 MB/s**; serves after 71 s | 99, **184** | **3 of 72** |
+
+An earlier plain copy between such machines ran at 265 MB/s, so the rebuild reached about 63% of that, against a target of 70%.
+With a tenth of the records, the member served again after 9.3 and 8.8 s. Its peak memory was 9.3 GB, against 9.2 and 9.5 GB, and its rebuild ran at 114 MB/s.
+
+#### An hour of load
+
+The same store took 40,000 live writes/s for an hour on other machines, with verdicts that expired after 20 minutes and tombstones after 40. The driver had no room for the feed, so the answers were not checked.
+
+| Over each of the six periods of ten minutes | Measured |
+| --- | --- |
+| Live verdict p50, ms | 78-83 |
+| Median of each second's p99, ms | 99-109 |
+| Seconds with a p99 above 150 ms, of 600 | **37-79**; the worst had 1,537 ms |
+| A member's highest compaction debt, MB | 130-246 |
+| Its lowest heap after a collection, once the cache is full, GB | 2.7-3.2 |
+
+No member restarted. Once the logs had reached their limits, a member's disk use grew by about 0.8 GB in ten minutes, or 35 bytes a write.
+
+### Commit group against PostgreSQL
+
+[`bench commit` and PostgreSQL 18.6](../docs/reference/benchmarks.md#postgresql) alternate on the same 16 AMD EPYC cores, which run all five nodes and the load. The target is twice PostgreSQL's rate, and neither system has witnesses.
+
+| Verdicts/s | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| 6,000,000 reservations: PostgreSQL | 465,000 | 441,000 | 389,000 |
+| Oxbow | 463,000 | 558,000 | 570,000 |
+| Ratio | **1.00** | **1.27** | **1.46** |
+
+[journal/measurements.md](#earlier-comparisons-with-postgresql) has the rate of release 0.1.0, and the only runs with large pallets.
+
+**On shared processors, this release has half the rate of 0.1.0.** Every member checks, logs and stores every write, which is faster on five machines and costs five times on one.
+Both systems postpone work past the end of the run: Oxbow its compaction, and PostgreSQL its checkpoint.
+
+The journal has the only runs of [cold keys](cold-keys.md#five-members-with-hints), [sustained load](compaction.md), [single cold reads and new ids](cold-reads.md)
+and [a member's return](member-catch-up.md#with-compaction-repaired).

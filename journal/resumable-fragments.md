@@ -99,5 +99,5 @@ It does so on a reader thread, until the link has had no queue for 3 s. `commit_
   If those keys exceed 4 MiB or never repeat, the wait grows until the site needs a snapshot.
   A verdict cannot go ahead of its frame, because the client's next read would have to show its CSN.
 - With packet loss, TCP itself limits a heal: after each outage it needs a few seconds to regain the link's rate, and at a round trip of 10 s it needs minutes.
-  [performance.md](../docs/reference/performance.md#bad-uplinks) has the figures.
+  [performance.md](measurements.md#bad-uplinks) has the figures.
 - Where a period carries only about ten fragments or ten round trips, as at 16 kbit/s for 5 s, a backlog takes up to 2.5 times the link's own time.

@@ -37,7 +37,7 @@ The runs showed three faults that one machine had not:
 
 ## The whole storm
 
-Other machines, from which the hosts took 1 to 2%. The build has everything through "Keep the hints of a member that lags", except the last changes of the uplinks and of demotion. [performance.md](../docs/reference/performance.md#the-commit-group-alone) has the figures. It healed in 179 s, with every answer checked.
+Other machines, from which the hosts took 1 to 2%. The build has everything through "Keep the hints of a member that lags", except the last changes of the uplinks and of demotion. [performance.md](../docs/reference/performance.md#the-commit-group-on-five-machines) has the figures. It healed in 179 s, with every answer checked.
 In the outage before it, the live p99 was 5,059 ms, with a p50 of 80 ms. That stall is not explained.
 
 | Threads | µs a verdict, live ones included | µs a live write, before the storm |

@@ -332,3 +332,10 @@ and the node then answered the retry with a conflict. The verdict rightly had `c
 
 `SimulationTest` runs seeds 81 to 200, eight at a time, while a required path has not run. That is looser, since a path may now be rarer. Its first 40 seeds and all its counters stay, and a further seed's violation fails it too.
 Of 297 new seeds, 11 resumed a link and 8 detected a gap, so about one change of the product in three would have failed the test by chance.
+
+## Forwarded writes in a merge
+
+Two tests of `TailMergeTest` reached a forwarded write only through [an early insertion](bug-merge-timeout-ends-a-tick-early.md). Without that bug, each node appends the other's writes, and none is forwarded.
+
+- `tokenWithNewWritesOfTwoNodesIsServedDuringTheMerge` keeps its scenario, which must now forward nothing. A second one starts with concurrent writes at two nodes, and has all the former assertions.
+- `writeIsAcceptedOnceAlthoughThePeerThatTookItDoesNotAnswer` starts with those concurrent writes. Its assertions are unchanged.

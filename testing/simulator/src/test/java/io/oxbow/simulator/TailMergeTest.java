@@ -82,9 +82,13 @@ final class TailMergeTest extends SessionTestBase {
         .matches(count -> hasConcurrentWrites ? count > 5 : count == 0);
   }
 
-  @Test
-  void tokenWithNewWritesOfTwoNodesIsServedDuringTheMerge() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tokenWithNewWritesOfTwoNodesIsServedDuringTheMerge(boolean hasConcurrentWrites) {
     startSlowMerge();
+    if (hasConcurrentWrites) {
+      acceptConcurrentWrites();
+    }
 
     List<ErrorCode> refusalCodes = new ArrayList<>();
     for (long sequence = 1; sequence <= 20; sequence++) {
@@ -100,7 +104,8 @@ final class TailMergeTest extends SessionTestBase {
 
     assertThat(readStock(NODE_B)).isEqualTo(SIDE_WRITE_COUNT + 40L);
     assertThat(refusalCodes).isEmpty();
-    assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_writes")).isPositive();
+    assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_writes"))
+        .matches(count -> hasConcurrentWrites ? count > 0 : count == 0);
   }
 
   @Test
@@ -124,6 +129,7 @@ final class TailMergeTest extends SessionTestBase {
   @Test
   void writeIsAcceptedOnceAlthoughThePeerThatTookItDoesNotAnswer() {
     startSlowMerge();
+    acceptConcurrentWrites();
     for (long sequence = 1;
         cluster.getSimulation().getCounterTotal("site_forwarded_writes") == 0;
         sequence++) {

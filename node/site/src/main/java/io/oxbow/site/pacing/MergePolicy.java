@@ -16,6 +16,9 @@ public final class MergePolicy {
   private long streamedWriteCount;
   private long streamIdleMillis;
 
+  /** Whether the stream has advanced since the last tick, so that the next is not an idle one. */
+  private boolean hasStreamAdvanced;
+
   /**
    * Returns whether the received writes enter the view now.
    *
@@ -26,6 +29,7 @@ public final class MergePolicy {
     if (Math.abs(receivedCount - streamedWriteCount) >= MIN_STREAM_WRITES) {
       streamedWriteCount = receivedCount;
       streamIdleMillis = 0;
+      hasStreamAdvanced = true;
     }
     boolean isDue =
         receivedCount < MIN_STREAM_WRITES
@@ -43,6 +47,7 @@ public final class MergePolicy {
   }
 
   public void handleTick(long elapsedMillis) {
-    streamIdleMillis += elapsedMillis;
+    streamIdleMillis += hasStreamAdvanced ? 0 : elapsedMillis;
+    hasStreamAdvanced = false;
   }
 }

@@ -9,3 +9,4 @@
 - **Wrong guesses.** A dropped change list, a full replay after a catalog change, and a starved thread of low priority. A node that was stopped for 70% of the time replayed less than its peers, since its queue never filled.
 - **Why the checks missed it.** The tests of a full queue set it below the size of one batch, and the local storms have too few shared changes to fill 16 MiB between two rebases.
 - **Test.** `PartlyContendedDrainTest.rebaseTakesAllBatchesOfAFullQueue`: 21,809 replays before, and 7,609 after.
+- **Gain.** A site with a starved node healed in 45 s in place of 101 s ([site-heal.md](site-heal.md#drains-that-last-a-minute)).

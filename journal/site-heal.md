@@ -87,7 +87,23 @@ Nodes on hosts that took half of their CPU time needed about 20 s for one rebase
 **Method.** A temporary build enabled the changes at one of two cut sites: `bench storm --workload warehouse --sites 3 --cut-sites 2 --records 50000 --body-share 0.028 --uplink-mbit 3`, on CPUs
 that were overloaded several times. The two sites' backlogs differ, so only the figures for each replay or rebase belong to one change.
 
-| Change | Without | With |
+| Change, in three runs | Without | With |
 | --- | --- | --- |
-| A replayed write's body, prediction and outputs move to the newest pages, once. KB read for each replay at the scanners' node | 13.6, 13.2 | 8.5, 10.7 |
-| A pause that ends late earns as much time without pauses. Rebases at that node | 12 in 51 s, 11 in 33 s | 23 in 56 s, 12 in 32 s |
+| A replayed write's body, prediction and outputs move to the newest pages, once. KB read for each replay at the scanners' node | 13.6, 13.2, 14.5 | 8.5, 10.7, 11.0 |
+| A pause that ends late earns as much time without pauses. Rebases at that node | 12 in 51 s, 11 in 33 s, 14 in 30 s | 23 in 56 s, 12 in 32 s, **12 in 31 s** |
+| A node without clients waits up to 16 s for a rebase that would mostly replay. Thousands of replays at the third node | 108, 104, 86 | **133**, 87, **95** |
+| All of them, and the early rebase below. CPU-seconds of the site | 49.3, 39.7, 37.3 | **50.8**, 35.7, 34.7 |
+
+Only the first change shows a gain in every run. The second helped in the first run, whose CPUs were the most overloaded. The third shows none; hedged requests probably counted as clients there.
+
+| Further change | Result |
+| --- | --- |
+| A rebase starts early once it removes half of the tail | One site with one core a node, one run each on a busy machine: the two peers finished 1.1 s after the scanners' node without it, and 1 s before it with it. The heal took 9.9 and **10.2 s**, since that node's core was full |
+| A rebase does not pause while the queue is full | Not measured apart. It may raise the p99 of a node that lags |
+| Frames are applied at normal priority while the store lags by over 1 MiB. **Not kept** | The same heal took 10.3 s. In the fleet, the slowest verdicts waited 0.06 s for the store and 1.7 s for their rebase |
+
+**A starved node.** One node of a site had a quarter of a core, and `site.rebase_bytes` was 4 MB. In one run each, its site healed in 101 s with the bug, in 45 s without it, and in **46 s** with all the changes above.
+The other site took 32, 19 and 21 s. The first run was stopped before its check. What remains is that node's own work, 11 CPU-seconds.
+
+**What stands in the way.** A cut node's profile is flat: the view has 25% of its CPU time, requests and links 20%, the optimizing compiler 25%, compaction 9% and applying frames 8%.
+A replay still loads the pages of its write's nodes, which cannot move. With one core a node at 20 Mbit/s, the download alone takes 6.6 to 7.2 s. Not tried: eight files in level 0 of a site's store, and shifting more than one counter.

@@ -333,6 +333,16 @@ and the node then answered the retry with a conflict. The verdict rightly had `c
 `SimulationTest` runs seeds 81 to 200, eight at a time, while a required path has not run. That is looser, since a path may now be rarer. Its first 40 seeds and all its counters stay, and a further seed's violation fails it too.
 Of 297 new seeds, 11 resumed a link and 8 detected a gap, so about one change of the product in three would have failed the test by chance.
 
+### A review of the last three changes
+
+A model that had written none of them read f841fde9 and 3685e3d6, and the checks that use their data. It did not run the seeds again.
+
+| Check | Was the old one wrong? | Can the new one hide a fault? |
+| --- | --- | --- |
+| `WriteApi` | Yes. `ChangeIsReported` counts every copy's prediction, and `acceptSecondCopy` can leave a copy at the peer that the checker did not know of | **Yes, in few writes. Accepted.** For them, `PredictionCheck` accepts a missing `changed` and skips `ChoiceIsKept`, and `GoodsCheck` skips causality, as after any lost reply. An overturned reply must still be listed, and the verdict must still be unique. The excuse is the product's own counter for the whole node, so it also covers concurrent requests that were not forwarded. Nothing limits that counter: a node that gave up on every forward would turn those checks off for its requests during a merge. `TailMergeTest` does require that a forward succeeds |
+| `ProgressCheck` | Yes. With a short retention, the verdict may expire within the limit of 180 s, and the check then never learned the CSN | **Slightly. Accepted.** The site must still reach the write's CSN in time, a write without a known verdict still fails, and `recordExpiry` still reports an early expiry. But the fallback follows any reply without a verdict, not only `expired`. Once the retention has passed, it therefore excuses a node that has the CSN but times out or answers `tentative`. Requiring `expired` would be stricter |
+| `SimulationTest` | Yes, it failed by chance. The stated rates give about 22% for the link in 40 seeds, and 11% for the gap in the restore clusters of 80 seeds, so 31% together. They now give less than 1% | **No violation, but a loss of coverage. Accepted.** The fixed seeds and the names of the counters are the same. A path that has become as rare as one seed in 100 now passes four times in five, where it passed once in three. The test does not report that it needed further seeds |
+
 ## Forwarded writes in a merge
 
 Two tests of `TailMergeTest` reached a forwarded write only through [an early insertion](bug-merge-timeout-ends-a-tick-early.md). Without that bug, each node appends the other's writes, and none is forwarded.

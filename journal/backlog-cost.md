@@ -86,7 +86,7 @@ The profile with the larger blocks, on the loaded machine. No single item exceed
 | Compilation, collection and the rest | 0.6 | Compilation, 0.3, ends in a longer run |
 | All | 6.7 | |
 
-**Execution** takes 0.8 in all, and about as much again for each verdict of a storm's live writes. Compiling procedures to bytecode is the largest step that is left; see [execution-cost.md](execution-cost.md).
+**Execution** takes 0.8 in all, and about as much again for each verdict of a storm's live writes. Compiling procedures to bytecode seemed the largest step that was left, and [gained 1%](member-cpu.md#procedures-as-bytecode).
 
 **The disk** is the next limit. In the full storm a member found 7,900,000 keys with 5,300,000 reads, and its disk does 68,000 to 98,000 a second. A site's heads take 32 MB there, a home has 24 sites, and the block cache holds 360 MB.
 A home that prepared only ten links at a time would need under half of those reads. That is an estimate, and a real site's 255 MB would gain only from a cache that holds several of them.

@@ -29,4 +29,4 @@ No gain exceeds the noise, so none was kept. The profile is flat. The likely rea
 ## What is left
 
 In a member's profile of `--workload reservations`, all of `WriteExecutor` has 16% of the samples, and 6 of those 16 are reads of the cache. A hinted write runs at one member of five.
-So even a free interpreter would save a tenth of a member's time. Compiling programs to bytecode with `java.lang.classfile` is the one step that could halve it. It was not built: it needs a second implementation of every step count, on which verdicts depend.
+So even a free interpreter would save a tenth of a member's time. Compiling programs to bytecode with `java.lang.classfile` is the one step that could halve it. It was [built later](member-cpu.md#procedures-as-bytecode), and saved far less.

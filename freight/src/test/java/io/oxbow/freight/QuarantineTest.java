@@ -10,6 +10,7 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Role;
 import io.oxbow.engine.write.WriteRefusedException;
 import io.oxbow.engine.write.WriteRequest;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -201,19 +202,38 @@ final class QuarantineTest {
   @ParameterizedTest
   @EnumSource
   void callWithoutAResultGetsNoPalletWhoseQuarantineItsSiteKnew(Kind kind) throws Exception {
+    place(kind);
+    FreightStore cut = submitCallThatFallsBackToP();
+
+    assertThat(admin.commitWrites(cut)).containsExactly(QUARANTINED);
+  }
+
+  @Test
+  void callWithoutAResultGetsNoPalletThatWasRecalledDuringTheCut() throws Exception {
+    FreightStore cut = submitCallThatFallsBackToP();
+    place(Kind.RECALL_BY_ID);
+
+    List<String> verdicts = commitWithCauses(cut);
+
+    assertThat(verdicts).singleElement().asString().contains(QUARANTINED);
+    ExpectedFailure.expectFailure(
+        "late-fallback-takes-recalled-pallet",
+        () -> assertThat(verdicts).containsExactly(QUARANTINED + " []"));
+  }
+
+  /** Returns a cut site whose call without a result was predicted with Q, which has since moved. */
+  private FreightStore submitCallThatFallsBackToP() throws Exception {
     call(
         "register_procedure",
         "'definition':{'name':'take','parameters':{'partition':'partition','first':'string','second':'string'},"
             + "'let':{'key':'read(partition, first) == null ? second : first'},"
             + "'update':[{'delete':{'partition':'partition','key':'key'}}]}");
-    place(kind);
     FreightStore cut = admin.cutSiteAtCurrentCsn("second");
     cut.assertApplied("take", "'first':'pallet/Q','second':'pallet/P'");
     connectSite()
         .assertApplied(
             "move_pallet", "'pallet_id':'Q','from':'A','to':'A','to_partition':'region'");
-
-    assertThat(admin.commitWrites(cut)).containsExactly(QUARANTINED);
+    return cut;
   }
 
   @ParameterizedTest

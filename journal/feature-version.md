@@ -87,4 +87,7 @@ The leader goes on counting offers for them in `commit_offered_moves`.
 
 Only directed tests have them (`OldPeerTest`, `SlowUplinkTest`). A trial had about half of the site nodes speak protocol 6 in every fifth seed, until each was upgraded.
 Seven of eight seeds passed. The eighth failed `ConsistentView`: three reservations that depend only on their session were decided against their predictions.
-The cause is unknown, so the trial is not in the simulator. Its fleet was finalized, where real nodes refuse protocol 6, but the failure may also be unrelated to the protocols.
+The cause was [a bug that is unrelated to the protocols](bug-deferred-follower-hides-successors.md). With its fix, that seed and two others were run again, and passed.
+
+The trial is not in the simulator, because `SimulationTest` has not run with it. It adds a `Participant` that sets a node's protocol, resets its links, and upgrades it within 30 s or when the faults end.
+A `SimulatedLink` must then keep the protocol of its opening. The simulated fleet is finalized throughout, where real nodes refuse protocol 6, so the trial does not test the finalization.

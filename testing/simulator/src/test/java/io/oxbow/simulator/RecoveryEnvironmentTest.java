@@ -9,6 +9,7 @@ import static io.oxbow.simulator.RestoreRunbook.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.catalog.Restriction;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.NodeService;
@@ -96,6 +97,43 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
 
     fleet.simulation.runFor(20_000);
     assertThat(fleet.getStatus("hq-1").csn()).isEqualTo(lastCsn);
+  }
+
+  /** The placing of {@code later} deletes both records of {@code lifted}, which is sealed. */
+  @Test
+  void lostLiftingIsReportedAfterItsRecordsWereDeleted(@TempDir Path laterBackup) {
+    startFleet(SETTINGS);
+    placeRecall("kept");
+    placeRecall("lifted");
+    runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+    commitCall("hq-1", "lift_restriction", Map.of("name", "lifted"));
+    fleet.simulation.runFor(20_000);
+    placeRecall("later");
+    fleet.simulation.runFor(2000);
+    assertThat(fleet.cluster.findService(NODE_A).getCatalog().getRestrictions().getAll())
+        .extracting(Restriction::name)
+        .containsExactly("kept", "later");
+
+    restoreGroup();
+    placeRecall("new");
+    fleet.simulation.runFor(20_000);
+
+    assertThat(listBlockingChanges())
+        .map(change -> change.toString().replaceAll("/[0-9a-f]{16}", ""))
+        .containsExactly("lifted_restriction/lifted missing", "restriction/later missing");
+    commitCall("hq-1", "lift_restriction", Map.of("name", "lifted"));
+    placeRecall("later");
+    assertThat(listBlockingChanges()).isEmpty();
+    confirmGap(600);
+    assertThat(waitForConvergence()).isEqualTo(100);
+    assertThat(listBlockingChanges()).isEmpty();
+  }
+
+  private void placeRecall(String name) {
+    commitCall(
+        "hq-1",
+        "place_restriction",
+        Map.of("name", name, "reason", "wet", "keys", List.of("pallet/" + name)));
   }
 
   @Test

@@ -15,7 +15,6 @@ import io.oxbow.engine.schedule.Seal;
 import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.ValueNode;
-import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Role;
 import io.oxbow.engine.write.Write;
 import java.util.Arrays;
@@ -207,7 +206,7 @@ public final class RestrictionProcedures {
       for (Restriction selection : selections) {
         effects.put(
             Catalog.createKey(Restrictions.LIFTED_PREFIX + selection.id()),
-            Values.fromJava(Map.of()));
+            Restrictions.encodeLifting());
       }
       return Execution.createSuccess(Outcome.APPLIED, null, effects);
     }

@@ -4,6 +4,7 @@ import io.oxbow.engine.record.ByteHashing;
 import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.Values;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,41 @@ public final class LostCatalogChanges {
     }
   }
 
+  /** A lost change, with the record's name and {@link #computeDigest digest}. */
+  public record Change(String name, long csn, long digest) {}
+
   private LostCatalogChanges() {}
+
+  /**
+   * Returns the lost liftings whose records a later change of the restrictions has deleted. Their
+   * evidence is a restriction that is in force in {@code catalog}, and that a forked node lacks.
+   * Each gets the CSN of the node's first lost record of a restriction.
+   *
+   * @param restores those that relate the node's CSNs to the history
+   * @param csnsByName the CSN of each record of the node's catalog
+   */
+  public static List<Change> listDeletedLiftings(
+      Catalog catalog, Restores restores, Map<String, Long> csnsByName) {
+    long firstLostCsn =
+        csnsByName.entrySet().stream()
+            .filter(record -> Restrictions.isRecordName(record.getKey()))
+            .mapToLong(Map.Entry::getValue)
+            .filter(csn -> !restores.containsCsn(csn))
+            .min()
+            .orElse(0);
+    RestoreRecord fork = restores.findFork(firstLostCsn);
+    // A generation that the history lacks may have started before a restriction was placed.
+    if (fork == null
+        || Histories.getGeneration(fork.forkCsn()) != Histories.getGeneration(firstLostCsn)) {
+      return List.of();
+    }
+    long digest = computeHash(Restrictions.encodeLifting()).orElseThrow();
+    return catalog.getRestrictions().listActive().stream()
+        .filter(each -> each.placedCsn() <= fork.forkCsn())
+        .filter(each -> !csnsByName.containsKey(Restrictions.PLACED_PREFIX + each.id()))
+        .map(each -> new Change(Restrictions.LIFTED_PREFIX + each.id(), firstLostCsn, digest))
+        .toList();
+  }
 
   /**
    * Hashes what a repetition of the change must reproduce, which excludes its CSNs. Returns nothing

@@ -1,5 +1,6 @@
 package io.oxbow.engine.catalog;
 
+import io.oxbow.engine.value.Values;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +37,11 @@ public final class Restrictions {
             key, singleton, (one, other) -> Stream.concat(one.stream(), other.stream()).toList());
       }
     }
+  }
+
+  /** Returns the value of each record under {@link #LIFTED_PREFIX}. */
+  public static byte[] encodeLifting() {
+    return Values.fromJava(Map.of());
   }
 
   static boolean isRecordName(String name) {

@@ -7,6 +7,7 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.GapRecords;
 import io.oxbow.engine.builtin.GapConfirmation;
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.LostCatalogChanges;
 import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.engine.catalog.Restores;
 import io.oxbow.engine.catalog.SiteRecord;
@@ -16,6 +17,7 @@ import io.oxbow.replication.ResubmissionCodec;
 import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.wire.CatalogDigest;
 import io.oxbow.replication.wire.NodeProgress;
 import io.oxbow.replication.wire.ResubmissionRequest;
 import io.oxbow.replication.wire.VectorAdvance;
@@ -221,7 +223,7 @@ final class ResubmissionCoordinator {
             ? NodeProgress.State.UNRELATED
             : link.canResubmit() ? NodeProgress.State.FORKED : NodeProgress.State.AWAITS_UPGRADE;
     if (isForked && (stored == null || stored.getState() != progress)) {
-      recordFork(link, progress, records.catalog().getRestores());
+      recordFork(link, progress, records.catalog());
     }
     return restores != null
         && link.canResubmit()
@@ -229,7 +231,7 @@ final class ResubmissionCoordinator {
         && !records.hasBlockingChange();
   }
 
-  private void recordFork(NodeLink link, NodeProgress.State progress, Restores restores) {
+  private void recordFork(NodeLink link, NodeProgress.State progress, Catalog catalog) {
     LOG.warn(
         "site node {} is at CSN {}, which the history lacks; see `oxbow admin gap-report`",
         link.getNodeName(),
@@ -237,9 +239,30 @@ final class ResubmissionCoordinator {
     PendingStep step = new PendingStep();
     step.addProgress(link.createProgress(progress));
     link.getOffer().getCatalogDigestsList().stream()
-        .filter(digest -> !restores.containsCsn(digest.getCsn()))
+        .filter(digest -> !catalog.getRestores().containsCsn(digest.getCsn()))
         .forEach(step.getMessage()::addLostCatalogChanges);
+    step.getMessage().addAllLostCatalogChanges(listDeletedLiftings(link, catalog));
     submitProgress(step);
+  }
+
+  private static List<CatalogDigest> listDeletedLiftings(NodeLink link, Catalog catalog) {
+    Restores restores = link.selectRestores(catalog.getRestores());
+    if (restores == null) {
+      return List.of();
+    }
+    Map<String, Long> csnsByName = new HashMap<>();
+    for (CatalogDigest digest : link.getOffer().getCatalogDigestsList()) {
+      csnsByName.put(digest.getKey(), digest.getCsn());
+    }
+    return LostCatalogChanges.listDeletedLiftings(catalog, restores, csnsByName).stream()
+        .map(
+            change ->
+                CatalogDigest.newBuilder()
+                    .setKey(change.name())
+                    .setCsn(change.csn())
+                    .setDigest(change.digest())
+                    .build())
+        .toList();
   }
 
   private String getGroup(NodeLink link) {

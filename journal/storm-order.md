@@ -72,7 +72,7 @@ Its build had the order of arrival and a fixed five preparers, but not the chang
 - **The slowest machine led three times.** Its commit and release took 40 ms in place of 16. A deposed leader now stands for election half a second after the others, for two minutes.
 - **Each new leader forgot the backlogs' arrivals**, so a site that then moved went last. Members now report the ages to a new leader.
 
-None of these three has run with real sites.
+These three were not measured by themselves.
 
 ## Lagging and restarted members
 
@@ -85,3 +85,13 @@ None of these three has run with real sites.
 A slow leader resigns after 2.5 s. A follower whose flush lagged for a tick made that tick count in the leader's favour, and with the new rounds a directed test's leader stayed. Such a follower now counts as faster, if half of the faster ones are measured.
 
 With the leader killed, the storm healed in 85 s, in one run. The kill itself cost about 2 s. The hosts were better than in the run of 143 s, so those two do not compare.
+
+## Result, and what stands in the way
+
+With the changes to the feed and the preparers, 48,000,000 standard writes healed in 53.6 s with a live p99 of 351 ms, and every answer was checked. Before, they took 66.6 s and 539 ms.
+That is one run each, on other machines, and the later build also had a cheaper executor loop.
+
+- **The p99 of 150 ms.** Even seconds of 60,000 to 300,000 verdicts have a p99 of 110 to 200 ms on these hosts, and full ones 180 to 290. A young collection adds 15 ms twice a second at each member, and an audit 30 ms every 5 s.
+- **The budget's upper bound.** The standard storm ran at 16 MiB for most of its time. A higher bound was not tried, since the live p50 was already 130 to 150 ms.
+- **The feed loop.** One thread encodes, compresses and sends all frames of a member, and 41% of its time is encoding. With two members demoted it is 60% busy, and waits for a processor for another 25%.
+- **The end of a storm.** The last 6 s of that run had under half of the rate, while one member's disk stalled and the last backlogs ran in sequence.

@@ -87,3 +87,10 @@ An archive has no indexes, so a replay changes from it to the witnesses at a dig
 
 A site node learns the restores from the first offer of a member or peer. If they contain its position, it takes the new history id and keeps its state (`site.peer.HistoryGuard`). Frames then lead it through the start record.
 A node of release 0.6.0 instead gets a release from the leader, and a full snapshot.
+
+## Faults of witnesses and gaps, on real processes
+
+At eada9371, on 8 cores of their own, four closed-loop writers at the leader had a median verdict of 5 to 7 ms. Each witness was killed, paused, cut off and wiped in turn, and the longest verdict took 44 ms, against 27 ms without a fault.
+With two down, the longest took 1,032 ms, and the group then reported `unprotected`. That is one run, at about 230 writes/s.
+
+At c17316ea, sixteen scripts for the former recovery's bugs passed with all commit and witness disks destroyed. One expects less than before: a procedure's registration cannot be reverted, so the script requires that refusal.

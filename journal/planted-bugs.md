@@ -81,5 +81,6 @@ Each bug ran with seeds 2 to 5, before and after [the checks changed](changed-ch
 | A site that has lost a disk refuses its scanners' reads for good. It needs a hook in the harness, so `bugs.toml` lacks it | Missed | Two seeds do not converge |
 | `moved-deferred-ids-have-no-owner` | Missed | Seed 2 fails `IdenticalPrefix`. With only the lower capacity, all four pass |
 | `first-copy-is-not-promoted` | Not run: seeds 1 to 40 had no promotion | Seed 5 fails `ConsistentView`. Five of the 40 had a promotion |
+| The executor rejects a write once C2 omits an exception's message. It ran in system tests, and is not kept | `StormBenchmarkTest` passes | `OptimizingCompilerTest` fails |
 
 A runner that wrongly suspends every 50th write was caught before too, and is not kept.

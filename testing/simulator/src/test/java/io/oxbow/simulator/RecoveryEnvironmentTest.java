@@ -176,6 +176,22 @@ final class RecoveryEnvironmentTest extends RecoveryTestBase {
     assertThat(listExceptions(NODE_A)).isEmpty();
   }
 
+  @Test
+  void resubmissionAfterAnEarlierGapDoesNotCountInTheNext(@TempDir Path secondBackup) {
+    startFleet(SETTINGS);
+    fleet.commitWrite(NODE_A, createReceipt("a", 1, 50));
+    recoverGroup(600);
+    assertThat(waitForConvergence()).isEqualTo(150);
+    assertThat(countResubmittedNodes()).isPositive();
+    runbook = RestoreRunbook.takeBackup(fleet, secondBackup);
+    fleet.commitWrite(NODE_A, createReceipt("a", 2, 50));
+    waitForConvergence();
+
+    restoreGroup();
+
+    assertThat(countResubmittedNodes()).isZero();
+  }
+
   /** Node a accepts the count first, and sees 100. Node b's copy, which sees 150, commits. */
   @Test
   void recoveryRunsTheCopyThatRanBefore() {

@@ -157,12 +157,15 @@ public final class GapReport {
         List.of(
             NodeProgress.State.FORKED,
             NodeProgress.State.AWAITS_UPGRADE,
-            NodeProgress.State.UNRELATED,
-            NodeProgress.State.RESUBMITTED)) {
+            NodeProgress.State.UNRELATED)) {
       String name =
           progress == NodeProgress.State.AWAITS_UPGRADE ? "outdated" : formatName(progress);
       status.put(name + "_nodes", selectNodes(nodes, node -> node.getState() == progress));
     }
+    status.put(
+        "resubmitted_nodes",
+        selectNodes(
+            nodes, node -> records.hasResubmittedSince(node.getNodeName(), latest.getStartCsn())));
     status.put("incomplete_nodes", selectNodes(nodes, NodeProgress::getIncomplete));
     status.put(
         "catalog_changes",

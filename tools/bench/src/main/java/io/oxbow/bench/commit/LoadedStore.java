@@ -16,6 +16,7 @@ import io.oxbow.freight.FreightPack;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,11 +43,19 @@ public final class LoadedStore implements InitialRecords {
     }
   }
 
-  /** Returns a name that differs for stores with other records. */
+  /**
+   * Returns a name that differs for stores with other rows. The freight pack decides how a record
+   * is split into rows.
+   */
   public String getName() {
-    return "warehouse-sites%d-records%d-bodies%s-seed%d"
+    int packHash = Arrays.deepHashCode(FreightPack.getRegistrationArgs().toArray());
+    return "warehouse-sites%d-records%d-bodies%s-seed%d-pack%08x"
         .formatted(
-            shape.siteCount(), shape.palletsPerSite(), shape.bodyShare(), shape.recordSeed());
+            shape.siteCount(),
+            shape.palletsPerSite(),
+            shape.bodyShare(),
+            shape.recordSeed(),
+            packHash);
   }
 
   /** Returns an id that members get on separate machines if their stores have equal records. */
@@ -60,7 +69,7 @@ public final class LoadedStore implements InitialRecords {
 
   /**
    * Returns the store's backup in {@code parentDirectory}, and first builds it unless an earlier
-   * run has. It stores no procedure, so it outlasts a change of the freight pack.
+   * run has.
    */
   public Path prepareBackup(Path parentDirectory) throws IOException {
     Path backup = parentDirectory.toAbsolutePath().resolve(getName());

@@ -113,3 +113,41 @@ The preparers were runnable for 4 cores and got 1.3 to 1.7, so the members lack 
 - The p99. An idle group needs 80 ms, of which 50 are the uplink, so the storm may add 70. Its p50 already adds 45.
 
 The next steps are fewer reads (a site's heads in one sequential pass), procedures compiled to bytecode, and a lagging member that catches up from the others' bytes.
+
+## After the order of backlogs
+
+At 00b9a9a4, with [backlogs in their order of arrival](storm-order.md) and [a cheaper executor](member-cpu.md). One run with every answer checked, and an outage of 120 s. It healed in **70.4 s, or 2.1 times the limit**.
+These five machines were chosen from a hundred because their hosts took least, so part of the gain from 95 s is the machines'. An earlier form of these changes took 111 s where the hosts took 30% of two members.
+
+Two of the members had stores that an earlier build had loaded, with [another split of the same records into rows](fleet-warehouse.md#stores-of-two-builds). That was noticed only later. No member restarted in this run.
+
+| Phase, in seconds from the reconnection | Half of the sites | 90% | The last | Long tail |
+| --- | --- | --- | --- | --- |
+| First verdict | 1.6 | 2.1 | 2.4 | 0.3 |
+| Half of the verdicts | 41.1 | 60.6 | 66.1 | 5.5 |
+| Healed | 56.3 | 67.4 | 70.4 | 3.0 |
+
+A live verdict took 123 ms, and the slowest 1% took 237 ms or more. Before the storm they took 83 and 140 ms.
+
+| Share of the cores' time, up to the 90% | hq-1 | hq-2 | hq-3 | hq-4, the leader for most of it | hq-5 |
+| --- | --- | --- | --- | --- | --- |
+| Computing | 61% | 60% | 64% | 61% | 59% |
+| In the kernel: sending, receiving, and issuing disk requests | 19% | 13% | 19% | 18% | 18% |
+| Idle, with a thread waiting for the disk | 4% | 2% | 5% | 2% | 3% |
+| Idle otherwise | 16% | 23% | 13% | 16% | 17% |
+| Taken by the host | 1% | 1% | 0% | 3% | 3% |
+| Sent, in MB/s | 86 | 26 | 105 | 152 | 60 |
+| Disk reads a second, and the time of one | 28,000; 1.0 ms | 8,000; 1.0 ms | 36,000; 1.0 ms | 13,000; 1.0 ms | 19,000; 1.0 ms |
+
+**What they waited for.** The leader's budget was full for 55% of the time. The executors waited for the speculation of a live command for 4 to 12% of theirs. The preparers were runnable for 2 to 5 cores, and got 0.9 to 1.9.
+
+**Why the last were last.** They were served last, by design. The first seven seconds averaged only 430,000 verdicts a second, and the last three 170,000, against 770,000 between them. Those two ramps cost about 5 s.
+
+**What stands in the way.**
+
+- CPU time. A verdict costs 7.1 to 7.6 µs, and the members are 73 to 83% busy. With no idle time they would need about 56 s, but then a live verdict would wait for a processor.
+- The profile is flat: execution 14%, compression 12%, system calls 12%. Procedures compiled to bytecode saved 1%.
+- The disk is no longer in the way. The busiest member reads 36,000 blocks a second.
+- The p99. It is 140 ms without a storm on these machines, so the storm may add 10.
+
+The next steps are live writes that only one member executes and encodes, and the two ramps. [fleet-warehouse.md](fleet-warehouse.md) has what real site nodes add.

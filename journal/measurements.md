@@ -516,3 +516,31 @@ Both systems postpone work past the end of the run: Oxbow its compaction, and Po
 
 The journal has the only runs of [cold keys](cold-keys.md#five-members-with-hints), [sustained load](compaction.md), [single cold reads and new ids](cold-reads.md)
 and [a member's return](member-catch-up.md#with-compaction-repaired).
+
+## Release 0.7.0 on one machine
+
+No run had a violation. The commands are those of the performance page.
+
+The first series alternated `cd4feb9e` with release 0.6.0. The host was contended at first, so its storms do not compare. The third run of `cd4feb9e` was left out for lack of time.
+
+| In the order run | 0.6.0 | `cd4feb9e` | 0.6.0 | `cd4feb9e` | 0.6.0 |
+| --- | --- | --- | --- | --- | --- |
+| Waiting for the host, over all benchmarks of the run, CPU s | 2,002 | 256 | 516 | 14 | 9 |
+| `storm`: heal, s | 43.0 | 19.4 | 24.9 | 16.5 | 15.6 |
+| Acknowledgement and live verdict p99, ms | 1,012; 1,606 | 80; 301 | 121; 330 | 37; 303 | 27; 219 |
+| CPU time, s | 742 | 442 | 530 | 396 | 377 |
+| `commit`: verdicts/s | 485,000 | 685,000 | 562,000 | 625,000 | 604,000 |
+| `steady`: acknowledgement and verdict p99, ms | 8.3; 73 | 8.0; 72 | 7.0; 68 | 5.5; 67 | 6.7; 68 |
+
+The second series ran release 0.1.0, release 0.6.0 and `eada9371` in turn.
+
+| `storm` | 0.1.0 | 0.6.0 | `eada9371` |
+| --- | --- | --- | --- |
+| Heal, s | 11.7, 11.4, 9.5 | 16.2, 16.1, 15.5 | 16.7, 15.5, 19.3 |
+| Acknowledgement p99, ms | 29, 29, 38 | 36, 31, 114 | 43, 32, 54 |
+| Live verdict p99, ms | 196, 202, 194 | 226, 264, 303 | 254, 224, 262 |
+| CPU time, s | 251, 257, 214 | 382, 398, 381 | 398, 386, 441 |
+| Waiting for the host, over all benchmarks of the run, CPU s | 59, 13, 4 | Counted with 0.1.0 | 52, 1, 170 |
+
+The members' CPU time fell by about a quarter from 0.6.0 in `bench commit`, but not in this storm. That was not examined.
+On 16 cores, `bench commit` had a live p99 of 125 to 147 ms and took 124 to 140 s of CPU time, against 64 to 76 ms and 81 to 93 s with 0.1.0.

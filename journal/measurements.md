@@ -1,6 +1,6 @@
 # Measurements
 
-Every benchmark run behind [docs/reference/performance.md](../docs/reference/performance.md), and the earlier ones. [baseline.md](baseline.md) has the comparisons with the baseline commit, and
+The benchmark runs behind [docs/reference/performance.md](../docs/reference/performance.md), and the earlier ones. [baseline.md](baseline.md) has the comparisons with the baseline commit, and
 [fleet.md](fleet.md) the runs on separate machines. Unless a section says otherwise, the machine is a 32-core AMD EPYC virtual machine with Java 25 that ran nothing else.
 
 ## Before tuning
@@ -544,3 +544,14 @@ The second series ran release 0.1.0, release 0.6.0 and `eada9371` in turn.
 
 The members' CPU time fell by about a quarter from 0.6.0 in `bench commit`, but not in this storm. That was not examined.
 On 16 cores, `bench commit` had a live p99 of 125 to 147 ms and took 124 to 140 s of CPU time, against 64 to 76 ms and 81 to 93 s with 0.1.0.
+
+The third series alternated release 0.6.0 with `941e0afc` on a quiet host. The capacity ran on 24 cores, and the replay at the same time on the other 8.
+
+| | 0.6.0 | `941e0afc` |
+| --- | --- | --- |
+| Single writes/s | 10,215; 9,679; 8,731 | 9,232; 8,123; 7,975 |
+| Batched writes/s | 43,464; 47,084; 45,015 | 31,065; 32,028; 31,461 |
+| `replay`, `hot-key`, 400,000: staleness, s | 6.28, 5.67, 6.16 | 6.79, 7.27, 6.38 |
+
+**Batched capacity fell by 30%.** One run of `eada9371` on 32 cores gave 7,539 and 27,317 writes/s. The commits were not bisected, and no profile was taken.
+The staleness was about 2 s at `0c94d0b9`, so most of that loss predates release 0.6.0. It was not examined either.

@@ -349,3 +349,8 @@ Two tests of `TailMergeTest` reached a forwarded write only through [an early in
 
 - `tokenWithNewWritesOfTwoNodesIsServedDuringTheMerge` keeps its scenario, which must now forward nothing. A second one starts with concurrent writes at two nodes, and has all the former assertions.
 - `writeIsAcceptedOnceAlthoughThePeerThatTookItDoesNotAnswer` starts with those concurrent writes. Its assertions are unchanged.
+
+A model that had not written 15f45c90 reviewed it, and ran both tests with their counters printed. **Both are as strict as before. Accepted.**
+
+- The first keeps every assertion, and its old scenario gains one. The new set-up forwards no write, so only the test's own writes can make the count positive.
+- The second still reaches its fault: `site_unanswered_forwards` goes from 0 to 1 at the last write. Neither version asserts that, so both would pass if that write were never forwarded.

@@ -23,6 +23,7 @@ import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.StoreOptions;
 import io.oxbow.storage.UnusableDirectoryException;
+import io.oxbow.testkit.ExpectedFailure;
 import io.oxbow.testkit.SimulatedNode;
 import io.oxbow.testkit.Simulation;
 import java.util.ArrayList;
@@ -144,6 +145,43 @@ class RepairTest {
   }
 
   @Test
+  void repairsEachNodeOnceIfAllNodesOfASiteHaveTheSameDivergedRecord() {
+    List<String> names = SimulatedCluster.getNodeNames(SITE);
+    alterStockOnAllSiteNodes();
+
+    // Restarts each stopped node, as a service manager does.
+    for (long millis = 0; millis < ROTATION_MILLIS; millis += 2000) {
+      simulation.runFor(2000);
+      names.forEach(cluster::startNode);
+    }
+    simulation.runUntil(() -> names.stream().allMatch(cluster::isReady), 30_000);
+
+    assertThat(failures)
+        .hasSizeGreaterThanOrEqualTo(names.size())
+        .allSatisfy(failure -> assertThat(failure).hasMessageContaining("partition site-001"));
+    List<Map<String, Object>> stocks = names.stream().map(this::readStock).toList();
+    ExpectedFailure.expectFailure(
+        "repair-copies-diverged-peer",
+        () -> {
+          assertThat(stocks).allSatisfy(stock -> assertThat(stock).containsEntry("available", 1L));
+          assertThat(failures).hasSameSizeAs(names);
+        });
+  }
+
+  @Test
+  void repairsADivergedSiteWhoseNodesRestartAfterAllHaveStopped() {
+    List<String> names = SimulatedCluster.getNodeNames(SITE);
+    alterStockOnAllSiteNodes();
+    simulation.runUntil(() -> failures.size() == names.size(), ROTATION_MILLIS);
+
+    names.forEach(cluster::startNode);
+    simulation.runFor(ROTATION_MILLIS);
+
+    assertThat(failures).hasSameSizeAs(names);
+    names.forEach(name -> assertThat(readStock(name)).containsEntry("available", 1L));
+  }
+
+  @Test
   void rebuildsADivergedCommitNodeAndStopsNoOtherNode() {
     SimulatedNode member = simulation.getNode("hq-2");
     recordFailures(member);
@@ -210,6 +248,23 @@ class RepairTest {
     simulation.getNetwork().healAll();
     cluster.startNode(NODE);
     simulation.runFor(10_000);
+  }
+
+  /** Leaves the site's nodes running, each with the same diverged record. */
+  private void alterStockOnAllSiteNodes() {
+    List<String> names = SimulatedCluster.getNodeNames(SITE);
+    for (String name : names) {
+      // A snapshot puts the record in the store's files, where no frame will overwrite it.
+      SimulatedNode target = simulation.getNode(name);
+      cluster.getCsnMonitor().recordDiskLoss(name);
+      target.kill();
+      target.getDisk().wipe();
+      cluster.startNode(name);
+      simulation.runFor(10_000);
+      recordFailures(target);
+    }
+    names.forEach(name -> alterStock(simulation.getNode(name), RepairTest::addBolts));
+    names.forEach(cluster::startNode);
   }
 
   /** Changes the record behind the checksums, as a bug or bad memory would. */

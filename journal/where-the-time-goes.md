@@ -141,7 +141,7 @@ A live verdict took 123 ms, and the slowest 1% took 237 ms or more. Before the s
 
 **What they waited for.** The leader's budget was full for 55% of the time. The executors waited for the speculation of a live command for 4 to 12% of theirs. The preparers were runnable for 2 to 5 cores, and got 0.9 to 1.9.
 
-**Why the last were last.** They were served last, by design. The first seven seconds averaged only 430,000 verdicts a second, and the last three 170,000, against 770,000 between them. Those two ramps cost about 5 s.
+**Why the last were last.** They were served last, by design. The first seven seconds averaged only 430,000 verdicts a second, and the last three 170,000, against 780,000 between them. Those two ramps cost about 5 s.
 
 **What stands in the way.**
 

@@ -35,3 +35,44 @@ So the drivers keep their schedule. The third attempt also healed badly, in 29 t
 
 - The group needed 30 s for 4,800,000 writes. The hosts took 25 to 55% of three members, and admission slowed down to keep live verdicts short.
 - Four sites ended 16 to 39 s after their last commit. In the two slowest, one node had replayed 540,000 writes and read 9.5 GB of its store, where its peers had replayed 70,000 and read 2 GB. Stand-in sites cannot show that.
+
+## The whole fleet
+
+Each attempt had 905 nodes, three witnesses, TLS and the store of 237,600,000 records. The sites' first copies took 70 to 115 s, and 12 GB in all.
+
+| Attempt | Storm | Result |
+| --- | --- | --- |
+| 1 | Spread | Aborted after 70 s. Two of ten drivers lagged by 54 and 93 ms, and the hosts took 52 and 58% of their time |
+| 2 | Spread, leader killed | Complete and checked, with 15 drivers on the quietest machines |
+| 3 | At once | Aborted after 70 s. Two of 15 drivers, on machines that were not chosen, lagged by 90 and 252 ms |
+| 4 | At once | Invalid, because the members' stores differed. It healed in 127 s while site nodes restarted 987 times, and three audits failed |
+| 5 | At once | See below |
+
+The early abort saved about two thirds of an attempt's machine time each time. What a host takes changes within minutes, so choosing machines helps only in part.
+
+### Spread, with the leader killed
+
+At ab888e81. Half of the sites healed within 113 s of their reconnection, 90% within 145 s, and the last in 296 s. The stand-ins had needed 53 s for a spread storm without the kill.
+
+- **The group decided only 8,000,000 writes in the first 50 s**, with its members 35 to 60% busy. The hosts took 30 to 50% of two members, which were slow whatever the budget, so the leader cut the budget to one or two blocks. [storm-order.md](storm-order.md) has the floor that followed.
+- **The leader changed nine times**, three or four of them before the storm, and the slowest machine was elected three times. A deposed leader now stands for election last.
+- **The five slowest sites each waited for one node** on a machine whose host took about half. Its tail shrank by 100 to 1,000 writes a second while its peers had finished. Each of its rebases took one batch of a full queue. [site-heal.md](site-heal.md) has the fix.
+- **No site needed a snapshot**, although 30 were meant to. The log's retention was 235 s, for an outage of 190 s and a spread of 60. A flush unit expires only as a whole, and the log reached back a few seconds too far. About 220 s would have done it.
+
+Neither the stand-ins nor one machine had shown the first three.
+
+### Stores of two builds
+
+`bench store` reused any store of the same sizes and seed, and gave it the same history id. Two members had loaded theirs before the freight pack gained quarantines, which changed how a pallet is split into rows. The answers were the same, but the rows' digests were not.
+
+Both members found that within a minute, and rebuilt. By then about 113 sites had copied from them, and those sites' nodes [repaired from each other without end](bug-repair-copies-diverged-peer.md). A store's name now includes a hash of the freight pack, so such members no longer form one group.
+
+## Other runs with stand-in sites
+
+All on five 8-core members at 00b9a9a4, with the standard workload, once each and with every answer checked.
+
+| Question | Result |
+| --- | --- |
+| What breaks first with 999 connected sites and 133,000 writes/s? | Nothing in the members. They kept up at 22 to 28 µs a write, on 2.8 to 3.6 cores, against 30 to 44 µs with 180 sites. Verdicts took 185 ms, and 872 at the p99. The one driver was 87% busy, and the hosts took up to 28% of a member, so the latency's cause is not separated |
+| What does a round trip of about 20 ms between members cost? | 73.7 s in place of 53.6, which is 73% of the rate. The delay was added to all that a member sends, so the uplinks had 9 ms more too. Live verdicts had a p99 of 2.7 s |
+| Do three storms slow down? | With 24,000,000 writes each, 150 to 175 s apart: 26.6, 24.5 and 32.6 s. Compaction was back to normal after 39 s, after 1 s, and not within the 60 s that were measured |

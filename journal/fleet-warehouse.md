@@ -46,7 +46,7 @@ Each attempt had 905 nodes, three witnesses, TLS and the store of 237,600,000 re
 | 2 | Spread, leader killed | Complete and checked, with 15 drivers on the quietest machines |
 | 3 | At once | Aborted after 70 s. Two of 15 drivers, on machines that were not chosen, lagged by 90 and 252 ms |
 | 4 | At once | Invalid, because the members' stores differed. It healed in 127 s while site nodes restarted 987 times, and three audits failed |
-| 5 | At once | See below |
+| 5 | At once | Complete. There was no machine time for another attempt, so its limit on the drivers' lag was 5 s. Their p99 was 13 ms, and 239 at one site |
 
 The early abort saved about two thirds of an attempt's machine time each time. What a host takes changes within minutes, so choosing machines helps only in part.
 
@@ -55,11 +55,28 @@ The early abort saved about two thirds of an attempt's machine time each time. W
 At ab888e81. Half of the sites healed within 113 s of their reconnection, 90% within 145 s, and the last in 296 s. The stand-ins had needed 53 s for a spread storm without the kill.
 
 - **The group decided only 8,000,000 writes in the first 50 s**, with its members 35 to 60% busy. The hosts took 30 to 50% of two members, which were slow whatever the budget, so the leader cut the budget to one or two blocks. [storm-order.md](storm-order.md) has the floor that followed.
-- **The leader changed nine times**, three or four of them before the storm, and the slowest machine was elected three times. A deposed leader now stands for election last.
+- **The leader changed nine times**, at least three of them before the storm, and the slowest machine was elected three times. A deposed leader now stands for election last.
 - **The five slowest sites each waited for one node** on a machine whose host took about half. Its tail shrank by 100 to 1,000 writes a second while its peers had finished. Each of its rebases took one batch of a full queue. [site-heal.md](site-heal.md) has the fix.
 - **No site needed a snapshot**, although 30 were meant to. The log's retention was 235 s, for an outage of 190 s and a spread of 60. A flush unit expires only as a whole, and the log reached back a few seconds too far. About 220 s would have done it.
 
 Neither the stand-ins nor one machine had shown the first three.
+
+### At once
+
+At b6fb96c3, with those fixes. The first site healed in 53 s, half in 76, 90% in 102, and the last in **116 s, or 3.4 times the limit of 34 s**. The leader changed once.
+
+| Share of the cores' time, in the first 100 s | Members | Site machines: median, and range |
+| --- | --- | --- |
+| Computing | 33 to 53% | 43% (29 to 59) |
+| In the kernel: sending, receiving, and issuing disk requests | 14 to 21% | 21% (16 to 26) |
+| Idle, with a thread waiting for the disk | 2 to 5% | 2% (1 to 5) |
+| Idle otherwise | 15 to 22% | 25% (5 to 44) |
+| Taken by the host | 0, 3, 12, 19 and 33% | 8% (0 to 48) |
+
+The group decided 450,000 to 650,000 verdicts a second, and its last backlog at about 103 s. So the group is still most of the time. With stand-ins it took 70 s, on hosts that took 3% at most; how much of the difference is the hosts' was not separated.
+The last two sites waited 10 to 13 s more for one node each, on the same machine. Those nodes' CSNs stood still for 40 s before their backlogs had a turn, for a reason that was not found.
+
+A cut site's node replayed a median of 350,000 writes, almost its whole tail, which is the next thing to cut at the sites.
 
 ### Stores of two builds
 

@@ -1,6 +1,6 @@
 # The whole fleet
 
-905 processes on 80 machines; [docs/reference/performance.md](../docs/reference/performance.md#the-whole-fleet) has the current figures. Some runs have 125, 95 or 41 processes. The machines are 8-core virtual machines, 3 ms apart, with traffic tunnelled in software.
+905 processes on 80 machines; [fleet-warehouse.md](fleet-warehouse.md) has the later runs. Some runs have 125, 95 or 41 processes. The machines are 8-core virtual machines, 3 ms apart, with traffic tunnelled in software.
 Their speed differs, and the commit group moved to the less contended ones after run 3. Each run is single, and most contain several changes, so few gains are isolated.
 
 ## Every run
@@ -193,3 +193,25 @@ with it, 817 MB took 4.3 to 7.7 s in six runs (105-192 MB/s), with five members 
 - In the 300-site runs, live bytes in flight counted against the backlog's budget, which stayed near its 1 MiB minimum because the pipeline's latency was above its 40 ms target. No later run shows whether a slow group still starves backlog at that size.
 - Rebuilding a commit member ran at 19 MB/s; [rebuild.md](rebuild.md) has what changed since.
 - The data-size runs used the build of run 4, before the key filter, which reads the store's keys in the background after a restart.
+
+## The figures of run 17
+
+The standard workload, with release 0.2.0. Its drivers were overloaded, as described above.
+
+| | Target | Measured | Release 0.1.0, in another run |
+| --- | --- | --- | --- |
+| Backlog, writes | 48,000,000 | **44,450,000** | 48,000,000 |
+| Heal time of the worst site, s | 60 | **95** | **156** |
+| Verdicts/s, with the live ones | 840,000 | **498,000** | **341,000** |
+| Upload per write, bytes | 40 | 32 | |
+| Download per write, bytes | | 84 | |
+| Each second's acknowledgement p50 from second 58, when all drivers had caught up, ms | | 9-19 | |
+| Its p99, ms | 20 | **67-354** | |
+| Each second's live verdict p99 in that time, ms | 150 | **222-475** | |
+| A bare TCP round trip's p50 in the heal, ms | | 2.4-2.9 | |
+| Its p99, ms | | 9-19 | |
+| Largest connected site node, MB | 150 | **214** | |
+| Largest cut site node, MB | 400 | 350 | |
+| Largest member, MB | Bounded | 8,980 | |
+| Writes checked | | 53,795,639 | |
+| Lost writes, and wrong verdicts, reads or replicas | 0 | 0 | |

@@ -11,9 +11,9 @@
 
   | Generation | Site-002 | Costly writes committed, of 600 |
   | --- | --- | --- |
-  | 1 | Connected, with faults | About 90 |
+  | 1 | Connected, with faults | 88 |
   | 2 to 4 | Connected for about 6 to 15 s each | 0 |
-  | 5 | Connected without faults. The first costly write committed after about 15 s, and the tail was empty after 36 s | The rest |
+  | 5 | Connected without faults. The first costly write committed after about 15 s, and the tail was empty after about 37 s | 512 |
 
 - **Not fixed.** Removing the condition makes the test's assertion hold, but the upload would then use a vector of the former history, which after a gap names writes that the group lacks.
   A fix must upload against the vector of the installed snapshot, or keep the view across an exact restore. Neither was tried. `RecallWriter` and its timeout are unchanged, so `torture --restores` can fail in this way.

@@ -119,7 +119,7 @@ The next steps are fewer reads (a site's heads in one sequential pass), procedur
 At 00b9a9a4, with [backlogs in their order of arrival](storm-order.md) and [a cheaper executor](member-cpu.md). One run with every answer checked, and an outage of 120 s. It healed in **70.4 s, or 2.1 times the limit**.
 These five machines were chosen from a hundred because their hosts took least, so part of the gain from 95 s is the machines'. An earlier form of these changes took 111 s where the hosts took 30% of two members.
 
-A second checked run, at b6fb96c3, took 83 s with a p99 of 297 ms. Its hosts took 3 to 17%, and one member fell behind on a slow disk and served almost no sites.
+A second checked run, at b6fb96c3, took 83 s with a p99 of 297 ms. Its hosts took 3 to 17%, and one member fell behind on a slow disk and served almost no sites. A third, of the same build, took 91.5 s with a p99 of 386 ms, while its host took 51% of one member. Neither had a violation.
 
 In the first run, two of the members had stores that an earlier build had loaded, with [another split of the same records into rows](fleet-warehouse.md#stores-of-two-builds). That was noticed only later. No member restarted in this run.
 

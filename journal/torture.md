@@ -83,6 +83,12 @@ The fifth run counted one verdict more than acknowledgements. A roaming scanner'
 
 Seed 198933312807470 passed 30 minutes of the warehouse workload with 200,000 records at `56ff7c3d`, on five sites and at a machine load of 100 to 230. It had 2,542,867 writes, and a longest verdict gap of 8.8 s. It completed no prefetch.
 
+## Release 0.7.0
+
+No 30-minute run has passed on this release. Two ran at once at `941e0afc`, beside the test suite, at a machine load of 150 to 210.
+
+Seed 224416103549735, with `--secure`, reported two waits for a verdict, of 14 and 39 s. It failed before its final checks with `site-003 is not ready after 120 s`. After a restore, that site took 131 s to install its snapshot. Whether the load or the product caused that is unknown. The warehouse run, with 10,000 records, reported three waits for a verdict, one of them 57 s.
+
 ## On a machine of its own
 
 **Question.** Two runs with `--secure --sites 4` failed `AlwaysWritable` in their warm-up, on a machine that other jobs overloaded and without the ahead-of-time cache. Does that seed, 200623544001741, pass on 32 idle cores?

@@ -87,7 +87,11 @@ Seed 198933312807470 passed 30 minutes of the warehouse workload with 200,000 re
 
 No 30-minute run has passed on this release. Two ran at once at `941e0afc`, beside the test suite, at a machine load of 150 to 210.
 
-Seed 224416103549735, with `--secure`, reported two waits for a verdict, of 14 and 39 s. It failed before its final checks with `site-003 is not ready after 120 s`. After a restore, that site took 131 s to install its snapshot. Whether the load or the product caused that is unknown. The warehouse run, with 10,000 records, reported three waits for a verdict, one of them 57 s.
+Seed 224416103549735, with `--secure`, reported two waits for a verdict, of 14 and 39 s. It failed before its final checks with `site-003 is not ready after 120 s`. After a restore, that site took 131 s to install its snapshot. Whether the load or the product caused that is unknown.
+
+Seed 228476134558997, with `--workload warehouse --records 10000`, failed with 85 violations: 78 of `AlwaysWritable`, 3 of `Progress` (up to 57 s) and 4 of `Convergence`. In those four, a write of the recall workload had no verdict after 180 s, at four of the five sites. The run had three restores. The load may not explain these, and their cause is unknown. The history check of 1,441,503 writes found no lost write and no wrong result.
+
+Both seeds need a run on an idle machine.
 
 ## On a machine of its own
 

@@ -3,7 +3,13 @@ import { OutcomeUnknownError, RefusedError } from "./errors.js";
 import { formatJson, parseJson, type Json } from "./json.js";
 import type { Refusal } from "./outbox-state.js";
 import { compareVerdict } from "./predictions.js";
-import type { Prediction, Problem, WriteBody, WriteReply } from "./protocol.js";
+import {
+  ORDERING_FIELDS,
+  type Prediction,
+  type Problem,
+  type WriteBody,
+  type WriteReply,
+} from "./protocol.js";
 import { isSameDestination, isSameSite, type Destination } from "./request.js";
 
 /** The `field` of a 403 that arose while the write ran, and so may depend on records. */
@@ -112,6 +118,11 @@ export class PendingWrite {
     const ageMillis = Date.now() - (this.submittedAtMillis ?? Infinity);
     const mayHaveCopy = this.isResumed || this.acknowledged || this.mayBeHeld();
     return mayHaveCopy && ageMillis >= MIN_RESEND_AGE_MILLIS ? ageMillis : undefined;
+  }
+
+  /** Returns whether `field` may be the application's misspelling, in a call that no node holds. */
+  setsUnknownOption(field: string): boolean {
+    return field in this.body && !ORDERING_FIELDS.includes(field) && !this.mayBeHeld();
   }
 
   /** Returns whether the write may take effect even if this outbox never sends it again. */

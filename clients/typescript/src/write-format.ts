@@ -5,6 +5,8 @@ import type { WriteId } from "./protocol.js";
 import type { WriteQueue } from "./write-queue.js";
 
 const MAX_SKIPPED_IDS = 1024;
+/** A write's outcome does not depend on these, so it is sent without one that a node refuses. */
+export const OPTIONAL_FIELDS = ["resend_age_ms"];
 
 /** Returns `text`, which is the write's JSON by default, with the ordering fields of one send. */
 export function formatWrite(
@@ -12,6 +14,7 @@ export function formatWrite(
   chain: ChainState,
   write: PendingWrite,
   text = write.text,
+  omittedFields: Iterable<string> = [],
 ): string {
   const getId = (sequence: number): WriteId => ({
     session: queue.findSession(sequence)!,
@@ -34,7 +37,7 @@ export function formatWrite(
   }
   const isImplied =
     previous?.session === write.session && skip.length === 0 && sequence > finishedSequence;
-  const fields = {
+  const fields: Record<string, unknown> = {
     first: previous ? undefined : true,
     previous: isImplied ? undefined : previous,
     skip: skip.length > 0 ? skip : undefined,
@@ -44,5 +47,8 @@ export function formatWrite(
     observations: write.observations,
     resend_age_ms: write.findResendAgeMillis(),
   };
+  for (const field of omittedFields) {
+    delete fields[field];
+  }
   return joinObjects(formatJson(fields), text);
 }

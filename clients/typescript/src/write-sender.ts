@@ -5,7 +5,7 @@ import { RefusedError, UnavailableError } from "./errors.js";
 import { Exchange } from "./exchange.js";
 import type { NodePool } from "./node-pool.js";
 import { joinObjects, type PendingWrite } from "./pending-write.js";
-import type { BatchResult } from "./protocol.js";
+import type { BatchResult, Problem } from "./protocol.js";
 import { VALIDATION_SCOPE_PARAMETER, type Destination } from "./request.js";
 import { SESSION_TOKEN_HEADER } from "./session-tokens.js";
 import { isAboutContent, type BatchFailure, type WriteWindow } from "./write-window.js";
@@ -20,7 +20,7 @@ const HEADERS_FIELD = "headers";
 /** Sends a chain's writes in order, one batch at a time, until `signal` aborts. */
 export class WriteSender {
   readonly #budget = new BatchBudget();
-  /** The nodes that were asked, in a row, whether they hold a write that another has refused. */
+  /** The nodes that were asked, in a row, for a write that another has refused. */
   #confirmingNodes: number[] = [];
   #blockedUntilMillis = 0;
 
@@ -48,6 +48,7 @@ export class WriteSender {
       const [firstWrite] = batch.keys();
       if (!firstWrite) {
         this.#budget.recordIdle();
+        this.window.omittedFields.clear();
         await this.window.sendable.wait(this.signal);
         continue;
       }
@@ -56,6 +57,7 @@ export class WriteSender {
         backoff = new Backoff();
       } catch (error) {
         this.window.resendFrom(firstWrite.sequence);
+        this.window.omittedFields.clear();
         this.window.markWritesDelayed();
         if (!this.signal.aborted) {
           this.callbacks.reportError(error);
@@ -95,7 +97,7 @@ export class WriteSender {
       return;
     }
     const failure = await this.window.applyResults(batch, results, exchange);
-    if (failure?.action !== "unconfirmed_refusal") {
+    if (failure?.action !== "unconfirmed_refusal" && failure?.action !== "unsupported") {
       this.#confirmingNodes = [];
     }
     if (failure) {
@@ -124,11 +126,26 @@ export class WriteSender {
       if (nodeIndex !== undefined && this.#confirmingNodes.length < 2 * this.pool.origins.length) {
         this.#confirmingNodes.push(nodeIndex);
       } else if (!this.window.submitDespiteRefusal(write, problem, destination)) {
-        this.#confirmingNodes = [];
-        this.#blockedUntilMillis = performance.now() + BLOCKED_RESEND_MILLIS;
-        await this.window.blockChain(write, problem);
+        await this.#blockWrite(write, problem);
+      }
+    } else if (action === "unsupported") {
+      const { currentIndex, origins } = this.pool;
+      const askedCount = this.#confirmingNodes.length + 1;
+      if (askedCount < origins.length) {
+        this.#confirmingNodes.push(
+          ((this.#confirmingNodes.at(-1) ?? currentIndex) + 1) % origins.length,
+        );
+      } else {
+        await this.#blockWrite(write, problem);
       }
     }
+  }
+
+  #blockWrite(write: PendingWrite, problem: Problem): Promise<void> {
+    this.#confirmingNodes = [];
+    this.#blockedUntilMillis = performance.now() + BLOCKED_RESEND_MILLIS;
+    this.window.omittedFields.clear();
+    return this.window.blockChain(write, problem);
   }
 
   /** Returns a result for each write, or undefined if the batch must be sent again in parts. */

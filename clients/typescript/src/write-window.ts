@@ -5,12 +5,17 @@ import { formatJson } from "./json.js";
 import { findChain, type ChainState, type Refusal } from "./outbox-state.js";
 import type { Outcome, PendingWrite } from "./pending-write.js";
 import { findPrediction, haveSameOutcome } from "./predictions.js";
-import { ORDERING_FIELDS, type BatchResult, type Problem, type WriteReply } from "./protocol.js";
+import type { BatchResult, Problem, WriteReply } from "./protocol.js";
 import type { Destination } from "./request.js";
-import { formatWrite } from "./write-format.js";
+import { OPTIONAL_FIELDS, formatWrite } from "./write-format.js";
 import type { WriteQueue } from "./write-queue.js";
 
 const MAX_BATCH_WRITES = 1000;
+/** Every write needs these fields, so a node that refuses one is treated as failed. */
+const LINK_FIELDS = ["session", "first", "previous", "skip"];
+/** The fields of a call that all supported releases read alike. A new field is never added. */
+const STABLE_CALL_FIELD =
+  /^(sequence|procedure|version|args|requires|on_predicted_conflict|min_copies|writes_follow_reads|writes)\b/;
 
 /** Why the rest of a batch was not accepted. */
 export interface BatchFailure {
@@ -18,9 +23,10 @@ export interface BatchFailure {
   problem: Problem;
   /**
    * `resend`: the next batch can go at once. `retry`: the node has failed. `unconfirmed_refusal`:
-   * the node refuses a write that another may hold.
+   * the node refuses a write that another may hold. `unsupported`: the write needs a node of a newer
+   * release.
    */
-  action: "resend" | "retry" | "unconfirmed_refusal";
+  action: "resend" | "retry" | "unconfirmed_refusal" | "unsupported";
 }
 
 /** What the attempts of a batch say about its answer. */
@@ -31,8 +37,7 @@ export interface BatchDelivery {
 
 /** Returns whether sending the same write to the same node again cannot succeed. */
 export function isAboutContent(problem: Problem): boolean {
-  // A node of release 0.1.0 refuses the ordering fields, until it is upgraded.
-  return [400, 403, 413].includes(problem.status) && !ORDERING_FIELDS.includes(problem.field ?? "");
+  return [400, 403, 413].includes(problem.status) && !LINK_FIELDS.includes(problem.field ?? "");
 }
 
 /**
@@ -49,6 +54,8 @@ export class WriteWindow {
   readonly sendable = new Notifier();
   /** Notified when a write was added or acknowledged, or got its outcome. */
   readonly changes = new Notifier();
+  /** The optional fields that a node has refused since the sender was last idle or backing off. */
+  readonly omittedFields = new Set<string>();
   #nextSequenceToSend: number;
   /** Every earlier write has its outcome. */
   #oldestOpenSequence: number;
@@ -205,11 +212,12 @@ export class WriteWindow {
     }
     const [write, answer] = failure;
     // A node of release 0.6.0 refuses the field itself.
-    const problem = (answer.field === "on_refusal" && write.submittedRefusal) || answer;
+    const isOlderNode = answer.field === "on_refusal";
+    const problem = (isOlderNode && write.submittedRefusal) || answer;
     this.resendFrom(write.sequence);
     const action = write.outcome
       ? "resend"
-      : await this.#applyProblem(write, problem, answeringDestination);
+      : await this.#applyProblem(write, problem, answeringDestination, isOlderNode);
     return { write, problem, action };
   }
 
@@ -316,7 +324,7 @@ export class WriteWindow {
     const text = write.sentAsNoop
       ? formatJson({ session, sequence, procedure: "noop", args: {} })
       : write.text;
-    return formatWrite(this.queue, this.chain!, write, text);
+    return formatWrite(this.queue, this.chain!, write, text, this.omittedFields);
   }
 
   /**
@@ -341,9 +349,11 @@ export class WriteWindow {
     write: PendingWrite,
     problem: Problem,
     destination: Destination | undefined,
+    isOlderNode: boolean,
   ): Promise<BatchFailure["action"]> {
     if (problem.code === "scope_changed") {
       // The pool has taken the new scope from the response.
+      this.omittedFields.clear();
       return "resend";
     }
     if (problem.code === "predecessor_refused") {
@@ -369,9 +379,19 @@ export class WriteWindow {
       return canFillGap ? "resend" : "retry";
     } else if (!isAboutContent(problem)) {
       return "retry";
+    } else if (isUnsupportedField(problem) && !write.setsUnknownOption(problem.field!)) {
+      if (!OPTIONAL_FIELDS.includes(problem.field!) || this.omittedFields.has(problem.field!)) {
+        return "unsupported";
+      }
+      this.omittedFields.add(problem.field!);
     } else {
       write.recordRefusal(problem, destination);
-      if (write.mayBeHeld() && !followsFromBytes(problem)) {
+      // A site that was excluded from an upgrade lacks the procedures that were registered since.
+      if (
+        write.hasOtherAcceptor(undefined) ||
+        (isOlderNode && problem.code === "unknown_procedure") ||
+        (write.mayBeHeld() && !followsFromBytes(problem))
+      ) {
         return "unconfirmed_refusal";
       }
       const wasDelayed = write.isResumed || write.sequence <= this.#delayedSequence;
@@ -415,6 +435,11 @@ function isPredictedConflict(result: BatchResult): boolean {
 
 function isVerdictUnreachable({ code, expected_sequence }: Problem): boolean {
   return code === "outcome_unknown" && expected_sequence !== undefined;
+}
+
+/** Returns whether a write's refusal names a field that the node's release may not support. */
+function isUnsupportedField({ code, field }: Problem): boolean {
+  return code === "invalid" && field !== undefined && !STABLE_CALL_FIELD.test(field);
 }
 
 /** Returns whether every node refuses the write at all times, whatever its catalog and settings. */

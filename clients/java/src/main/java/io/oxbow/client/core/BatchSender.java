@@ -7,8 +7,10 @@ import io.oxbow.api.Protocol;
 import io.oxbow.api.WriteReply;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,10 @@ final class BatchSender {
   private final WriteChain chain;
   private final NodePool pool;
   private final BatchBudget budget = new BatchBudget();
+
+  /** The optional fields that a node has refused since this sender was last idle or backing off. */
+  private final Set<String> omittedFields = new HashSet<>();
+
   private State state = State.IDLE;
   private Cancellable nextStep = Cancellable.NONE;
   private long nextSequence;
@@ -97,6 +103,7 @@ final class BatchSender {
     }
     if (chain.findWriteAfter(nextSequence - 1) == null) {
       budget.recordIdle();
+      omittedFields.clear();
       return;
     }
     BearerCredential credential = queue.findCredential();
@@ -198,7 +205,13 @@ final class BatchSender {
 
   private void sendBatch(Batch batch, BearerCredential credential) {
     List<OutgoingWrite> writes = new ArrayList<>(batch.writes().size());
-    batch.writes().forEach(write -> writes.add(toOutgoing(write)));
+    for (ChainedWrite write : batch.writes()) {
+      OutgoingWrite outgoing = toOutgoing(write);
+      for (String field : omittedFields) {
+        outgoing = outgoing.omitField(field);
+      }
+      writes.add(outgoing);
+    }
     int unansweredNode =
         batch.getFirst().refusalCount == 0 ? -1 : batch.getFirst().findUnansweredNode();
     state = State.SENDING;
@@ -358,7 +371,11 @@ final class BatchSender {
 
   private void handleProblem(ChainedWrite write, Problem problem, Result<BatchReply> result)
       throws IOException {
-    if (Refusals.isAboutWrite(problem)) {
+    if (Refusals.isAboutWrite(problem)
+        && Refusals.isUnsupportedField(problem)
+        && !Protocol.ON_REFUSAL_FIELD.equals(problem.field())) {
+      handleUnsupportedField(write, problem, result.nodeIndex());
+    } else if (Refusals.isAboutWrite(problem)) {
       handleRefusal(write, problem, result.answering());
     } else if (problem.hasCode(ErrorCode.SCOPE_CHANGED)) {
       // The pool has taken the new scope from the response.
@@ -372,17 +389,37 @@ final class BatchSender {
     }
   }
 
+  /** Omits the field if it is optional. Otherwise the write waits for a node that supports it. */
+  private void handleUnsupportedField(ChainedWrite write, Problem problem, int nodeIndex)
+      throws IOException {
+    String field = Objects.requireNonNull(problem.field());
+    OutgoingWrite outgoing = toOutgoing(write);
+    if (!outgoing.omitField(field).equals(outgoing) && omittedFields.add(field)) {
+      return;
+    }
+    if (++write.refusalCount < pool.nodeNames.size()) {
+      pool.switchToNextNode(nodeIndex);
+      chain.markWritesDelayed();
+      startBackoff(MAX_BACKOFF_NANOS);
+    } else {
+      blockWrite(write, problem);
+    }
+  }
+
   private void handleRefusal(ChainedWrite write, Problem answer, @Nullable Destination answering)
       throws IOException {
     budget.recordRefusedWrite();
     boolean wasSubmitted = write.submittedRefusal != null;
     // A node of release 0.6.0 refuses the field itself.
+    boolean isOlderNode = Protocol.ON_REFUSAL_FIELD.equals(answer.field());
     Problem problem =
-        Protocol.ON_REFUSAL_FIELD.equals(answer.field())
-            ? Objects.requireNonNullElse(write.submittedRefusal, answer)
-            : answer;
+        isOlderNode ? Objects.requireNonNullElse(write.submittedRefusal, answer) : answer;
     write.recordRefusal(problem, answering);
-    boolean isFinal = Refusals.followsFromBytes(problem) || !write.mayBeHeld();
+    // A site that was excluded from an upgrade lacks the procedures that were registered since.
+    boolean isFinal =
+        !write.wasEverAcknowledged()
+            && !(isOlderNode && problem.hasCode(ErrorCode.UNKNOWN_PROCEDURE))
+            && (Refusals.followsFromBytes(problem) || !write.mayBeHeld());
     if (!isFinal
         && write.findUnansweredNode() >= 0
         && write.refusalCount <= 2 * pool.nodeNames.size()) {
@@ -400,8 +437,12 @@ final class BatchSender {
     }
     if (isFinal) {
       queue.dropWrite(write.stored, problem, /* isSkipped= */ true);
-      return;
+    } else {
+      blockWrite(write, problem);
     }
+  }
+
+  private void blockWrite(ChainedWrite write, Problem problem) throws IOException {
     queue.closeChain(write.stored);
     if (write.blockingProblem == null) {
       queue.core.observer.onError(Failure.ofProblem(problem));
@@ -460,6 +501,7 @@ final class BatchSender {
     if (nextSequence > backoffSequence) {
       resetBackoff(nextSequence);
     }
+    omittedFields.clear();
     state = State.BACKING_OFF;
     nextStep = pool.scheduler.scheduleTask(Math.min(backoffNanos, maxNanos), this::cancelBackoff);
     backoffNanos = Math.min(2 * backoffNanos, maxNanos);

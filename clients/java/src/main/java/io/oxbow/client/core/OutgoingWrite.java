@@ -26,6 +26,13 @@ public record OutgoingWrite(
         : this;
   }
 
+  /** Returns this write without {@code field}, unless its outcome depends on that field. */
+  OutgoingWrite omitField(String field) {
+    return field.equals("resend_age_ms")
+        ? new OutgoingWrite(write, acknowledgedSequence, attempt, submitsOnRefusal, 0)
+        : this;
+  }
+
   public void appendJson(StringBuilder json) {
     json.append(write.body()).setLength(json.length() - 1);
     if (acknowledgedSequence > 0) {

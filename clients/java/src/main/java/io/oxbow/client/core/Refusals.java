@@ -6,19 +6,19 @@ import io.oxbow.api.Problem;
 import io.oxbow.api.Protocol;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Classifies a refusal by what it is about, which decides how the client goes on. */
 final class Refusals {
-  /** Fields that this client adds. A node that refuses one is of an older release. */
-  private static final List<String> CLIENT_FIELDS =
-      Arrays.asList(
-          "session",
-          "first",
-          "previous",
-          "skip",
-          "read_token",
-          "observations",
-          BindingConflicts.ATTEMPT_FIELD);
+  /** Every write needs these fields, so a node that refuses one is treated as failed. */
+  private static final List<String> ORDERING_FIELDS =
+      Arrays.asList("session", "first", "previous", "skip");
+
+  /** The fields of a call that all supported releases read alike. A new field is never added. */
+  private static final Pattern STABLE_CALL_FIELD =
+      Pattern.compile(
+          "(sequence|procedure|version|args|requires|on_predicted_conflict|min_copies"
+              + "|writes_follow_reads|writes)\\b");
 
   private Refusals() {}
 
@@ -45,9 +45,16 @@ final class Refusals {
 
   /** Returns whether a write's own result says that this node does not take its content. */
   static boolean isAboutWrite(Problem problem) {
-    return (problem.status() == 400 && !CLIENT_FIELDS.contains(problem.field()))
+    return (problem.status() == 400 && !ORDERING_FIELDS.contains(problem.field()))
         || problem.status() == 403
         || problem.status() == 413;
+  }
+
+  /** Returns whether a write's refusal names a field that the node's release may not support. */
+  static boolean isUnsupportedField(Problem problem) {
+    return problem.hasCode(ErrorCode.INVALID)
+        && problem.field() != null
+        && !STABLE_CALL_FIELD.matcher(problem.field()).lookingAt();
   }
 
   /** Returns whether a whole request was refused for its body, not for its headers or caller. */

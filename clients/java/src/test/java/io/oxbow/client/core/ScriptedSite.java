@@ -40,6 +40,9 @@ final class ScriptedSite implements Transport, Scheduler {
   BiFunction<Integer, Request<?>, Problem> requestRefusals = (node, request) -> null;
   Function<WriteBody, Problem> writeRefusals = write -> null;
 
+  /** The parser's refusals, which also apply to a write that the log holds. */
+  Function<OutgoingWrite, Problem> fieldRefusals = write -> null;
+
   /** Gives the answer to a refused write that is sent with {@code on_refusal}; null accepts it. */
   UnaryOperator<Problem> submissionRefusals = UnaryOperator.identity();
 
@@ -232,6 +235,10 @@ final class ScriptedSite implements Transport, Scheduler {
   }
 
   private BatchReply.Result acceptWrite(String principal, OutgoingWrite sent, String scope) {
+    Problem fieldRefusal = fieldRefusals.apply(sent);
+    if (fieldRefusal != null) {
+      return new BatchReply.Result(null, fieldRefusal);
+    }
     WriteBody write = sent.toBody();
     if (write.sequence() <= unreachableSequence) {
       String code = ErrorCode.OUTCOME_UNKNOWN.getCode();

@@ -13,7 +13,7 @@ public final class ProcedureCall {
   private final String procedure;
   private final ObjectNode arguments;
   private final List<Long> requiredSequences;
-  private final boolean predictedConflictBinding;
+  private final @Nullable String onPredictedConflict;
   private final boolean twoCopiesRequired;
   private final boolean orderedAfterReads;
   private final @Nullable Integer version;
@@ -22,14 +22,14 @@ public final class ProcedureCall {
       String procedure,
       ObjectNode arguments,
       List<Long> requiredSequences,
-      boolean predictedConflictBinding,
+      @Nullable String onPredictedConflict,
       boolean twoCopiesRequired,
       boolean orderedAfterReads,
       @Nullable Integer version) {
     this.procedure = procedure;
     this.arguments = arguments;
     this.requiredSequences = requiredSequences;
-    this.predictedConflictBinding = predictedConflictBinding;
+    this.onPredictedConflict = onPredictedConflict;
     this.twoCopiesRequired = twoCopiesRequired;
     this.orderedAfterReads = orderedAfterReads;
     this.version = version;
@@ -41,7 +41,7 @@ public final class ProcedureCall {
     if (!(tree instanceof ObjectNode object)) {
       throw new IllegalArgumentException("arguments must be an object, but is " + tree);
     }
-    return new ProcedureCall(procedure, object, List.of(), false, false, false, null);
+    return new ProcedureCall(procedure, object, List.of(), null, false, false, null);
   }
 
   /** Adds or replaces an argument, such as an optional one. */
@@ -51,7 +51,7 @@ public final class ProcedureCall {
         procedure,
         changed,
         requiredSequences,
-        predictedConflictBinding,
+        onPredictedConflict,
         twoCopiesRequired,
         orderedAfterReads,
         version);
@@ -66,7 +66,7 @@ public final class ProcedureCall {
         procedure,
         arguments,
         requiredSequences,
-        predictedConflictBinding,
+        onPredictedConflict,
         twoCopiesRequired,
         orderedAfterReads,
         version);
@@ -80,21 +80,28 @@ public final class ProcedureCall {
         procedure,
         arguments,
         List.copyOf(changed),
-        predictedConflictBinding,
+        onPredictedConflict,
         twoCopiesRequired,
         orderedAfterReads,
         version);
   }
 
-  /**
-   * Makes a predicted conflict final, so that the write cannot commit after the user saw it fail.
-   */
+  /** Makes a predicted conflict final also in a fleet that is not finalized at release 0.8.0. */
   public ProcedureCall withBindingConflict() {
+    return withConflictPolicy("reject");
+  }
+
+  /** Makes a predicted conflict only a prediction, so that the write may still commit. */
+  public ProcedureCall withSubmissionOnConflict() {
+    return withConflictPolicy("submit");
+  }
+
+  private ProcedureCall withConflictPolicy(String policy) {
     return new ProcedureCall(
         procedure,
         arguments,
         requiredSequences,
-        true,
+        policy,
         twoCopiesRequired,
         orderedAfterReads,
         version);
@@ -106,7 +113,7 @@ public final class ProcedureCall {
         procedure,
         arguments,
         requiredSequences,
-        predictedConflictBinding,
+        onPredictedConflict,
         true,
         orderedAfterReads,
         version);
@@ -118,7 +125,7 @@ public final class ProcedureCall {
         procedure,
         arguments,
         requiredSequences,
-        predictedConflictBinding,
+        onPredictedConflict,
         twoCopiesRequired,
         true,
         version);
@@ -132,7 +139,7 @@ public final class ProcedureCall {
             procedure,
             arguments,
             requiredSequences.isEmpty() ? null : requiredSequences,
-            predictedConflictBinding ? "reject" : null,
+            onPredictedConflict,
             twoCopiesRequired ? 2 : null,
             acknowledgedSequence == 0 ? null : acknowledgedSequence,
             orderedAfterReads ? true : null)

@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.oxbow</groupId>
   <artifactId>oxbow-parent</artifactId>
-  <version>0.7.0</version>
+  <version>0.8.0</version>
   <packaging>pom</packaging>
   <name>Oxbow</name>
   <description>A replicated store that stays writable through network partitions.</description>

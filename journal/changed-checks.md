@@ -1,5 +1,11 @@
 # Checks that were relaxed
 
+## Release 0.8.0
+
+| Check | Change | Why |
+| --- | --- | --- |
+| `HelloTest`, `LinkTest`, `UpgradeProgressTest` | They expect link protocol 8 and feature version 3. `LinkTest` also requires that a finalized fleet refuses protocol 7 | The release's versions |
+
 ## Release 0.7.0: the replaced recovery
 
 [Resubmission](resubmission.md) promises less than the former recovery where no witness survives. These tests were carried over with another expectation:

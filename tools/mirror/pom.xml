@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.oxbow</groupId>
     <artifactId>oxbow-parent</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>oxbow-mirror</artifactId>

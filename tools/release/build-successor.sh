@@ -21,11 +21,9 @@ set_constant() {
 }
 
 set_constant FeatureVersion CURRENT '\3 + 1'
-set_constant LinkProtocol PREVIOUS '\3 + 1'
 set_constant LinkProtocol CURRENT '\3 + 1'
 set_constant Command PREVIOUS_FORMAT_VERSION 'FORMAT_VERSION - 1'
 set_constant Command FORMAT_VERSION '\3 + 1'
-set_constant WriteLayout PREVIOUS_FORMAT_VERSION 'FORMAT_VERSION - 1'
 set_constant WriteLayout FORMAT_VERSION '\3 + 1'
 set_constant Release VERSION '\3 + "-successor"'
 ./oxbow --version >&2

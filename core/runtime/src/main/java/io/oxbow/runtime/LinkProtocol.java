@@ -12,8 +12,12 @@ public final class LinkProtocol {
   /** The first protocol whose members can form one group with those of the next. */
   public static final int RELEASE_0_7 = 7;
 
+  public static final int RELEASE_0_8 = 8;
+
+  /** The oldest protocol that this release speaks. */
   public static final int PREVIOUS = RELEASE_0_6;
-  public static final int CURRENT = RELEASE_0_7;
+
+  public static final int CURRENT = RELEASE_0_8;
 
   private LinkProtocol() {}
 }

@@ -244,9 +244,10 @@ final class LinkTest extends FleetTestBase {
     startCommitNode(null);
     commitNode.finalizeUpgrade();
 
-    assertThat(sendHello(6, "test", 5, SITE_NODE, COMMIT_NODE)).contains("needs version 7");
+    assertThat(sendHello(6, "test", 5, SITE_NODE, COMMIT_NODE)).contains("needs version 8");
+    assertThat(sendHello(7, "test", 5, SITE_NODE, COMMIT_NODE)).contains("needs version 8");
     connectLink(startSiteNode(), Channel.FEED);
-    assertThat(accepted.expectOpen().getProtocolVersion()).isEqualTo(7);
+    assertThat(accepted.expectOpen().getProtocolVersion()).isEqualTo(8);
   }
 
   @Test

@@ -115,7 +115,9 @@ public final class WriteValidator {
     String name = request.procedure();
     if (name == null) {
       checkRole(caller, Role.ADMIN);
-      return createWrite.apply(compile(clamped).withVersion(0));
+      boolean isForMembers = site.equals(Catalog.HEADQUARTERS);
+      return createWrite.apply(
+          checkProgram(catalog, compile(clamped), isForMembers).withVersion(0));
     }
     if (isReserved(name)) {
       throw createForbidden("procedure '" + name + "' is reserved for nodes");
@@ -126,7 +128,9 @@ public final class WriteValidator {
     BuiltInProcedure builtIn = BuiltInProcedure.find(name);
     if (builtIn != null && request.version() == WriteRequest.LATEST_VERSION) {
       checkRole(caller, builtIn.getRequiredRole());
-      Write write = createWrite.apply(compile(clamped));
+      // The members reject the registration of a procedure that a site could not link.
+      boolean isForMembers = name.equals(BuiltInProcedure.REGISTER_PROCEDURE);
+      Write write = createWrite.apply(checkProgram(catalog, compile(clamped), isForMembers));
       checkArguments(catalog, write, builtIn.getSignature(), builtIn, false);
       NestedCall call = builtIn.findNestedCall(catalog, write, _ -> null);
       if (call != null) {
@@ -308,6 +312,31 @@ public final class WriteValidator {
     return acknowledged == request.acknowledgedSequence()
         ? request
         : request.withAcknowledgedSequence(acknowledged);
+  }
+
+  /**
+   * Refuses a program that a node of the fleet may be unable to link.
+   *
+   * @param isForMembers whether only members link it, which run at least release 0.7.0
+   */
+  private static WriteRequest checkProgram(
+      Catalog catalog, WriteRequest request, boolean isForMembers) throws WriteRefusedException {
+    byte[] program = request.program();
+    if (program == null || catalog.isUpgradeFinalized()) {
+      return request;
+    }
+    try {
+      int format =
+          (int)
+              ValueNode.decode("", program).getField("format").getLong(1, Procedure.FORMAT_VERSION);
+      int version = FeatureVersion.getVersionOfProgram(format);
+      if (!isForMembers || version > FeatureVersion.RELEASE_0_7) {
+        FeatureVersion.requireVersion(catalog, version, "args", "program format " + format);
+      }
+      return request;
+    } catch (InvalidFieldException e) {
+      throw WriteRefusedException.createFrom(e);
+    }
   }
 
   private static Write createWrite(

@@ -98,9 +98,9 @@ final class CatalogProcedures {
       }
       byte[] program = write.getProgram();
       Procedure procedure = Procedure.link(program);
-      if (procedure.getFormatVersion() > Procedure.PREVIOUS_FORMAT_VERSION
-          && !catalog.hasFeatureVersion(FeatureVersion.RELEASE_0_7)) {
-        return FeatureVersion.createConflict("procedure '" + name + "'");
+      int featureVersion = FeatureVersion.getVersionOfProgram(procedure.getFormatVersion());
+      if (!catalog.hasFeatureVersion(featureVersion)) {
+        return FeatureVersion.createConflict(featureVersion, "procedure '" + name + "'");
       }
       Execution rejection =
           write.hasFeature(WriteFeature.CHECKED_REFERENCES)
@@ -129,7 +129,8 @@ final class CatalogProcedures {
         boolean isCompatible =
             !isOpen && arguments.getField("compatible").withDefault(false).getBoolean();
         if (isCompatible && !catalog.hasFeatureVersion(FeatureVersion.RELEASE_0_7)) {
-          return FeatureVersion.createConflict("a compatible version of procedure '" + name + "'");
+          return FeatureVersion.createConflict(
+              FeatureVersion.RELEASE_0_7, "a compatible version of procedure '" + name + "'");
         }
         effects.put(
             VersionState.createKey(name, latest.version()),

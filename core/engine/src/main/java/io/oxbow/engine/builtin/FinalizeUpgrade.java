@@ -37,7 +37,7 @@ public final class FinalizeUpgrade extends CatalogProcedures.CatalogProcedure {
     }
     // No site gets a write of headquarters, and every member reads this format.
     byte[] encoded = write.getEncoded().clone();
-    encoded[0] = (byte) Write.MEMBER_FORMAT_VERSION;
+    encoded[0] = (byte) Math.max(encoded[0], Write.MEMBER_FORMAT_VERSION);
     return Write.wrap(encoded)
         .withExtension(WriteExtension.SECRET, AcceptanceKey.generateSecret(random));
   }
@@ -52,7 +52,7 @@ public final class FinalizeUpgrade extends CatalogProcedures.CatalogProcedure {
     ValueNode arguments = decodeArguments(write);
     byte[] secret = write.findExtension(WriteExtension.SECRET);
     // Only a write with a secret has certainly passed checkRequest at some member.
-    int maxVersion = secret == null ? FeatureVersion.RELEASE_0_7 : Integer.MAX_VALUE;
+    int maxVersion = secret == null ? FeatureVersion.RELEASE_0_8 : Integer.MAX_VALUE;
     int version = (int) arguments.getField("feature_version").getLong(1, maxVersion);
     SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
     if (version > catalog.getFeatureVersion()) {

@@ -92,8 +92,11 @@ public final class PutRecords extends BuiltInProcedure {
       throw PartitionNames.createUnknownError("args.partition", arguments.partition());
     }
     if (arguments.createOnly() && !write.getSite().equals(Catalog.HEADQUARTERS)) {
-      FeatureVersion.requireFinalized(
-          catalog, "args.create_only", "an import at a site without --overwrite");
+      FeatureVersion.requireVersion(
+          catalog,
+          FeatureVersion.RELEASE_0_7,
+          "args.create_only",
+          "an import at a site without --overwrite");
     }
     arguments.records().forEach(PutRecords::checkRecord);
     if (!arguments.records().keySet().containsAll(arguments.expectedDigests().keySet())) {

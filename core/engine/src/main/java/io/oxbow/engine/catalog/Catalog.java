@@ -278,7 +278,8 @@ public final class Catalog {
 
   /** Returns the newest format version of a {@link Write} that every node can read. */
   public int getWriteFormatVersion() {
-    return isUpgradeFinalized() ? Write.FORMAT_VERSION : Write.PREVIOUS_FORMAT_VERSION;
+    // Each feature version so far has added one format version.
+    return Write.PREVIOUS_FORMAT_VERSION + records.featureVersion - FeatureVersion.RELEASE_0_6;
   }
 
   /**

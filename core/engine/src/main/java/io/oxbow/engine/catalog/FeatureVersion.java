@@ -1,5 +1,6 @@
 package io.oxbow.engine.catalog;
 
+import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.ValueNode;
@@ -21,9 +22,10 @@ public final class FeatureVersion {
   public static final int RELEASE_0_6 = 1;
 
   public static final int RELEASE_0_7 = 2;
+  public static final int RELEASE_0_8 = 3;
 
   /** The highest version that this build supports. */
-  public static final int CURRENT = RELEASE_0_7;
+  public static final int CURRENT = RELEASE_0_8;
 
   public static final String FINALIZE_PROCEDURE = "finalize_upgrade";
 
@@ -32,9 +34,6 @@ public final class FeatureVersion {
 
   /** The name of its record in the catalog. */
   public static final String KEY = "feature_version";
-
-  private static final String REQUIREMENT =
-      "needs feature version " + RELEASE_0_7 + ": run 'oxbow admin upgrade finalize' first";
 
   private FeatureVersion() {}
 
@@ -45,16 +44,30 @@ public final class FeatureVersion {
     return builder.build();
   }
 
-  /** Throws {@link InvalidFieldException} for {@code field} unless {@code feature} is allowed. */
-  public static void requireFinalized(Catalog catalog, String field, String feature) {
-    if (!catalog.hasFeatureVersion(RELEASE_0_7)) {
-      throw new InvalidFieldException(field, "uses " + feature + ", which " + REQUIREMENT);
+  /**
+   * Throws {@link InvalidFieldException} for {@code field} unless {@code catalog} has the {@code
+   * version} that {@code feature} needs.
+   */
+  public static void requireVersion(Catalog catalog, int version, String field, String feature) {
+    if (!catalog.hasFeatureVersion(version)) {
+      throw new InvalidFieldException(
+          field, "uses " + feature + ", which " + describeRequirement(version));
     }
   }
 
-  /** Returns the rejection of a write that uses {@code feature} before it is allowed. */
-  public static Execution createConflict(String feature) {
-    return Execution.createConflict(NOT_FINALIZED, feature + " " + REQUIREMENT, Map.of());
+  /** Returns the rejection of a write that uses {@code feature} before {@code version}. */
+  public static Execution createConflict(int version, String feature) {
+    return Execution.createConflict(
+        NOT_FINALIZED, feature + " " + describeRequirement(version), Map.of());
+  }
+
+  /** Returns the lowest version with which every node can link a program of {@code format}. */
+  public static int getVersionOfProgram(int format) {
+    return RELEASE_0_6 + Math.max(0, format - Procedure.PREVIOUS_FORMAT_VERSION);
+  }
+
+  private static String describeRequirement(int version) {
+    return "needs feature version " + version + ": run 'oxbow admin upgrade finalize' first";
   }
 
   static int decode(byte @Nullable [] value) {

@@ -26,11 +26,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Procedure {
   /** Covers the operators, their semantics and their metering, all of which decide verdicts. */
-  public static final int FORMAT_VERSION = 6;
+  public static final int FORMAT_VERSION = 7;
 
   /**
-   * The last version that a site of the previous release can link. A program gets this one unless
-   * it needs a later {@link ProgramFeature}.
+   * The last version that a site of release 0.6.0 can link. A program gets this one unless it needs
+   * a later {@link ProgramFeature}.
    */
   public static final int PREVIOUS_FORMAT_VERSION = 5;
 

@@ -2,8 +2,8 @@ package io.oxbow.engine.write;
 
 /**
  * What each format version of a {@link Write} enables. A logged write must keep its verdict and its
- * effects, so a change of execution gets a constant here. Releases 0.1.0, 0.2.0, 0.3.0 and 0.6.0
- * accepted writes of versions 1, 2, 3 and 4.
+ * effects, so a change of execution gets a constant here. Releases 0.1.0, 0.2.0, 0.3.0, 0.6.0 and
+ * 0.7.0 accepted writes of versions 1 to 5.
  */
 public enum WriteFeature {
   /** The context, with the accepted CSN, the link and the observed values. */

@@ -36,9 +36,9 @@ public abstract sealed class WriteLayout permits Write {
   /** The limit on the encoded arguments or inline body. */
   public static final int MAX_ARGUMENT_BYTES = 1 << 20;
 
-  public static final int FORMAT_VERSION = 5;
+  public static final int FORMAT_VERSION = 6;
 
-  /** The last version that a site of the previous release can read. */
+  /** The last version that a site of release 0.6.0 can read. */
   public static final int PREVIOUS_FORMAT_VERSION = 4;
 
   /**

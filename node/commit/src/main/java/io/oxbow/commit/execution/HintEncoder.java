@@ -129,6 +129,8 @@ public final class HintEncoder {
       CommandJob job, CommitState state, AppliedState base, Command.Section block) {
     AppliedState applied = state.getApplied();
     if (!(job.getDecodedSection(0) instanceof DecodedSection.Upload upload
+        && Command.selectFormatVersion(base.catalog())
+            == Command.selectFormatVersion(applied.catalog())
         && canEncode(block, upload, applied.catalog()))) {
       return null;
     }

@@ -22,11 +22,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeMillis the leader's wall clock, which dates the verdicts for retention
  * @param memoryBytes the limit of its {@code MemoryBudget}, which all members must agree on
- * @param formatVersion below 4 if release 0.6.0 or earlier logged it; it must keep its effects
+ * @param formatVersion selects the {@link CommandFeature}s, so that an old command keeps its
+ *     effects
  */
 public record Command(
     long timeMillis, long memoryBytes, List<Section> sections, int formatVersion) {
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
 
   /** The last version that every member can read, until an upgrade is finalized. */
   private static final int PREVIOUS_FORMAT_VERSION = 4;
@@ -34,7 +35,7 @@ public record Command(
   private static final long START_MEMORY_BYTES = 1 << 20;
 
   public Command(long timeMillis, long memoryBytes, List<Section> sections) {
-    this(timeMillis, memoryBytes, sections, PREVIOUS_FORMAT_VERSION);
+    this(timeMillis, memoryBytes, sections, FORMAT_VERSION);
   }
 
   /** Returns the newest format version that every member with {@code catalog} can execute. */
@@ -47,7 +48,8 @@ public record Command(
     return new Command(
         /* timeMillis= */ 0,
         START_MEMORY_BYTES,
-        List.of(new Section(Kind.START, Catalog.HEADQUARTERS, 0, record.encode())));
+        List.of(new Section(Kind.START, Catalog.HEADQUARTERS, 0, record.encode())),
+        PREVIOUS_FORMAT_VERSION);
   }
 
   /** Returns the record of a command that starts a generation, or null for any other. */
@@ -205,7 +207,7 @@ public record Command(
   public static Command decode(byte[] bytes) {
     List<Section> sections = new ArrayList<>();
     if (bytes.length == 0) {
-      return new Command(0, 0, sections);
+      return new Command(0, 0, sections, PREVIOUS_FORMAT_VERSION);
     }
     ByteReader input = new ByteReader(bytes);
     int formatVersion = input.readVersion(FORMAT_VERSION, "command");

@@ -3,7 +3,7 @@ package io.oxbow.commit.log;
 /**
  * What each format version of a {@link Command} enables. A member that executes a logged command
  * again must produce the effects that the other members have stored, so a change of those effects
- * gets a constant here. Releases 0.1.0, 0.2.0 and 0.6.0 logged versions 1, 2 and 3.
+ * gets a constant here. Releases 0.1.0, 0.2.0, 0.6.0 and 0.7.0 logged versions 1 to 4.
  */
 public enum CommandFeature {
   /** A replica set's costly writes interrupt its section. */

@@ -179,7 +179,13 @@ final class RevertRun {
               .withAcknowledgedSequence(acknowledgedSequence)
               .withCsns(state.getApplied().csn(), 0);
       payload.writeBytes(
-          Write.create(request, caller, Catalog.HEADQUARTERS, nowMillis).getEncoded());
+          Write.create(
+                  request,
+                  caller,
+                  Catalog.HEADQUARTERS,
+                  nowMillis,
+                  state.getApplied().catalog().getWriteFormatVersion())
+              .getEncoded());
     }
     List<PlannedRevert> next = remaining.subList(count, remaining.size());
     submitBatch(

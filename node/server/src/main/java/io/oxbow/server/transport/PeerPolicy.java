@@ -2,6 +2,7 @@ package io.oxbow.server.transport;
 
 import io.netty.handler.ssl.SslHandler;
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.FeatureVersion;
 import io.oxbow.engine.write.Caller;
 import io.oxbow.engine.write.Role;
 import io.oxbow.runtime.Channel;
@@ -98,11 +99,10 @@ record PeerPolicy(
   }
 
   private int getMinVersion(String site) {
-    if (catalog.get().isUpgradeFinalized()) {
-      return LinkProtocol.CURRENT;
-    }
+    int version =
+        LinkProtocol.RELEASE_0_6 + catalog.get().getFeatureVersion() - FeatureVersion.RELEASE_0_6;
     // A member of release 0.6.0 would execute newer commands differently.
-    return isBetweenMembers(site) ? LinkProtocol.RELEASE_0_7 : LinkProtocol.PREVIOUS;
+    return isBetweenMembers(site) ? Math.max(version, LinkProtocol.RELEASE_0_7) : version;
   }
 
   String getOwnSite() {

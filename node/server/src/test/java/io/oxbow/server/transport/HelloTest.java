@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class HelloTest {
   @ParameterizedTest
-  @CsvSource({"6, 6", "7, 7", "8, 7"})
+  @CsvSource({"6, 6", "7, 7", "8, 8", "9, 8"})
   void negotiatesTheHighestCommonVersion(int maxVersion, int expectedVersion) {
     Hello hello = Hello.decode(new Hello("c", Channel.FEED, "a", "b", maxVersion).encode());
     byte[] reply = HelloReply.createAcceptance(hello.negotiateVersion()).encode();

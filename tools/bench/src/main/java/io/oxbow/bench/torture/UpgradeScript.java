@@ -76,10 +76,10 @@ public final class UpgradeScript implements LocalRun.Script {
     LocalCluster cluster = run.getCluster();
     BenchmarkReport report = run.getReport();
     int oldVersion = fetchFeatureVersion(cluster);
-    if (oldVersion != FeatureVersion.CURRENT - 1) {
+    if (oldVersion >= FeatureVersion.CURRENT) {
       throw new LoadException(
-          "--from has feature version %d, expected %d"
-              .formatted(oldVersion, FeatureVersion.CURRENT - 1));
+          "--from has feature version %d, expected less than %d"
+              .formatted(oldVersion, FeatureVersion.CURRENT));
     }
     List<String> connectedSites = new ArrayList<>(cluster.getSiteNames());
     String cutSite = connectedSites.removeLast();

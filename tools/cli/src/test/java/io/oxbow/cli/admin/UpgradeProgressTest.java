@@ -22,9 +22,9 @@ class UpgradeProgressTest {
     addSite(catalog, "unnamed", List.of());
     String reports =
         """
-        [{"name": "done", "connected": true, "nodes": [{"name": "done-a", "feature_version": 2}]},
+        [{"name": "done", "connected": true, "nodes": [{"name": "done-a", "feature_version": 3}]},
          {"name": "mixed", "connected": true, "nodes": [
-           {"name": "mixed-a", "feature_version": 2},
+           {"name": "mixed-a", "feature_version": 3},
            {"name": "mixed-b", "feature_version": 1, "software_version": "0.6.0"}]}]
         """;
 

@@ -138,7 +138,11 @@ public final class PartitionLoader {
             .withCsns(loader.getCsn(), 0);
     // The executor repeats every check that a node makes before it accepts this call.
     return Write.create(
-        request, LoadCatalog.CALLER, Catalog.HEADQUARTERS, System.currentTimeMillis());
+        request,
+        LoadCatalog.CALLER,
+        Catalog.HEADQUARTERS,
+        System.currentTimeMillis(),
+        loader.getCatalog().getWriteFormatVersion());
   }
 
   private Execution executeWrite(Write write) {

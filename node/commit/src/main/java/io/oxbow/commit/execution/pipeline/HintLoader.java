@@ -9,7 +9,6 @@ import io.oxbow.commit.hints.HintFormat;
 import io.oxbow.commit.hints.HintStore;
 import io.oxbow.commit.hints.HintStore.HeldHint;
 import io.oxbow.commit.log.Command;
-import io.oxbow.commit.log.CommandFeature;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.runtime.ByteReader;
@@ -64,7 +63,8 @@ public final class HintLoader {
     for (int sectionIndex = 0; sectionIndex < command.sections().size(); sectionIndex++) {
       Command.Section section = command.sections().get(sectionIndex);
       if (!section.isLargeBlock(minBlockBytes)
-          || !CommandFeature.USED_PARTITION_MARKS.isEnabledIn(command.formatVersion())) {
+          // A hint is prepared in the command version of its catalog.
+          || command.formatVersion() != Command.selectFormatVersion(state.getApplied().catalog())) {
         continue;
       }
       hints.blockDigests().add(HintFormat.computeDigest(section));
@@ -86,7 +86,10 @@ public final class HintLoader {
       return null;
     }
     ByteReader input = new ByteReader(body);
-    input.expectVersion(HintFormat.VERSION, "hint");
+    if (input.readByte() != HintFormat.VERSION) {
+      // A member of another release prepared it.
+      return null;
+    }
     HintAssumptions assumptions = HintAssumptions.readFrom(input);
     AppliedState applied = state.getApplied();
     if (assumptions.branchId() != applied.getBranchId()

@@ -68,7 +68,12 @@ public final class HintProducer {
     WriteExecutor executor =
         Objects.requireNonNullElseGet(idleExecutors.poll(), WriteExecutor::createForCommitGroup);
     MemoryBudget budget = new MemoryBudget(MAX_RECORD_BYTES, MAX_RECORD_BYTES);
-    Command command = new Command(/* timeMillis= */ 0, MAX_RECORD_BYTES, List.of(block));
+    Command command =
+        new Command(
+            /* timeMillis= */ 0,
+            MAX_RECORD_BYTES,
+            List.of(block),
+            Command.selectFormatVersion(base.catalog()));
     CommandJob job = new CommandJob(state, command, predecessors, budget, executor);
     job.getRecords().ignoreSuppliedValues();
     job.speculate(

@@ -2,6 +2,7 @@ package io.oxbow.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import org.junit.jupiter.api.Test;
 
 final class ApiJsonTest {
@@ -11,6 +12,20 @@ final class ApiJsonTest {
 
     assertThat(ApiJson.MAPPER.writeValueAsString(body))
         .isEqualTo("{\"session\":\"s\",\"sequence\":2,\"procedure\":\"noop\",\"args\":{}}");
+  }
+
+  @Test
+  void readsSimilarKeysAndLongNamesAsFields() throws Exception {
+    ObjectNode record = ApiJson.MAPPER.createObjectNode().put("\uD83D\uDE9A".repeat(60_000), 1);
+    for (int index = 0; index < 50_000; index++) {
+      record.put(
+          String.format(
+              "location/DC1-A%02d-B%02d-L%02d-P%02d",
+              index / 2500, index / 50 % 50, index / 5 % 10, index % 5),
+          index);
+    }
+
+    assertThat(ApiJson.MAPPER.readTree(ApiJson.MAPPER.writeValueAsBytes(record))).isEqualTo(record);
   }
 
   @Test

@@ -1,10 +1,13 @@
 package io.oxbow.cli;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.oxbow.api.ApiJson;
@@ -24,6 +27,16 @@ public final class JsonInput {
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
 
+  /** Only Jackson's parser with a table of names reports malformed UTF-8. */
+  private static final ObjectReader BYTE_READER =
+      MAPPER
+          .reader()
+          .with(
+              ((JsonFactoryBuilder) MAPPER.getFactory().rebuild())
+                  .enable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+                  .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+                  .build());
+
   private JsonInput() {}
 
   /** Reads {@code file}, or standard input for {@code -}. */
@@ -39,7 +52,7 @@ public final class JsonInput {
 
   private static ObjectNode parseObject(byte[] content, String source) throws IOException {
     try {
-      JsonNode json = MAPPER.readTree(content);
+      JsonNode json = BYTE_READER.readTree(content);
       if (json instanceof ObjectNode object) {
         return object;
       }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.oxbow.runtime.MalformedDataException;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -29,9 +30,26 @@ public final class Values {
 
   public static final int MAX_BYTES = 4 << 20;
 
-  private static final JsonFactory JSON = new JsonFactory();
+  private static final JsonFactory JSON =
+      createJsonFactory(StreamReadConstraints.DEFAULT_MAX_DEPTH);
 
   private Values() {}
+
+  /**
+   * Returns a factory whose parsers read every field name that a value can have, and share no table
+   * of names. Record keys are field names, and Jackson takes the collisions of keys such as {@code
+   * DC1-A10-B20-L05} for an attack, also in later inputs.
+   */
+  public static JsonFactory createJsonFactory(int maxDepth) {
+    return JsonFactory.builder()
+        .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+        .streamReadConstraints(
+            StreamReadConstraints.builder()
+                .maxNestingDepth(maxDepth)
+                .maxNameLength(MAX_BYTES)
+                .build())
+        .build();
+  }
 
   /** Checks bytes from an untrusted source. */
   public static void validate(byte[] value) {

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import io.oxbow.engine.value.ValueValidator;
 import io.oxbow.engine.value.Values;
@@ -16,11 +15,7 @@ final class RequestJson {
   /** The deepest value, inside a write, inside a batch. */
   private static final int MAX_DEPTH = Values.MAX_DEPTH + 4;
 
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-          .streamReadConstraints(StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
-          .build();
+  private static final JsonFactory FACTORY = Values.createJsonFactory(MAX_DEPTH);
 
   /** Reads from an object's first token, and leaves the parser on its last one. */
   interface ObjectReader<T> {
@@ -36,7 +31,7 @@ final class RequestJson {
 
   static <T> T readObject(byte[] json, int length, ObjectReader<T> reader) {
     try (JsonParser parser = FACTORY.createParser(json, 0, length)) {
-      // Jackson decodes overlong UTF-8 sequences without an error.
+      // Jackson replaces malformed UTF-8 without an error.
       ValueValidator.validateUtf8(json, 0, length);
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         throw ProblemException.createInvalid(null, "the body must be a JSON object");
@@ -48,8 +43,7 @@ final class RequestJson {
       return value;
     } catch (StreamConstraintsException e) {
       throw ProblemException.createInvalid(
-          null,
-          "the body is nested deeper than " + MAX_DEPTH + ", or has an overlong name or number");
+          null, "the body is nested deeper than " + MAX_DEPTH + ", or has an overlong number");
     } catch (JsonProcessingException e) {
       throw ProblemException.createInvalid(null, "malformed JSON: " + e.getOriginalMessage());
     } catch (IOException | MalformedDataException e) {

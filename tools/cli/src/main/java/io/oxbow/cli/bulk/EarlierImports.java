@@ -1,10 +1,12 @@
 package io.oxbow.cli.bulk;
 
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.oxbow.cli.CommandException;
 import io.oxbow.client.OxbowClient;
+import io.oxbow.engine.value.Values;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -67,7 +69,7 @@ final class EarlierImports {
     private static final int MAX_BUFFERED_BYTES = 64 << 20;
     private static final int SESSION_COUNT = 5;
     private static final JsonMapper MAPPER =
-        JsonMapper.builder()
+        JsonMapper.builder(Values.createJsonFactory(StreamReadConstraints.DEFAULT_MAX_DEPTH))
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
             .build();

@@ -4,6 +4,7 @@ import static io.oxbow.replay.memory.PagedHeap.NULL;
 
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replay.memory.Archive;
+import io.oxbow.replay.memory.OrderedIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -49,9 +50,14 @@ final class RangeGuards {
     prefixLengths.clear();
   }
 
-  /** Returns the guard of the longest prefix of all keys in {@code [start, end)}. */
+  /**
+   * Returns the guard of the longest prefix of all keys in {@code [start, end)} that the index can
+   * hold. The bounds may be longer than any key, and a shorter prefix only finds more phantoms.
+   */
   RecordKey addGuard(RecordKey start, RecordKey end) {
-    int length = Arrays.mismatch(start.getEncoded(), end.getEncoded());
+    int length =
+        Math.min(
+            Arrays.mismatch(start.getEncoded(), end.getEncoded()), OrderedIndex.MAX_KEY_BYTES - 1);
     prefixLengths.set(length);
     return createGuard(start, length);
   }

@@ -155,7 +155,10 @@ public final class QueryClient implements ReadService, FleetReadService {
     sendQuery(query, FLUSH_WAIT_MILLIS, QueryCodec::readHistory, responder);
   }
 
-  /** Lets a peer of this site accept {@code writes}. A refusal of them all had no effect. */
+  /**
+   * Lets a peer of this site accept {@code writes}. Only {@code session_ahead} for them all proves
+   * that it has not.
+   */
   public void submitWrites(WriteBatch writes, Responder<List<WriteResult>> responder) {
     ByteWriter query = startQuery(QueryCodec.SUBMIT_WRITES, writes.context());
     writes.writeTo(query);

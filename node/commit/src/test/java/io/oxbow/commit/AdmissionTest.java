@@ -2,10 +2,15 @@ package io.oxbow.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.engine.write.VersionVector;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.Entry;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -271,6 +276,23 @@ final class AdmissionTest {
     group.waitUntil(() -> getCsn(leader) > startCsn + 80);
 
     assertThat(getCsn(leader) - Math.max(getCsn(slow.get(0)), getCsn(slow.get(1)))).isLessThan(4);
+  }
+
+  /** Its first pass may have committed a write that the pass which completes it refuses. */
+  @Test
+  void interruptedBatchGetsNoRefusalThatIsSafeToRetry() {
+    group = new TestGroup(7, settings);
+    registerCostlyProcedure();
+    List<WriteRequest> batch = new ArrayList<>();
+    for (int sequence = 1; sequence <= 5; sequence++) {
+      batch.add(WriteRequest.createCall("s", sequence, "costly", Map.of()));
+    }
+    batch.add(WriteRequest.createCall("gap", 2, "noop", Map.of()));
+
+    List<WriteResult> results = group.submit(group.getLeader(), TestGroup.ADMIN, batch).value();
+
+    assertThat(results.subList(0, 5)).hasOnlyElementsOfType(WriteStatus.class);
+    assertThat(((Refusal) results.getLast()).code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
   }
 
   private void registerCostlyProcedure() {

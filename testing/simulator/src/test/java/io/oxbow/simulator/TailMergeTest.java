@@ -2,6 +2,7 @@ package io.oxbow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
@@ -10,13 +11,16 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.runtime.Channel;
+import io.oxbow.service.QueryServer;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
+import io.oxbow.service.Refusal;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.testkit.ExpectedFailure;
 import io.oxbow.testkit.SimulatedNetwork;
+import io.oxbow.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -155,6 +159,67 @@ final class TailMergeTest extends SessionTestBase {
 
     assertThat((Long) readStock(NODE_B)).isBetween(stock + 1_000_000, 1_999_999L);
     assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_writes")).isOne();
+  }
+
+  /** The peer has logged the write, and restarts before it replies or has its reply replaced. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeThatAPeerMayHoldGetsNoFinalRefusal(boolean restartsPeer) {
+    startSlowMerge();
+    acceptConcurrentWrites();
+    Simulation simulation = cluster.getSimulation();
+    scanner.logWrite(NODE_A, createReceipt("forwarded", 1, 1));
+    int[] replyCount = {0};
+    simulation
+        .getNetwork()
+        .interceptMessages(
+            Channel.PEER_READS,
+            (message, send) -> {
+              Envelope envelope = parseEnvelope(message);
+              if (!envelope.hasQueryReply() || !isAcceptance(envelope) || replyCount[0]++ > 0) {
+                send.accept(message);
+              } else if (!restartsPeer) {
+                send.accept(replaceByOverload(envelope));
+              }
+            });
+    scanner.attempt = WriteSubmission.Attempt.FIRST;
+    List<WriteSubmission> batch =
+        List.of(new WriteSubmission(createReceipt("forwarded", 2, 1)).withAttempt(scanner.attempt));
+    List<SimulatedCluster.Answer<List<WriteResult>>> answers = new ArrayList<>();
+    cluster.<List<WriteResult>>sendRequest(
+        NODE_B,
+        NodePair.TIMEOUT_MILLIS,
+        (service, responder) ->
+            service.submitWrites(scanner.getContext(), batch, restartsPeer ? 2000 : 0, responder),
+        answers::add);
+    if (restartsPeer) {
+      simulation.runFor(50);
+      simulation.getNode(NODE_A).kill();
+      cluster.startNode(NODE_A);
+    }
+    simulation.runUntil(() -> !answers.isEmpty(), NodePair.TIMEOUT_MILLIS);
+
+    assertThat(simulation.getNode(NODE_B).getMetrics().getCount("site_unanswered_forwards"))
+        .isOne();
+    SimulatedCluster.Answer<List<WriteResult>> answer = answers.getFirst();
+    WriteResult result = answer.refusal() != null ? answer.refusal() : answer.value().getFirst();
+    assertThat(result)
+        .matches(
+            _ ->
+                !(result instanceof Refusal refusal)
+                    || refusal.code() == ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  private static boolean isAcceptance(Envelope reply) {
+    return reply.getQueryReply().getPayload().byteAt(0) != 0;
+  }
+
+  private static byte[] replaceByOverload(Envelope reply) {
+    byte[] refusal = QueryServer.limitReply(new byte[1 << 20], Long.MAX_VALUE);
+    return reply.toBuilder()
+        .setQueryReply(reply.getQueryReply().toBuilder().setPayload(ByteString.copyFrom(refusal)))
+        .build()
+        .toByteArray();
   }
 
   private void waitUntilMerging() {

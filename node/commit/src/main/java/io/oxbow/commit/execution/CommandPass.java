@@ -314,6 +314,7 @@ final class CommandPass {
     for (PendingWrite pending : direct.writes()) {
       if (csn >= maxCsn || steps.isExhausted(direct.source().replicaSet())) {
         // The pass that completes the batch reports the stored verdicts of its earlier writes.
+        directResults.add(new DirectResult(direct.source().submitterId(), List.of()));
         return Status.INTERRUPTED;
       }
       WriteResult result =

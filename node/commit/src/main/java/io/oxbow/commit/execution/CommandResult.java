@@ -26,6 +26,6 @@ public record CommandResult(
   /** A section's status, and its evaluator steps beyond those that its bytes pay for. */
   public record SectionResult(Status status, long excessSteps) {}
 
-  /** The results of a direct section's writes, in order. */
+  /** The results of a direct section's writes, in order, or none if it was interrupted. */
   public record DirectResult(long submitterId, List<WriteResult> results) {}
 }

@@ -44,6 +44,9 @@ public final class WriteForwarder implements LeaderLink.Listener {
 
     boolean inFlight;
 
+    /** Whether an interrupted section may have executed some of its writes. */
+    boolean wasInterrupted;
+
     Batch(byte[] payload, int writeCount, long startMillis, Consumer<List<WriteResult>> onResults) {
       this.payload = payload;
       this.writeCount = writeCount;
@@ -84,11 +87,13 @@ public final class WriteForwarder implements LeaderLink.Listener {
   public void onApplied(CommandResult result) {
     for (CommandResult.DirectResult direct : result.directResults()) {
       Batch batch = batchesById.get(direct.submitterId());
-      if (batch != null) {
-        // Another copy may still execute what this one refused.
+      if (batch != null && direct.results().size() < batch.writeCount) {
+        batch.wasInterrupted = true;
+      } else if (batch != null) {
+        // Another copy, or an interrupted section, may execute what this one refused.
         finishBatch(
             direct.submitterId(),
-            batch.sentCount == 1
+            batch.sentCount == 1 && !batch.wasInterrupted
                 ? direct.results()
                 : direct.results().stream()
                     .map(each -> isRetriable(each) ? createOutcomeUnknown() : each)

@@ -15,6 +15,7 @@ import io.oxbow.service.Refusal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -22,8 +23,9 @@ import java.util.function.Supplier;
 
 /**
  * Carries queries to the commit group or to a peer, on a link of their own that is open only while
- * it is used. Queries have no effect, so they are simply sent again on a new link. Owned by the
- * main loop.
+ * it is used. A query of the commit group has no effect, and is sent again on a new link. A query
+ * of a peer may carry writes, so it fails with its link: the refusal of a second copy would say
+ * nothing of the first. Owned by the main loop.
  */
 public final class QueryLink implements QueryClient.Transport, MessageLink.Handler {
   private static final long REPLY_TIMEOUT_MILLIS = 3000;
@@ -39,10 +41,12 @@ public final class QueryLink implements QueryClient.Transport, MessageLink.Handl
 
   private final EventLoop loop;
   private final BooleanSupplier isReachable;
+  private final boolean resendsQueries;
   private final ReconnectingLink connection;
   private final Map<Long, Pending> pendingQueries = new LinkedHashMap<>();
   private long lastQueryId;
   private long lastQueryIdAtOpen;
+  private long lastSentQueryId;
   private long highestAnsweredQueryId;
   private long idleMillis;
   private BiConsumer<Long, Runnable> onUnprotected = (_, onMarked) -> onMarked.run();
@@ -56,6 +60,7 @@ public final class QueryLink implements QueryClient.Transport, MessageLink.Handl
       BooleanSupplier isReachable) {
     this.loop = environment.getMainLoop();
     this.isReachable = isReachable;
+    resendsQueries = channel != Channel.PEER_READS;
     connection =
         new ReconnectingLink(environment, channel, candidateNames, firstCandidateIndex, this);
   }
@@ -112,13 +117,16 @@ public final class QueryLink implements QueryClient.Transport, MessageLink.Handl
     connection.setEnabled(true);
     if (link != null) {
       link.sendEncoded(message);
+      lastSentQueryId = queryId;
     }
   }
 
   @Override
   public void onOpen(MessageLink link) {
     lastQueryIdAtOpen = lastQueryId;
+    failSentQueries();
     pendingQueries.values().forEach(pending -> link.sendEncoded(pending.message()));
+    lastSentQueryId = lastQueryId;
   }
 
   @Override
@@ -159,7 +167,24 @@ public final class QueryLink implements QueryClient.Transport, MessageLink.Handl
   }
 
   @Override
-  public void onClose(MessageLink link) {}
+  public void onClose(MessageLink link) {
+    failSentQueries();
+  }
+
+  /** Fails the queries that an earlier link has carried, unless they may be sent again. */
+  private void failSentQueries() {
+    if (resendsQueries) {
+      return;
+    }
+    for (long queryId : List.copyOf(pendingQueries.keySet())) {
+      if (queryId <= lastSentQueryId) {
+        Pending pending = Objects.requireNonNull(pendingQueries.remove(queryId));
+        pending.timer().cancel();
+        // The callback may send another query.
+        loop.execute(() -> pending.onFailure().accept(createUnreachableRefusal()));
+      }
+    }
+  }
 
   /** Leaves the member, which may be cut off from its group while the others could answer. */
   private void switchMember() {

@@ -98,11 +98,11 @@ public final class WriteForwarding {
       if (isEnded) {
         return;
       }
-      // The link reports a lost query with that code.
-      if (refusal.code() == ErrorCode.COMMIT_UNREACHABLE) {
-        acceptSecondCopy();
-      } else {
+      // Only this refusal certainly precedes the peer's acceptance. Any other may replace a reply.
+      if (refusal.code() == ErrorCode.SESSION_AHEAD) {
         askNextPeer();
+      } else {
+        acceptSecondCopy();
       }
     }
 

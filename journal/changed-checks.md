@@ -4,6 +4,7 @@
 
 | Check | Change | Why |
 | --- | --- | --- |
+| `SessionTokenTest.droppingReadGuaranteesKeepsTheVerdictSequence` | The expected token also has the dropped CSN | [The fix](bug-conflict-binds-after-read.md) |
 | `HelloTest`, `LinkTest`, `UpgradeProgressTest` | They expect link protocol 8 and feature version 3. `LinkTest` also requires that a finalized fleet refuses protocol 7 | The release's versions |
 
 ## Release 0.7.0: the replaced recovery

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  *     readVector} in every view that was read, so that the client has not seen them; otherwise 0
  * @param hasSiteWrites whether a site is known to have served a write of the client, ever. Its lost
  *     writes may then return in a resubmission.
+ * @param droppedCsn the CSN that the client had seen before it dropped its read guarantees, or 0
+ *     once {@code csn} has reached it. An earlier view may lack the client's decided writes.
  */
 public record SessionToken(
     long csn,
@@ -34,7 +36,8 @@ public record SessionToken(
     VersionVector commitVector,
     List<Mark> marks,
     long suspensionVersion,
-    boolean hasSiteWrites) {
+    boolean hasSiteWrites,
+    long droppedCsn) {
   public static final SessionToken EMPTY = fromCsn(0);
 
   /** Beyond this many marks, a node replaces those that it covers by its CSN and vector. */
@@ -47,6 +50,12 @@ public record SessionToken(
 
   /** Version 2 adds {@code suspensionVersion}. A token without one has version 1. */
   private static final int FORMAT_VERSION = 2;
+
+  /**
+   * The session of a further mark, whose verdict sequence encodes {@code droppedCsn}. A node of an
+   * earlier release passes it on as the committed mark of another principal.
+   */
+  private static final SessionKey DROPPED_CSN_KEY = SessionKey.wrap(new byte[] {3, 0, 'd'});
 
   private static final int MAX_TEXT_LENGTH = 4 * MAX_REQUEST_TEXT_LENGTH;
 
@@ -114,11 +123,12 @@ public record SessionToken(
   /** Only a site issues hashes, so a mark that has any implies {@code hasSiteWrites}. */
   public SessionToken {
     hasSiteWrites = hasSiteWrites || marks.stream().anyMatch(mark -> mark.hashes().getCount() > 0);
+    droppedCsn = droppedCsn > csn ? droppedCsn : 0;
   }
 
   public SessionToken(
       long csn, VersionVector readVector, VersionVector commitVector, List<Mark> marks) {
-    this(csn, readVector, commitVector, marks, 0, false);
+    this(csn, readVector, commitVector, marks, 0, false, 0);
   }
 
   public static SessionToken fromCsn(long csn) {
@@ -160,7 +170,7 @@ public record SessionToken(
       }
     }
     return new SessionToken(
-        csn, readVector, commitVector, merged, suspensionVersion, hasSiteWrites);
+        csn, readVector, commitVector, merged, suspensionVersion, hasSiteWrites, droppedCsn);
   }
 
   /** Returns a token in which each mark has the hashes that {@code getHashes} returns for it. */
@@ -175,25 +185,26 @@ public record SessionToken(
                 getHashes.apply(mark),
                 mark.stamp()));
     return new SessionToken(
-        csn, readVector, commitVector, updated, suspensionVersion, hasSiteWrites);
+        csn, readVector, commitVector, updated, suspensionVersion, hasSiteWrites, droppedCsn);
   }
 
   public SessionToken withMarks(List<Mark> newMarks) {
     return new SessionToken(
-        csn, readVector, commitVector, newMarks, suspensionVersion, hasSiteWrites);
+        csn, readVector, commitVector, newMarks, suspensionVersion, hasSiteWrites, droppedCsn);
   }
 
   public SessionToken withSiteWrites() {
     return hasSiteWrites
         ? this
-        : new SessionToken(csn, readVector, commitVector, marks, suspensionVersion, true);
+        : new SessionToken(
+            csn, readVector, commitVector, marks, suspensionVersion, true, droppedCsn);
   }
 
   public SessionToken advanceCsn(long seenCsn) {
     return seenCsn <= csn
         ? this
         : new SessionToken(
-            seenCsn, readVector, commitVector, marks, suspensionVersion, hasSiteWrites);
+            seenCsn, readVector, commitVector, marks, suspensionVersion, hasSiteWrites, droppedCsn);
   }
 
   /**
@@ -211,13 +222,20 @@ public record SessionToken(
         readVector.isEmpty()
             ? seenSuspensionVersion
             : Math.min(suspensionVersion, seenSuspensionVersion),
-        hasSiteWrites);
+        hasSiteWrites,
+        droppedCsn);
   }
 
   /** Returns a token that no view covers until the writes of {@code vector} have committed. */
   public SessionToken addCommitVector(VersionVector vector) {
     return new SessionToken(
-        csn, readVector, commitVector.merge(vector), marks, suspensionVersion, hasSiteWrites);
+        csn,
+        readVector,
+        commitVector.merge(vector),
+        marks,
+        suspensionVersion,
+        hasSiteWrites,
+        droppedCsn);
   }
 
   /**
@@ -235,7 +253,8 @@ public record SessionToken(
         VersionVector.EMPTY,
         committed,
         0,
-        hasSiteWrites);
+        hasSiteWrites,
+        droppedCsn);
   }
 
   /** Returns a token that covers both, for a client that made concurrent requests. */
@@ -259,7 +278,8 @@ public record SessionToken(
                 commitVector,
                 List.of(),
                 suspensionVersion,
-                hasSiteWrites || other.hasSiteWrites)
+                hasSiteWrites || other.hasSiteWrites,
+                Math.max(droppedCsn, other.droppedCsn))
             .advanceCsn(other.csn)
             .addReadVector(other.readVector, other.suspensionVersion)
             .addCommitVector(other.commitVector);
@@ -275,7 +295,14 @@ public record SessionToken(
     for (Mark mark : marks) {
       kept.add(mark.withSequences(0, mark.verdictSequence()));
     }
-    return new SessionToken(0, VersionVector.EMPTY, VersionVector.EMPTY, kept, 0, hasSiteWrites);
+    return new SessionToken(
+        0,
+        VersionVector.EMPTY,
+        VersionVector.EMPTY,
+        kept,
+        0,
+        hasSiteWrites,
+        Math.max(csn, droppedCsn));
   }
 
   /** Returns the opaque text of the HTTP header. */
@@ -286,6 +313,9 @@ public record SessionToken(
     Vectors.writeVector(output, readVector);
     Vectors.writeVector(output, commitVector);
     List<Mark> encodedMarks = MarkStamp.addStampMarks(HashMarks.addHashMarks(marks, hasSiteWrites));
+    if (droppedCsn != 0) {
+      encodedMarks.add(new Mark(DROPPED_CSN_KEY, 0, droppedCsn));
+    }
     output.writeVarint(encodedMarks.size());
     for (Mark mark : encodedMarks) {
       output.writeBytes(mark.session().getEncoded());
@@ -315,9 +345,15 @@ public record SessionToken(
     VersionVector readVector = Vectors.readVector(input);
     VersionVector commitVector = Vectors.readVector(input);
     List<Mark> marks = new ArrayList<>();
+    long droppedCsn = 0;
     for (int remaining = input.readLength(); remaining > 0; remaining--) {
       SessionKey session = SessionKey.wrap(input.readBytes());
-      marks.add(new Mark(session, readCounter(input), readCounter(input)));
+      Mark mark = new Mark(session, readCounter(input), readCounter(input));
+      if (session.equals(DROPPED_CSN_KEY)) {
+        droppedCsn = mark.verdictSequence();
+      } else {
+        marks.add(mark);
+      }
     }
     long suspensionVersion = formatVersion == 1 ? 0 : readCounter(input);
     long expectedChecksum = computeChecksum(input.getBuffer(), input.getPosition());
@@ -330,7 +366,8 @@ public record SessionToken(
         commitVector,
         MarkStamp.resolveStampMarks(HashMarks.resolveHashMarks(marks)),
         suspensionVersion,
-        marks.stream().anyMatch(HashMarks::isHashMark));
+        marks.stream().anyMatch(HashMarks::isHashMark),
+        droppedCsn);
   }
 
   /** Reads a CSN or a sequence, to which 1 can be added without overflow. */

@@ -172,10 +172,12 @@ public record WriteSubmission(
       String site,
       long acceptTimeMillis) {
     // Another copy that may succeed must not lose its id to one that is certain to be rejected.
-    if (!submitsOnRefusal
-        || firstAcceptance != null
-        || attempt == Attempt.AFTER_CONFLICT
-        || Protocol.RECORDS_FIELD.equals(refusal.field())) {
+    boolean isOnlyCopy = attempt == Attempt.FIRST;
+    boolean mayHaveValidCopy =
+        firstAcceptance != null
+            || attempt == Attempt.AFTER_CONFLICT
+            || Protocol.RECORDS_FIELD.equals(refusal.field());
+    if (!submitsOnRefusal || (mayHaveValidCopy && !isOnlyCopy)) {
       return null;
     }
     Execution rejection =
@@ -190,7 +192,8 @@ public record WriteSubmission(
         site,
         acceptTimeMillis,
         rejection,
-        context.denial() != null);
+        context.denial() != null,
+        isOnlyCopy);
   }
 
   /** Returns whether a node has acknowledged a copy. An exception's retry is a new write. */

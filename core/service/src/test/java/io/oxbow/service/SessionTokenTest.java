@@ -121,6 +121,23 @@ class SessionTokenTest {
   @Test
   void droppingReadGuaranteesKeepsTheVerdictSequence() {
     assertThat(TOKEN.dropReadGuarantees())
-        .isEqualTo(SessionToken.EMPTY.withMark(new Mark(SCANNER, 0, 5)));
+        .isEqualTo(
+            new SessionToken(
+                0,
+                VersionVector.EMPTY,
+                VersionVector.EMPTY,
+                List.of(new Mark(SCANNER, 0, 5)),
+                0,
+                false,
+                9120));
+  }
+
+  @Test
+  void droppedCsnStaysUntilTheTokenReachesIt() {
+    SessionToken lagging =
+        SessionToken.decode(TOKEN.dropReadGuarantees().advanceCsn(9119).encode());
+
+    assertThat(SessionToken.EMPTY.merge(lagging).dropReadGuarantees().droppedCsn()).isEqualTo(9120);
+    assertThat(lagging.advanceCsn(9120).droppedCsn()).isZero();
   }
 }

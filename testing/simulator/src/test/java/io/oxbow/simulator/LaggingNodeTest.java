@@ -6,16 +6,21 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.WriteId;
+import io.oxbow.engine.write.WriteLink;
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.SessionStatus;
+import io.oxbow.service.SessionToken;
+import io.oxbow.service.WriteSubmission;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A scanner continues its session at a node whose view lacks its earlier writes. */
@@ -117,6 +122,43 @@ final class LaggingNodeTest extends SessionTestBase {
     }
 
     assertDeferredThenApplied(NODE_C, createReservation("s", 3 + interveningWriteCount, 10));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"s, 0, true", "s, 2, true", "t, 0, true", "t, 2, true", "t, 0, false", "t, 2, false"})
+  void conflictIsNotBindingAfterAReadWithoutGuarantees(
+      String session, int interveningWriteCount, boolean keepsToken) {
+    isolateNodes(List.of(NODE_C));
+    scanner.decideWrite(NODE_A, createReceipt("s", 2, 10));
+    scanner.token = keepsToken ? scanner.token.dropReadGuarantees() : SessionToken.EMPTY;
+    assertThat(scanner.readRecord(NODE_C, PARTITION, "stock/A")).isNull();
+    scanner.token = SessionToken.decode(scanner.token.encode());
+    for (int index = 0; index < interveningWriteCount; index++) {
+      scanner.logWrite(NODE_C, linkToSecondWrite(createReceipt(session, 3 + index, 1)));
+    }
+
+    assertDeferredThenApplied(
+        NODE_C, linkToSecondWrite(createReservation(session, 3 + interveningWriteCount, 10)));
+  }
+
+  @Test
+  void conflictOfALinkedSessionBindsAtACutSiteThatHasItsPredecessor() {
+    scanner.decideWrite(NODE_A, createReceipt("s", 2, 1));
+    isolateNodes(SITE_NODES);
+    scanner.attempt = WriteSubmission.Attempt.FIRST;
+    scanner.logWrite(NODE_A, linkToSecondWrite(createReceipt("t", 3, 1)));
+
+    WriteRequest reservation = linkToSecondWrite(createReservation("t", 4, 10));
+
+    assertThat(scanner.logWrite(NODE_A, reservation.withRejectOnPredictedConflict(true)).outcome())
+        .isEqualTo(Outcome.CONFLICT);
+  }
+
+  /** Returns {@code request} as a client sends it that has the verdict of write 2 of session s. */
+  private static WriteRequest linkToSecondWrite(WriteRequest request) {
+    return request
+        .withAcknowledgedSequence(2)
+        .withLink(request.sequence() == 3 ? new WriteLink(new WriteId("s", 2), List.of()) : null);
   }
 
   @Test

@@ -73,6 +73,21 @@ final class ScriptedScanner {
     return submitWrites(node, 0, request).getFirst();
   }
 
+  WriteResult submitWrite(String node, WriteSubmission submission) {
+    List<WriteResult> results =
+        requestValue(
+            node,
+            (service, responder) ->
+                service.submitWrites(getContext(), List.of(submission), 0, responder));
+    return results.getFirst();
+  }
+
+  WriteStatus logWrite(String node, WriteSubmission submission) {
+    WriteResult result = submitWrite(node, submission);
+    assertThat(result).isInstanceOf(WriteStatus.class);
+    return (WriteStatus) result;
+  }
+
   /** Submits a write that must be accepted. */
   WriteStatus logWrite(String node, WriteRequest request) {
     WriteResult result = submitWrite(node, request);

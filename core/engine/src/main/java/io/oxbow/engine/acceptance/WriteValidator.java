@@ -158,9 +158,11 @@ public final class WriteValidator {
   /**
    * Returns a deferred write for a call that {@link #validate} refuses, so that the commit group
    * rejects it with {@code refusal} and lists it. Returns null unless the caller may write here and
-   * the request is a well-formed call of a stored procedure, which need not be registered. It also
-   * returns null for a partition that {@code site} never had a right to, since another site can
-   * accept that call.
+   * the request is a well-formed call of a stored procedure, which need not be registered.
+   *
+   * @param mayBeRevoked whether a revoked caller's write is listed too
+   * @param isOnlyCopy whether no other node holds the write. If false, the result is null for a
+   *     partition that {@code site} never had a right to, since another site can accept that call.
    */
   public static @Nullable Write createRefusedCall(
       Catalog catalog,
@@ -168,20 +170,9 @@ public final class WriteValidator {
       Caller caller,
       String site,
       long acceptTimeMillis,
-      Execution refusal) {
-    return createRefusedCall(
-        catalog, request, caller, site, acceptTimeMillis, refusal, /* mayBeRevoked= */ false);
-  }
-
-  /** The same, where {@code mayBeRevoked} lets a revoked caller's write be listed too. */
-  public static @Nullable Write createRefusedCall(
-      Catalog catalog,
-      WriteRequest request,
-      Caller caller,
-      String site,
-      long acceptTimeMillis,
       Execution refusal,
-      boolean mayBeRevoked) {
+      boolean mayBeRevoked,
+      boolean isOnlyCopy) {
     String name = request.procedure();
     if (!catalog.hasFeatureVersion(FeatureVersion.RELEASE_0_7)
         || name == null
@@ -198,7 +189,9 @@ public final class WriteValidator {
         return null;
       }
       Write write = createWrite(catalog, resolved, caller, site, acceptTimeMillis);
-      return record != null && new WriteValidator().namesForeignPartition(catalog, write, record)
+      return !isOnlyCopy
+              && record != null
+              && new WriteValidator().namesForeignPartition(catalog, write, record)
           ? null
           : write
               .withPrediction(Execution.DEFERRED)

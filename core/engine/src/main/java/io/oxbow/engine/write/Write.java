@@ -176,6 +176,11 @@ public final class Write extends WriteLayout {
         : null;
   }
 
+  /** Returns whether the write has a {@link WriteExtension#REFUSAL}, and so can have no effect. */
+  public boolean isRefusedCall() {
+    return findExtension(WriteExtension.REFUSAL) != null;
+  }
+
   /** Returns the site that first acknowledged the write, as far as its client has said. */
   public String getFirstSite() {
     return hasField(HAS_FIRST_SITE) ? createReader(firstSiteStart).readString() : getSite();

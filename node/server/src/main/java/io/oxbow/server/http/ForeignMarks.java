@@ -93,6 +93,7 @@ record ForeignMarks(SessionToken requestToken, List<Mark> marks) {
                 commitVector,
                 token.marks(),
                 requestToken.suspensionVersion(),
-                token.hasSiteWrites()));
+                token.hasSiteWrites(),
+                token.droppedCsn()));
   }
 }

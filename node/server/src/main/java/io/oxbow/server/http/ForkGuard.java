@@ -99,7 +99,8 @@ final class ForkGuard {
             token.commitVector(),
             token.marks(),
             token.suspensionVersion(),
-            token.hasSiteWrites());
+            token.hasSiteWrites(),
+            token.droppedCsn());
   }
 
   private static Violation createViolation(

@@ -48,6 +48,11 @@ public final class EntryStability {
             || !site.history().listUploadingRemovedNodes(catalog).isEmpty());
   }
 
+  /** Returns whether the view has every entry that a node of {@code siteName} has reported. */
+  public boolean hasAllSiteEntries(String siteName) {
+    return areAllPeersAlive() && !hasUploadingRemovedNode(siteName) && isPublished(readReports());
+  }
+
   public boolean isStable(Stamp stamp) {
     if (!stableVector.covers(stamp)) {
       Reports latest = readReports();
@@ -59,11 +64,15 @@ public final class EntryStability {
   }
 
   private boolean tryAdvance(Reports reports) {
-    if (replica.getCsn() < reports.csn() || !replica.isPublished(reports.union())) {
+    if (!isPublished(reports)) {
       return false;
     }
     stableVector = replica.subtractCommitted(stableVector.merge(reports.common()));
     return true;
+  }
+
+  private boolean isPublished(Reports reports) {
+    return replica.getCsn() >= reports.csn() && replica.isPublished(reports.union());
   }
 
   private Reports readReports() {

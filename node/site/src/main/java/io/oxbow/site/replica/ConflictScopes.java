@@ -70,12 +70,10 @@ final class ConflictScopes {
   Execution addEffects(Execution execution, List<RecordKey> usedKeys) {
     // A binding conflict never runs again, so its first execution must not count either.
     boolean isBindingConflict =
-        write.isRejectOnPredictedConflict()
-            && (write.getPredictedOutcome() == null
-                    ? execution.getOutcome()
-                    : write.getPredictedOutcome())
-                == Outcome.CONFLICT;
-    if (isBindingConflict) {
+        write.getPredictedOutcome() == null
+            ? write.isRejectOnPredictedConflict() && execution.getOutcome() == Outcome.CONFLICT
+            : write.getBindingReason() != null;
+    if (isBindingConflict || write.isRefusedCall()) {
       return execution;
     }
     return execution.getOutcome() != Outcome.DEFERRED

@@ -329,17 +329,24 @@ public final class TentativeRunner implements WriteRunner {
   private static Execution recordOutcome(Write write, Execution execution) {
     return switch (execution.getOutcome()) {
       case APPLIED, MERGED -> execution;
+      // The view lacks no effect of a refused call, so the session's reads need not wait for it.
       case DEFERRED ->
-          execution.withEffectIfAbsent(
-              VirtualRecords.createDeferredKey(write.getSessionKey()), VirtualRecords.PRESENT);
+          write.isRefusedCall()
+              ? recordRejection(write, execution)
+              : execution.withEffectIfAbsent(
+                  VirtualRecords.createDeferredKey(write.getSessionKey()), VirtualRecords.PRESENT);
       // Such a client would take a conflict for binding, and the commit group does not.
       case CONFLICT ->
           write.isRejectOnPredictedConflict() && write.getPredictedOutcome() == Outcome.DEFERRED
               ? Execution.DEFERRED
-              : execution.withEffectIfAbsent(
-                  VirtualRecords.createRejectionKey(write.getSessionKey(), write.getSequence()),
-                  VirtualRecords.PRESENT);
+              : recordRejection(write, execution);
     };
+  }
+
+  private static Execution recordRejection(Write write, Execution execution) {
+    return execution.withEffectIfAbsent(
+        VirtualRecords.createRejectionKey(write.getSessionKey(), write.getSequence()),
+        VirtualRecords.PRESENT);
   }
 
   /** Makes the writes that the view lacks from the previous session count for {@code session}. */

@@ -1,5 +1,6 @@
 package io.oxbow.site.request;
 
+import io.oxbow.engine.acceptance.FirstAcceptance;
 import io.oxbow.engine.write.Caller;
 import io.oxbow.engine.write.Stamp;
 import io.oxbow.site.peer.EntryStability;
@@ -28,6 +29,11 @@ public final class BindingConflicts {
   /** Returns whether {@link #isConfirmed} is expected to become true without a commit. */
   boolean canBeConfirmed(Caller caller, SessionState session, long sequence) {
     return areCopiesLimitedToPeers(caller, session, sequence) && stability.areAllPeersAlive();
+  }
+
+  /** Returns whether the copy of {@code acceptance} is lost, given that the view lacks it. */
+  boolean isCopyLost(FirstAcceptance acceptance) {
+    return ownSite.contains(acceptance.site()) && stability.hasAllSiteEntries(acceptance.site());
   }
 
   /** Returns whether this node knows of no other copy, and only its site's peers can have one. */

@@ -81,7 +81,8 @@ public final class SessionGuarantees {
         published.subtractCommitted(token.commitVector()),
         marks,
         readVector.isEmpty() ? 0 : token.suspensionVersion(),
-        token.hasSiteWrites());
+        token.hasSiteWrites(),
+        token.droppedCsn());
   }
 
   /** Replaces a stamp that is deferred or precedes a suspension, if the view runs the write. */
@@ -167,7 +168,8 @@ public final class SessionGuarantees {
     Prediction prediction = published.findPrediction(stamp);
     boolean isDeferred =
         prediction == null
-            || prediction.outcome() == Outcome.DEFERRED
+            || (prediction.outcome() == Outcome.DEFERRED
+                && !published.readWrite(stamp).isRefusedCall())
             || hasDeferredWrite(mark)
             || published.hasDeferredOrPromotedWrite(mark.session());
     return new MarkStamp(
@@ -198,7 +200,8 @@ public final class SessionGuarantees {
             token.commitVector(),
             marks,
             token.suspensionVersion(),
-            token.hasSiteWrites())
+            token.hasSiteWrites(),
+            token.droppedCsn())
         .addReadVector(viewVector, published.findSuspensionVersion())
         .addCommitVector(deferred ? viewVector : VersionVector.EMPTY);
   }

@@ -2,6 +2,7 @@ package io.oxbow.site.request;
 
 import io.oxbow.engine.write.SessionKey;
 import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.Write;
 import io.oxbow.engine.write.WriteId;
 import io.oxbow.engine.write.WriteLink;
 import io.oxbow.engine.write.WriteRequest;
@@ -137,24 +138,61 @@ final class SessionOrder {
   }
 
   /**
-   * Returns whether the view lacks a decided write of the session, and the session's later writes
-   * do not wait for it because the client has dropped its read guarantees.
+   * Returns whether the view may lack a decided write of the client, for which no later write waits
+   * because the client has dropped its read guarantees or lost its token.
    *
    * @param closeEntry puts the accepted writes in the log, from which one may have to be read
    */
   boolean skipsDecidedWrite(SessionState session, WriteRequest request, Runnable closeEntry) {
+    SessionToken token = context.token();
+    if (published.getCsn() < token.droppedCsn()) {
+      return true;
+    }
+    if (!holdsPredecessor(session, request)) {
+      return !isAwaited(session, request.getPredecessor(), token.csn());
+    }
     long sequence =
-        Math.max(
-            context.token().getVerdictSequence(session.getKey()), request.acknowledgedSequence());
-    if (session.holdsWrite(sequence)) {
+        Math.max(token.getVerdictSequence(session.getKey()), request.acknowledgedSequence());
+    Stamp stamp = session.holdsWrite(sequence) ? null : session.findStamp(sequence + 1);
+    if (stamp == null) {
       return false;
     }
-    if (request.sequence() == sequence + 1) {
-      return context.token().csn() == 0;
-    }
     closeEntry.run();
-    Stamp successor = session.findStamp(sequence + 1);
-    return successor != null && published.readWrite(successor).getAwaitedCsn() == 0;
+    Write successor = published.readWrite(stamp);
+    return !isAwaited(session, successor.getPredecessor(), successor.getAwaitedCsn());
+  }
+
+  /**
+   * Returns whether a view that has reached {@code awaitedCsn} is known to have {@code decided}.
+   */
+  private boolean isAwaited(SessionState session, @Nullable WriteId decided, long awaitedCsn) {
+    if (decided == null) {
+      return true;
+    }
+    SessionKey key = session.getKey().withSession(decided.session());
+    return published.getSession(key).holdsWrite(decided.sequence())
+        || (awaitedCsn != 0 && decided.sequence() <= context.token().getVerdictSequence(key));
+  }
+
+  /**
+   * Returns whether this node would know of any commit of the write, whatever its age. A write
+   * commits after its predecessor, so its marks do not expire first.
+   *
+   * @param closeEntry as for {@link #skipsDecidedWrite}
+   */
+  boolean hasUnexpiredPredecessor(SessionState session, WriteRequest request, Runnable closeEntry) {
+    WriteId predecessor = request.getPredecessor();
+    if (predecessor == null) {
+      return false;
+    }
+    SessionState owner = published.getSession(getPredecessorSession(session, request));
+    Stamp stamp = owner.findStamp(predecessor.sequence());
+    if (stamp == null) {
+      return owner.holdsWrite(predecessor.sequence());
+    }
+    // A predecessor that no view runs may itself be the copy of an expired write.
+    closeEntry.run();
+    return TentativeRunner.isRunnable(published.readWrite(stamp));
   }
 
   private boolean isPredecessorDecidedInRebase(SessionState session, WriteRequest request) {

@@ -279,8 +279,11 @@ public final class WriteAcceptance {
   private boolean submitRefusedCall(
       SessionState session, WriteSubmission submission, Refusal refusal) {
     WriteRequest request = submission.request();
+    FirstAcceptance acknowledged = submission.firstAcceptance();
+    boolean isCopyLost =
+        acknowledged != null && support.bindingConflicts().isCopyLost(acknowledged);
     Write write =
-        submission
+        (isCopyLost ? submission.withAttempt(WriteSubmission.Attempt.FIRST) : submission)
             .withRequest(
                 request.withCsns(published.getCsn(), order.getAwaitedCsn(session, request)))
             .createRefusedCall(
@@ -429,13 +432,19 @@ public final class WriteAcceptance {
             && order.skipsDecidedWrite(session, request, queue::closeEntry);
     // The view may include an earlier copy whose marks have expired.
     boolean mayBeExpired =
-        submission.resendAgeMillis() > support.settings().retentionVerdictMillis();
+        submission.resendAgeMillis() > support.settings().retentionVerdictMillis()
+            && !order.hasUnexpiredPredecessor(session, request, queue::closeEntry);
     Write write =
         submission.bindReportedConflict(
             validateWrite(submission, mayBeExpired ? 0 : order.getAwaitedCsn(session, request)));
     boolean isBound = write.getBindingReason() != null;
     // Below a later sequence, the view might show the write twice or out of order.
     boolean isOvertaken = SessionOrder.isOvertaken(session, request);
+    if (mayBeExpired && !isOvertaken && !isBound) {
+      // If the view has an earlier copy, this one never runs. Otherwise it needs its observations.
+      byte[] observed = acceptor.predictWrite(write).getObserved();
+      write = observed == null ? write : write.withObserved(observed);
+    }
     Execution execution =
         acceptor.predictWrite(
             (isOvertaken || mayBeExpired) && !isBound

@@ -1,0 +1,184 @@
+package io.oxbow.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.WriteRequest;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
+import io.oxbow.service.WriteSubmission.Attempt;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A scan that waited on its device gets a verdict, and does not stop the device's reads. */
+final class DelayedScanTest extends FreightFleetTestBase {
+  private static final String NODE_B = SITE + "-b";
+  private static final String NODE_C = SITE + "-c";
+  private static final long EXPIRED_AGE_MILLIS = Duration.ofDays(30).toMillis();
+
+  private ScriptedScanner scanner;
+
+  @BeforeEach
+  void createScanner() {
+    scanner = new ScriptedScanner(fleet.cluster);
+  }
+
+  @Test
+  void refusedCallDelaysNoReadAtACutSite() {
+    cutSite();
+    scanner.logWrite(NODE_A, createStockCall(1, "receive_stock", "'sku':'A','quantity':10"));
+
+    WriteRequest typo = createStockCall(2, "receive_stock", "'sku':'B ','quantity':1");
+    WriteStatus refused = scanner.logWrite(NODE_A, submitOnRefusal(typo));
+
+    assertThat(refused.outcome()).isEqualTo(Outcome.DEFERRED);
+    assertThat(scanner.token.marks().getLast().stamp().isDeferred()).isFalse();
+    assertThat(List.of(NODE_A, NODE_B, NODE_C)).map(this::readStock).containsOnly(10L);
+    scanner.attempt = Attempt.FIRST;
+    WriteRequest reservation =
+        createStockCall(3, "reserve_stock", "'sku':'A','quantity':11,'reservation_id':'r'");
+    assertThat(scanner.logWrite(NODE_A, reservation.withRejectOnPredictedConflict(true)).outcome())
+        .isEqualTo(Outcome.CONFLICT);
+    healSite();
+    assertThat(listExceptionCodes()).containsExactly("invalid");
+  }
+
+  @Test
+  void writeThatRequiresARefusedCallIsPredictedToFail() {
+    cutSite();
+    scanner.logWrite(
+        NODE_A, submitOnRefusal(createStockCall(1, "receive_stock", "'sku':'B ','quantity':1")));
+
+    WriteRequest dependent =
+        createStockCall(2, "receive_stock", "'sku':'A','quantity':1").withRequires(List.of(1L));
+
+    assertThat(getCode(scanner.logWrite(NODE_A, dependent))).isEqualTo("dependency_rejected");
+  }
+
+  @Test
+  void refusedCallLeavesOtherPredictionsTheirSiteScope() {
+    Map<String, Object> site = new HashMap<>(fleet.cluster.describeSite(SITE, false, List.of()));
+    site.put("owned_partitions", List.of(SITE));
+    submitCall("hq-1", "put_site", site);
+    cutSite();
+    scanner.logWrite(
+        NODE_A, submitOnRefusal(WriteRequest.createCall("device", 1, "missing", Map.of())));
+
+    WriteStatus receipt =
+        submitCall(
+            NODE_A, "receive_stock", "'partition':'%s','sku':'A','quantity':1".formatted(SITE));
+
+    assertThat(receipt.hasSiteScope()).isTrue();
+  }
+
+  @Test
+  void onlyCopyOfACallInAnotherSitesPartitionIsListed() {
+    byte[] receipt = encodeArguments("'partition':'elsewhere','sku':'A','quantity':1");
+    WriteSubmission carried =
+        submitOnRefusal(WriteRequest.createCall("device", 1, "receive_stock", receipt));
+    SessionTestBase.assertRefused(scanner.submitWrite(NODE_A, carried), ErrorCode.FORBIDDEN);
+
+    scanner.logWrite(NODE_A, carried.withAttempt(Attempt.FIRST));
+    runFor(2000);
+
+    assertThat(listExceptionCodes()).containsExactly("forbidden");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void acknowledgedCallWhoseVersionHasClosedGetsAVerdict(boolean isDiskLost) {
+    registerNote("'id':'name'");
+    fleet.simulation.getNetwork().isolate(List.of(NODE_A));
+    runFor(10_000);
+    WriteRequest note = WriteRequest.createCall("device", 1, "note", encodeArguments("'id':'n'"));
+    WriteSubmission resend =
+        submitOnRefusal(note).withFirstAcceptance(scanner.logWrite(NODE_A, note).firstAcceptance());
+    registerNote("'id':'name','bay':'name'");
+    // The first copy can still commit, and must not lose its id.
+    SessionTestBase.assertRefused(scanner.submitWrite(NODE_B, resend), ErrorCode.OUTCOME_UNKNOWN);
+    if (isDiskLost) {
+      fleet.wipeNode(NODE_A);
+      fleet.cluster.startNode(NODE_A);
+    }
+    healSite();
+
+    scanner.logWrite(NODE_B, resend);
+
+    assertThat(scanner.awaitVerdict(NODE_B, note).isRejected()).isEqualTo(isDiskLost);
+    runFor(1000);
+    assertThat(listExceptionCodes()).containsExactly(isDiskLost ? "invalid" : "version_closed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ageIsIgnoredIfTheNodeKnowsThePredecessor(boolean isPredecessorDecided) {
+    WriteRequest receipt = createStockCall(1, "receive_stock", "'sku':'A','quantity':15");
+    if (isPredecessorDecided) {
+      scanner.decideWrite(NODE_A, receipt);
+    }
+    cutSite();
+    scanner.logWrite(NODE_A, receipt);
+
+    WriteStatus count = scanner.logWrite(NODE_A, createOldCount(2));
+
+    assertThat(count.outcome()).isEqualTo(Outcome.APPLIED);
+    assertThat(readStock(NODE_B)).isEqualTo(14L);
+  }
+
+  @Test
+  void countThatIsDeferredForItsAgeCommits() {
+    submitCall("hq-1", "receive_stock", "'partition':'global','sku':'A','quantity':15");
+    cutSite();
+
+    assertThat(scanner.logWrite(NODE_A, createOldCount(1)).outcome()).isEqualTo(Outcome.DEFERRED);
+
+    healSite();
+    assertThat(listExceptionCodes()).isEmpty();
+    assertThat(readStock(NODE_A)).isEqualTo(14L);
+  }
+
+  @Test
+  void oldWriteBehindADeferredOldWriteIsDeferredToo() {
+    cutSite();
+    for (long sequence = 1; sequence <= 2; sequence++) {
+      WriteRequest receipt = createStockCall(sequence, "receive_stock", "'sku':'A','quantity':1");
+      WriteSubmission resend = new WriteSubmission(receipt).withResendAge(EXPIRED_AGE_MILLIS);
+
+      assertThat(scanner.logWrite(NODE_A, resend).outcome()).isEqualTo(Outcome.DEFERRED);
+    }
+  }
+
+  private static WriteSubmission createOldCount(long sequence) {
+    return new WriteSubmission(createStockCall(sequence, "count_stock", "'sku':'A','counted':14"))
+        .withResendAge(EXPIRED_AGE_MILLIS);
+  }
+
+  private static WriteRequest createStockCall(long sequence, String procedure, String fields) {
+    return WriteRequest.createCall(
+        "device", sequence, procedure, encodeArguments("'partition':'global'," + fields));
+  }
+
+  private static WriteSubmission submitOnRefusal(WriteRequest request) {
+    return new WriteSubmission(request).withSubmissionOnRefusal();
+  }
+
+  private Object readStock(String node) {
+    return scanner.readRecord(node, "global", "stock/A").get("available");
+  }
+
+  private void registerNote(String parameters) {
+    submitCall(
+        "hq-1",
+        "register_procedure",
+        "'definition':{'name':'note','parameters':{%s},'update':[{'result':'1'}]}"
+            .formatted(parameters));
+    runFor(2000);
+  }
+}

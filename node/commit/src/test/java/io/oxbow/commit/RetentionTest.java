@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.commit.settings.LogSettings;
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.commit.state.StoredVerdicts;
+import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictRun;
@@ -115,6 +117,31 @@ final class RetentionTest {
     assertThat(site.listVerdicts("s")).isEmpty();
     // One command expires the site's verdict, and one those of headquarters.
     assertThat(site.position.getCsn() - startCsn).isLessThanOrEqualTo(3);
+  }
+
+  @Test
+  void largeExceptionsExpireInSeveralCommands() {
+    settings.retention = new RetentionSettings(1 << 30, 1 << 30, 20_000, 1 << 30, 100, 2_000);
+    TestGroup group = new TestGroup(9, settings);
+    ScriptedSite site = group.addSite("site-1");
+    Map<String, ?> unknownArguments = Map.of("notes", "n".repeat(300_000));
+    for (int sequence = 1; sequence <= 27; sequence++) {
+      site.addEntry(
+          site.createWrite("s", sequence, "noop", unknownArguments)
+              .withPrediction(Execution.NO_CHANGE));
+      site.waitUntilDrained();
+    }
+    RecordKey prefix = new SetRecords("site-1").getExceptionPrefix();
+    List<Long> csns = site.listVerdicts("s").stream().map(Verdict::csn).toList();
+    assertThat(site.listRecords(prefix)).hasSize(27);
+    group.runAdminWrite("resolve_exceptions", Map.of("csns", csns, "replica_set", "site-1"));
+    group.simulation.runFor(1_000);
+    long startCsn = site.position.getCsn();
+
+    group.simulation.runFor(60_000);
+
+    assertThat(site.listRecords(prefix)).isEmpty();
+    assertThat(site.position.getCsn() - startCsn).isEqualTo(2);
   }
 
   @ParameterizedTest

@@ -83,8 +83,6 @@ public final class Catalog {
   private final List<Guard> guards = new ArrayList<>();
   private final Restrictions restrictions;
   private final NameIndex<VersionState[]> versionStates;
-  private final NameIndex<Revocation> revokedCredentials;
-  private final NameIndex<Revocation> revokedPrincipals;
   private final Map<String, List<SiteRecord>> sitesByReplicaSet;
   private final Map<String, String> sitesByNode = new HashMap<>();
   private final Set<String> partitions = new HashSet<>();
@@ -93,6 +91,7 @@ public final class Catalog {
   private final long fleetCutoffCsn;
 
   private final String versionTag;
+  private final Object identity = new Object();
 
   private Catalog(Builder records) {
     this.records = records;
@@ -122,8 +121,6 @@ public final class Catalog {
         records.indexes.values().stream()
             .filter(index -> index.state() != IndexRecord.State.DROPPING)
             .toList();
-    revokedCredentials = new NameIndex<>(records.revokedCredentials);
-    revokedPrincipals = new NameIndex<>(records.revokedPrincipals);
     Map<String, VersionState[]> states = records.collectVersionStates(versions);
     versionStates = new NameIndex<>(states);
     fleetCutoffCsn =
@@ -132,10 +129,9 @@ public final class Catalog {
                     .flatMap(Arrays::stream)
                     .filter(state -> !state.isOpen())
                     .mapToLong(VersionState::cutoffCsn),
-                Stream.concat(
-                        records.revokedCredentials.values().stream(),
-                        records.revokedPrincipals.values().stream())
-                    .mapToLong(Revocation::cutoffCsn))
+                LongStream.of(
+                    records.revokedCredentials.maxCutoffCsn(),
+                    records.revokedPrincipals.maxCutoffCsn()))
             .reduce(restrictions.computeCutoffCsn(), Math::max);
     sitesByReplicaSet =
         sites.stream()
@@ -193,7 +189,7 @@ public final class Catalog {
     for (int index = 0; index < execution.getEffectCount(); index++) {
       builder.applyRecord(execution.getEffectKey(index), csn, execution.getEffectValue(index));
     }
-    return builder.build();
+    return new Catalog(builder);
   }
 
   /** Returns all sites, ordered by name. */
@@ -260,6 +256,11 @@ public final class Catalog {
   /** Returns a text that differs between catalogs, unless they differ only in revocations. */
   public String getVersionTag() {
     return versionTag;
+  }
+
+  /** Returns an object that stands for this instance, and does not keep its records on the heap. */
+  public Object getIdentity() {
+    return identity;
   }
 
   public int getFeatureVersion() {
@@ -345,8 +346,14 @@ public final class Catalog {
   public boolean hasSameRecords(Catalog other) {
     return equals(other)
         || (records.recordVersions.equals(other.records.recordVersions)
-            && records.revokedCredentials.equals(other.records.revokedCredentials)
-            && records.revokedPrincipals.equals(other.records.revokedPrincipals));
+            && records
+                .revokedCredentials
+                .byName()
+                .hasSameEntries(other.records.revokedCredentials.byName())
+            && records
+                .revokedPrincipals
+                .byName()
+                .hasSameEntries(other.records.revokedPrincipals.byName()));
   }
 
   TopologyRecord getTopology() {
@@ -483,27 +490,37 @@ public final class Catalog {
   }
 
   public boolean isCredentialRevoked(String credentialId) {
-    return records.revokedCredentials.containsKey(credentialId);
+    return records.revokedCredentials.byName().get(credentialId) != null;
   }
 
   public boolean isPrincipalRevoked(String principal) {
-    return records.revokedPrincipals.containsKey(principal);
+    return records.revokedPrincipals.byName().get(principal) != null;
   }
 
   public @Nullable Revocation findCredentialRevocation(Write write) {
-    return revokedCredentials.get(
-        write.getBuffer(), write.getCredentialStart(), write.getCredentialEnd());
+    return records
+        .revokedCredentials
+        .byName()
+        .get(write.getBuffer(), write.getCredentialStart(), write.getCredentialEnd());
   }
 
   public @Nullable Revocation findPrincipalRevocation(Write write) {
-    return revokedPrincipals.get(
-        write.getBuffer(), write.getPrincipalStart(), write.getPrincipalEnd());
+    return records
+        .revokedPrincipals
+        .byName()
+        .get(write.getBuffer(), write.getPrincipalStart(), write.getPrincipalEnd());
   }
 
   public @Nullable Revocation findRevocation(String recordName) {
     return recordName.startsWith(REVOKED_PRINCIPAL_PREFIX)
-        ? revokedPrincipals.get(recordName.substring(REVOKED_PRINCIPAL_PREFIX.length()))
-        : revokedCredentials.get(recordName.substring(REVOKED_CREDENTIAL_PREFIX.length()));
+        ? records
+            .revokedPrincipals
+            .byName()
+            .get(recordName.substring(REVOKED_PRINCIPAL_PREFIX.length()))
+        : records
+            .revokedCredentials
+            .byName()
+            .get(recordName.substring(REVOKED_CREDENTIAL_PREFIX.length()));
   }
 
   /** Returns the site that accepted {@code write}, like {@link #getSite} but with no allocation. */
@@ -524,8 +541,8 @@ public final class Catalog {
     private final Map<String, SiteRecord> retiredSites = new TreeMap<>();
     private final Map<String, Long> procedureCsns = new TreeMap<>();
     private final Map<String, VersionState> versionStates = new TreeMap<>();
-    private final Map<String, Revocation> revokedCredentials = new TreeMap<>();
-    private final Map<String, Revocation> revokedPrincipals = new TreeMap<>();
+    private Revocations revokedCredentials = Revocations.NONE;
+    private Revocations revokedPrincipals = Revocations.NONE;
     private final Map<String, IndexRecord> indexes = new TreeMap<>();
     private final Map<String, Long> recordVersions = new TreeMap<>();
     private final Restrictions.Builder restrictions = new Restrictions.Builder();
@@ -587,17 +604,15 @@ public final class Catalog {
                 ? TopologyRecord.EMPTY
                 : TopologyRecord.decode(ValueNode.decode(TOPOLOGY_KEY, value));
       } else if (name.startsWith(REVOKED_CREDENTIAL_PREFIX)) {
-        update(
-            revokedCredentials,
-            name,
-            REVOKED_CREDENTIAL_PREFIX,
-            value == null ? null : Revocation.decode(value, version));
+        revokedCredentials =
+            revokedCredentials.withRevocation(
+                name.substring(REVOKED_CREDENTIAL_PREFIX.length()),
+                value == null ? null : Revocation.decode(value, version));
       } else if (name.startsWith(REVOKED_PRINCIPAL_PREFIX)) {
-        update(
-            revokedPrincipals,
-            name,
-            REVOKED_PRINCIPAL_PREFIX,
-            value == null ? null : Revocation.decode(value, version));
+        revokedPrincipals =
+            revokedPrincipals.withRevocation(
+                name.substring(REVOKED_PRINCIPAL_PREFIX.length()),
+                value == null ? null : Revocation.decode(value, version));
       }
     }
 
@@ -643,8 +658,8 @@ public final class Catalog {
       copy.restores = restores;
       copy.featureVersion = featureVersion;
       copy.acceptanceKey = acceptanceKey;
-      copy.revokedCredentials.putAll(revokedCredentials);
-      copy.revokedPrincipals.putAll(revokedPrincipals);
+      copy.revokedCredentials = revokedCredentials;
+      copy.revokedPrincipals = revokedPrincipals;
       return copy;
     }
 

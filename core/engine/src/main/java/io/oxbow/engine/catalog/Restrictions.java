@@ -1,10 +1,14 @@
 package io.oxbow.engine.catalog;
 
+import io.oxbow.engine.record.NameTrie;
 import io.oxbow.engine.value.Values;
-import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,18 +29,12 @@ public final class Restrictions {
 
   private final List<Restriction> all;
   private final Map<String, Long> liftedCsns;
-  private final Map<String, List<Restriction>> restrictionsByKey = new HashMap<>();
+  private final NameTrie<List<Restriction>> restrictionsByKey;
 
-  private Restrictions(Collection<Restriction> restrictions, Map<String, Long> liftedCsns) {
-    all = List.copyOf(restrictions);
-    this.liftedCsns = Map.copyOf(liftedCsns);
-    for (Restriction restriction : all) {
-      List<Restriction> singleton = List.of(restriction);
-      for (String key : restriction.keys()) {
-        restrictionsByKey.merge(
-            key, singleton, (one, other) -> Stream.concat(one.stream(), other.stream()).toList());
-      }
-    }
+  private Restrictions(Builder records) {
+    all = List.copyOf(records.restrictions.values());
+    liftedCsns = Map.copyOf(records.liftedCsns);
+    restrictionsByKey = records.restrictionsByKey;
   }
 
   /** Returns the value of each record under {@link #LIFTED_PREFIX}. */
@@ -75,13 +73,16 @@ public final class Restrictions {
 
   /** Returns the restrictions, lifted ones included, that name {@code key}. */
   public List<Restriction> listByKey(String key) {
-    return restrictionsByKey.getOrDefault(key, List.of());
+    return Objects.requireNonNullElse(restrictionsByKey.get(key), List.of());
   }
 
   /** Collects the catalog's records in any order. Owned by one thread. */
   static final class Builder {
     private final Map<String, Restriction> restrictions = new TreeMap<>();
     private final Map<String, Long> liftedCsns = new TreeMap<>();
+
+    /** Each list is ordered by id, and has a restriction as often as that names the key. */
+    private NameTrie<List<Restriction>> restrictionsByKey = NameTrie.createEmpty();
 
     /** Null after a change. Other changes of the catalog reuse it. */
     private @Nullable Restrictions built;
@@ -90,15 +91,52 @@ public final class Restrictions {
     void applyRecord(String name, long version, byte @Nullable [] value) {
       String id = name.substring(name.indexOf('/') + 1);
       if (name.startsWith(PLACED_PREFIX)) {
-        restrictions.compute(
-            id, (_, _) -> value == null ? null : Restriction.decode(id, value, version));
+        Restriction previous = restrictions.remove(id);
+        if (previous != null) {
+          removeKeys(previous);
+        }
+        if (value != null) {
+          Restriction placed = Restriction.decode(id, value, version);
+          restrictions.put(id, placed);
+          addKeys(placed);
+        }
       } else {
         liftedCsns.compute(id, (_, _) -> value == null ? null : version);
       }
       built = null;
     }
 
+    private void addKeys(Restriction placed) {
+      Map<String, Integer> countsByKey = new HashMap<>();
+      placed.keys().forEach(key -> countsByKey.merge(key, 1, Integer::sum));
+      List<Restriction> singleton = List.of(placed);
+      countsByKey.forEach(
+          (key, count) -> {
+            List<Restriction> others = restrictionsByKey.get(key);
+            List<Restriction> selecting =
+                count == 1 ? singleton : Collections.nCopies(count, placed);
+            if (others != null) {
+              selecting =
+                  Stream.concat(others.stream(), selecting.stream())
+                      .sorted(Comparator.comparing(Restriction::id))
+                      .toList();
+            }
+            restrictionsByKey = restrictionsByKey.withValue(key, selecting);
+          });
+    }
+
+    private void removeKeys(Restriction removed) {
+      for (String key : Set.copyOf(removed.keys())) {
+        List<Restriction> others =
+            Objects.requireNonNull(restrictionsByKey.get(key)).stream()
+                .filter(each -> !each.id().equals(removed.id()))
+                .toList();
+        restrictionsByKey = restrictionsByKey.withValue(key, others.isEmpty() ? null : others);
+      }
+    }
+
     void copyFrom(Builder source) {
+      restrictionsByKey = source.restrictionsByKey;
       restrictions.putAll(source.restrictions);
       liftedCsns.putAll(source.liftedCsns);
       built = source.built;
@@ -106,7 +144,7 @@ public final class Restrictions {
 
     Restrictions build() {
       if (built == null) {
-        built = new Restrictions(restrictions.values(), liftedCsns);
+        built = new Restrictions(this);
       }
       return built;
     }

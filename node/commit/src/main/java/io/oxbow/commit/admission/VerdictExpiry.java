@@ -42,6 +42,9 @@ public final class VerdictExpiry {
 
   private static final int MAX_RESOLUTION_PAYLOAD_BYTES = 256 << 10;
 
+  /** Each member reads the exceptions that a step expires. */
+  private static final int MAX_EXCEPTION_BYTES = 4 << 20;
+
   /** Names are ASCII, so they sort below U+007F. */
   private static final KeyRange ALL_SETS =
       new KeyRange(
@@ -164,6 +167,7 @@ public final class VerdictExpiry {
             afterKey == null ? range : range.startAfter(afterKey),
             StateCursor.Direction.ASCENDING)) {
       int budget = settings.sweepRecordCount();
+      long exceptionBytes = 0;
       for (Effect record; (record = cursor.readNext()) != null; ) {
         byte[] value = record.value();
         if (value != null
@@ -171,8 +175,13 @@ public final class VerdictExpiry {
             && ExceptionResolution.decode(value).timeMillis() <= cutoff.commitTimeMillis()) {
           payload.writeBytes(record.key().getEncoded());
           payload.writeBytes(value);
+          byte[] exception =
+              view.readValue(SetRecords.toExceptionLocation(record.key()).createExceptionKey());
+          exceptionBytes += exception == null ? 0 : exception.length;
         }
-        if (--budget == 0 || payload.getLength() >= MAX_RESOLUTION_PAYLOAD_BYTES) {
+        if (--budget == 0
+            || exceptionBytes >= MAX_EXCEPTION_BYTES
+            || payload.getLength() >= MAX_RESOLUTION_PAYLOAD_BYTES) {
           return new Step(payload.toByteArray(), record.key());
         }
       }

@@ -110,7 +110,7 @@ final class CommandWriteRunner implements RecordReader {
     Execution execution = pending.execution;
     if (execution == null
         || pending.hasRangeRead
-        || !catalog.equals(pending.catalog)
+        || !catalog.getIdentity().equals(pending.catalogIdentity)
         || hasChangedRead(pending)) {
       execution = execute(pending, catalog, replicaSet);
     }
@@ -281,7 +281,7 @@ final class CommandWriteRunner implements RecordReader {
     pending.accessEndIndex = accessCount;
     pending.execution = execution;
     pending.excessSteps = excessSteps;
-    pending.catalog = catalog;
+    pending.catalogIdentity = catalog.getIdentity();
     // A binding conflict repeats what its site read, and reads nothing here.
     pending.partitions =
         execution.getOutcome() == Outcome.CONFLICT && write.getBindingReason() != null

@@ -124,7 +124,7 @@ final class ConflictComponents {
       CommandWriteRunner runner, PendingWrite pending, Catalog catalog) {
     Execution execution = runner.findCurrentExecution(pending);
     return execution != null
-        && catalog.equals(pending.catalog)
+        && catalog.getIdentity().equals(pending.catalogIdentity)
         && pending.hasRepeatableExecution()
         && pending.excessSteps == 0
         && execution.getCauses().isEmpty()

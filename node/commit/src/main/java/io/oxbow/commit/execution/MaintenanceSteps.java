@@ -78,7 +78,7 @@ final class MaintenanceSteps {
       records.write(slot, csn, null);
       ExceptionLocation location = SetRecords.toExceptionLocation(resolution.key());
       Slot entry = records.getSlot(location.createExceptionKey());
-      byte[] listed = commandVersion >= 3 ? records.readNow(entry) : null;
+      byte[] listed = commandVersion >= 3 ? records.readTransiently(entry) : null;
       if (listed != null) {
         keepUnpredictedVerdict(
             records, location.replicaSet(), ExceptionRecord.decode(listed), commandVersion, csn);

@@ -58,8 +58,8 @@ final class PendingWrite {
   /** The partitions that the detail of {@code execution} may show; null if unknown. */
   @Nullable List<String> partitions;
 
-  /** The catalog that {@code execution} ran with. */
-  @Nullable Catalog catalog;
+  /** The {@code Catalog.getIdentity} with which {@code execution} ran. */
+  @Nullable Object catalogIdentity;
 
   /** The runner's log has the execution's reads from this index, and then its effects. */
   int accessIndex;
@@ -169,7 +169,7 @@ final class PendingWrite {
                 usedPartitions,
                 result,
                 RetryExecutor.createResubmissionReader(write, reader));
-    catalog = null;
+    catalogIdentity = null;
   }
 
   /**
@@ -185,7 +185,7 @@ final class PendingWrite {
     if (isResubmitted && Verdict.isWithheld(Outcome.CONFLICT, previousVerdict.detail())) {
       withheldChange = previousVerdict.change();
     }
-    catalog = null;
+    catalogIdentity = null;
     return execution;
   }
 }

@@ -214,6 +214,20 @@ public final class WorkingSet implements Predecessor {
     return read(slot);
   }
 
+  /**
+   * Like {@link #readNow}, for a large record that the caller then replaces. A value that this call
+   * loads does not stay on the heap, so every pass loads it again.
+   */
+  public byte @Nullable [] readTransiently(Slot slot) {
+    boolean wasUnread = slot.source == Source.UNREAD;
+    byte[] value = readNow(slot);
+    if (wasUnread) {
+      slot.source = Source.UNREAD;
+      slot.baseValue = null;
+    }
+    return value;
+  }
+
   /** Overlaps the memory misses of later look-ups of {@code batch} in the cache. */
   public void prefetchBases(List<Slot> batch) {
     cache.prefetchChains(listLocalityHashes(batch), 0);

@@ -31,6 +31,12 @@ groups:
 
   - name: oxbow-witnesses
     rules:
+      - alert: OxbowWaitingForWitnesses
+        expr: max(oxbow_commit_waiting_for_witnesses) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No write gets a verdict, because two witnesses do not answer or sync. Bring them back, or run `oxbow admin suspend-protection`.
       - alert: OxbowUnprotected
         expr: max(oxbow_commit_unprotected) == 1
         labels: {severity: page}
@@ -41,7 +47,7 @@ groups:
         for: 1h
         labels: {severity: ticket}
         annotations:
-          summary: A commit node's topology has no witnesses. Losing the commit nodes' disks would lose writes.
+          summary: A commit node's topology has no witnesses. Either its file is outdated, or losing the commit nodes' disks would lose writes.
       - alert: OxbowWitnessUnavailable
         expr: max(oxbow_commit_unavailable_witnesses) > 0
         for: 5m

@@ -85,6 +85,9 @@ final class AdminCommands {
           respondWhenDone(reverts.applyRevert(arguments), responder);
       case "found-witnesses" ->
           respondWhenDone(log.foundWitnesses().thenApply(_ -> Map.of()), responder);
+      case "suspend-protection" ->
+          respondWhenDone(
+              log.suspendProtection().thenApply(AdminCommands::describeSuspension), responder);
       case "override-restart-rule" ->
           respondWhenDone(log.overrideRestartRule().thenApply(_ -> Map.of()), responder);
       default ->
@@ -93,9 +96,18 @@ final class AdminCommands {
                   ErrorCode.NOT_FOUND,
                   "unknown command "
                       + command
-                      + "; expected backup, found-witnesses, plan-revert, apply-revert, replace-member or"
-                      + " override-restart-rule"));
+                      + "; expected backup, found-witnesses, plan-revert, apply-revert, replace-member,"
+                      + " suspend-protection or override-restart-rule"));
     }
+  }
+
+  private static Map<String, Object> describeSuspension(boolean isReplicated) {
+    return Map.of(
+        "ends",
+        "when two witnesses have caught up, or at "
+            + (isReplicated
+                ? "an override of the restart rule"
+                : "the next election, since the upgrade is not finalized"));
   }
 
   /** A repetition of the latest replacement succeeds, with {@code changed} false. */

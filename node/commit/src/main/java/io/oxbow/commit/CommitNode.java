@@ -29,8 +29,10 @@ import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.consensus.CommittedEntry;
 import io.oxbow.consensus.LogListener;
 import io.oxbow.consensus.MemberHealth;
+import io.oxbow.consensus.Protection;
 import io.oxbow.consensus.RaftGroup;
 import io.oxbow.consensus.ReplicatedLog;
+import io.oxbow.consensus.WitnessTopology;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.write.WriteRequest;
@@ -113,7 +115,14 @@ public final class CommitNode implements NodeService {
       Supplier<List<String>> commitNodeNames,
       CommitSettings settings,
       CallerVerifier callerVerifier) {
-    this(environment, disk, nodeName, commitNodeNames, List::of, settings, callerVerifier);
+    this(
+        environment,
+        disk,
+        nodeName,
+        commitNodeNames,
+        () -> WitnessTopology.NONE,
+        settings,
+        callerVerifier);
   }
 
   /** Opens the member's state, and starts to take part in its group. It blocks on the disk. */
@@ -122,7 +131,7 @@ public final class CommitNode implements NodeService {
       Disk disk,
       String nodeName,
       Supplier<List<String>> commitNodeNames,
-      Supplier<List<String>> witnessNames,
+      Supplier<WitnessTopology> witnesses,
       CommitSettings settings,
       CallerVerifier callerVerifier) {
     Backups.checkNoIncompleteRestore(disk);
@@ -153,7 +162,7 @@ public final class CommitNode implements NodeService {
             stateMachine,
             new CommitCheckpoints(
                 disk, state, feedLog, this::getPipeline, transfers, environment.getClock()),
-            new MemberProtection(witnessNames, state));
+            new MemberProtection(witnesses, state));
     readiness = new MemberReadiness(log, state);
     generations = new GenerationStarter(executorLoop, log, state, readiness);
     feed =
@@ -238,11 +247,13 @@ public final class CommitNode implements NodeService {
                 pipeline,
                 log,
                 transfers,
-                () -> admission.isLeader() && readiness.isReady()));
+                () ->
+                    isReadyLeader()
+                        || MemberProtection.needsBackupToResume(log.getProtection(), state)));
     new VerdictDigestWriter(
             environment.getMainLoop(),
             admission,
-            () -> !witnessNames.get().isEmpty(),
+            () -> !witnesses.get().names().isEmpty(),
             pipeline::takeVerdictDigest)
         .scheduleDigest();
     new IndexBuilder(environment, state, readers, admission).start();
@@ -495,7 +506,8 @@ public final class CommitNode implements NodeService {
   }
 
   private boolean hasQuorum() {
-    return log.getHealth() != MemberHealth.NO_QUORUM;
+    return log.getHealth() != MemberHealth.NO_QUORUM
+        && log.getProtection().state() != Protection.State.WAITING;
   }
 
   private ExecutionPipeline getPipeline() {

@@ -4,11 +4,12 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.consensus.Protection;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.consensus.WitnessContext;
+import io.oxbow.consensus.WitnessTopology;
+import io.oxbow.engine.catalog.FeatureVersion;
 import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.witness.WitnessProgress;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -16,17 +17,22 @@ import java.util.function.Supplier;
 
 /** Connects the log's gate to the member's state, status and metrics. */
 final class MemberProtection implements WitnessContext {
-  private final Supplier<List<String>> witnessNames;
+  private final Supplier<WitnessTopology> topology;
   private final CommitState state;
 
-  MemberProtection(Supplier<List<String>> witnessNames, CommitState state) {
-    this.witnessNames = witnessNames;
+  MemberProtection(Supplier<WitnessTopology> topology, CommitState state) {
+    this.topology = topology;
     this.state = state;
   }
 
   @Override
-  public List<String> listWitnesses() {
-    return witnessNames.get();
+  public WitnessTopology getTopology() {
+    return topology.get();
+  }
+
+  @Override
+  public boolean permitsPolicyEntries() {
+    return state.getApplied().catalog().hasFeatureVersion(FeatureVersion.RELEASE_0_8);
   }
 
   @Override
@@ -48,6 +54,17 @@ final class MemberProtection implements WitnessContext {
   @Override
   public void onProtected() {
     state.getUnprotectedCsns().endPeriod();
+  }
+
+  /**
+   * Full witnesses free space only behind a backup, and a leader that they keep waiting does not
+   * become ready. It may take that backup once it has executed all that they have.
+   */
+  static boolean needsBackupToResume(Protection protection, CommitState state) {
+    return protection.isWaitingLeader()
+        && protection.needsBackup()
+        && protection.witnessedIndex() > 0
+        && state.getApplied().index() >= protection.witnessedIndex();
   }
 
   /** Returns {@code details.protection} of the status. */
@@ -76,8 +93,14 @@ final class MemberProtection implements WitnessContext {
         metrics,
         log,
         "commit_unprotected",
-        "1 while verdicts do not wait for the topology's witnesses",
+        "1 while verdicts do not wait for the group's witnesses",
         protection -> protection.state() == Protection.State.UNPROTECTED);
+    registerFlag(
+        metrics,
+        log,
+        "commit_waiting_for_witnesses",
+        "1 while verdicts and latest reads wait, because two witnesses do not answer or sync",
+        protection -> protection.state() == Protection.State.WAITING);
     registerFlag(
         metrics,
         log,

@@ -55,7 +55,9 @@ record MemberStatus(
         FleetStatus.describeSites(
             clock, applied.catalog(), admission.getReports(), feed.getSiteFeeds(), seals));
     // A blocked member cannot learn that its term has ended.
-    boolean isLeader = admission.isLeader() && log.getHealth() != MemberHealth.BLOCKED;
+    boolean isLeader =
+        (admission.isLeader() || log.getProtection().isWaitingLeader())
+            && log.getHealth() != MemberHealth.BLOCKED;
     return new NodeStatus(readiness.isReady(), isLeader, applied.csn(), 0, details);
   }
 

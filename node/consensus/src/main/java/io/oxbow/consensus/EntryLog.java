@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.oxbow.consensus.wire.LogBase;
 import io.oxbow.consensus.wire.Membership;
+import io.oxbow.consensus.wire.WitnessPolicy;
 import io.oxbow.runtime.Invariants;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.GroupCommit;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The retained entries: those after the base, through the last index. The heap holds only a sparse
@@ -36,10 +38,11 @@ final class EntryLog {
   private final SegmentLog segments;
   private final GroupCommit groupCommit;
 
-  // Each map is keyed by entry index. Terms and memberships hold from their key onwards.
+  // Each map is keyed by entry index. Terms, memberships and policies hold from their key on.
   private final NavigableMap<Long, SeekPoint> seekPoints = new TreeMap<>();
   private final NavigableMap<Long, Integer> terms = new TreeMap<>();
   private final NavigableMap<Long, Membership> memberships = new TreeMap<>();
+  private final NavigableMap<Long, WitnessPolicy> policies = new TreeMap<>();
   private final NavigableMap<Long, LogRecord> cache = new TreeMap<>();
 
   private final Deque<UnsyncedEntry> unsyncedEntries = new ArrayDeque<>();
@@ -47,6 +50,7 @@ final class EntryLog {
   private long lastIndex;
   private long durableIndex;
   private long recoveredCommitIndex;
+  private boolean hasHeldCommand;
 
   private EntryLog(MemberContext context, MetadataFile metadata, Runnable onSynced) {
     this.context = context;
@@ -132,13 +136,26 @@ final class EntryLog {
     return getMembership(lastIndex);
   }
 
+  /** Returns the policy as of the base or of a retained entry, or null before the first. */
+  @Nullable WitnessPolicy findPolicy(long index) {
+    Map.Entry<Long, WitnessPolicy> entry = policies.floorEntry(index);
+    return entry == null ? null : entry.getValue();
+  }
+
+  /** Returns whether any entry since the log was opened, recovered ones included, had a command. */
+  boolean hasHeldCommand() {
+    return hasHeldCommand;
+  }
+
   /** Describes the prefix that ends with the base or with a retained entry. */
   LogBase describePrefix(long index) {
-    return LogBase.newBuilder()
-        .setIndex(index)
-        .setTerm(getTerm(index))
-        .setMembership(getMembership(index))
-        .build();
+    LogBase.Builder base =
+        LogBase.newBuilder()
+            .setIndex(index)
+            .setTerm(getTerm(index))
+            .setMembership(getMembership(index));
+    WitnessPolicy policy = findPolicy(index);
+    return (policy == null ? base : base.setWitnessPolicy(policy)).build();
   }
 
   /** Appends {@code record} and starts a sync. */
@@ -256,8 +273,15 @@ final class EntryLog {
     lastIndex = base.getIndex();
     durableIndex = lastIndex;
     recoveredCommitIndex = lastIndex;
-    terms.put(lastIndex, base.getTerm());
-    memberships.put(lastIndex, base.getMembership());
+    indexBase(base);
+  }
+
+  private void indexBase(LogBase base) {
+    terms.put(base.getIndex(), base.getTerm());
+    memberships.put(base.getIndex(), base.getMembership());
+    if (base.hasWitnessPolicy()) {
+      policies.put(base.getIndex(), base.getWitnessPolicy());
+    }
   }
 
   private void indexRecord(LogRecord record, long position) {
@@ -268,6 +292,10 @@ final class EntryLog {
     if (record.membership() != null) {
       memberships.put(lastIndex, record.membership());
     }
+    if (record.policy() != null) {
+      policies.put(lastIndex, record.policy());
+    }
+    hasHeldCommand |= record.hasCommand();
     Map.Entry<Long, SeekPoint> previous = seekPoints.lastEntry();
     int distanceBytes = Math.min(MAX_SEEK_POINT_DISTANCE_BYTES, settings.segmentBytes());
     if (previous == null || position - previous.getValue().position() >= distanceBytes) {
@@ -279,6 +307,7 @@ final class EntryLog {
     seekPoints.tailMap(firstIndex).clear();
     terms.tailMap(firstIndex).clear();
     memberships.tailMap(firstIndex).clear();
+    policies.tailMap(firstIndex).clear();
     cache.tailMap(firstIndex).values().forEach(record -> cachedBytes -= record.getWeightBytes());
     cache.tailMap(firstIndex).clear();
     unsyncedEntries.removeIf(entry -> entry.index() >= firstIndex);
@@ -287,8 +316,8 @@ final class EntryLog {
   /** Records the base before deleting segments, so that recovery never looks for a deleted one. */
   private void moveBase(LogBase base, long startPosition) {
     metadata.update(content -> content.setBase(base).setStartPosition(startPosition));
-    terms.put(base.getIndex(), base.getTerm());
-    memberships.put(base.getIndex(), base.getMembership());
+    indexBase(base);
+    policies.headMap(base.getIndex()).clear();
     terms.headMap(base.getIndex()).clear();
     memberships.headMap(base.getIndex()).clear();
     seekPoints.headMap(base.getIndex(), true).clear();

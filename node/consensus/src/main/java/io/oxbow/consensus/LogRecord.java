@@ -2,6 +2,7 @@ package io.oxbow.consensus;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.consensus.wire.Membership;
+import io.oxbow.consensus.wire.WitnessPolicy;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     member knows a committed prefix of its log
  * @param wallClockMillis when the leader appended the entry, for diagnosis only
  * @param membership null unless the entry changes the membership
+ * @param policy null unless the entry changes the witness policy
  */
 record LogRecord(
     long index,
@@ -24,11 +26,13 @@ record LogRecord(
     long commitIndex,
     long wallClockMillis,
     @Nullable Membership membership,
+    @Nullable WitnessPolicy policy,
     byte[] bytes) {
 
   private static final int FORMAT_VERSION = 1;
   private static final int COMMAND_KIND = 0;
   private static final int MEMBERSHIP_KIND = 1;
+  private static final int POLICY_KIND = 2;
   private static final int HEADER_BYTES = 2 + 4 * Long.BYTES;
 
   /** An estimate of the heap that the objects around {@link #bytes} occupy. */
@@ -41,10 +45,22 @@ record LogRecord(
       long wallClockMillis,
       @Nullable Membership membership,
       byte[] command) {
-    byte[] payload = membership == null ? command : membership.toByteArray();
+    return membership == null
+        ? encodeKind(COMMAND_KIND, position, commitIndex, wallClockMillis, command)
+        : encodeKind(
+            MEMBERSHIP_KIND, position, commitIndex, wallClockMillis, membership.toByteArray());
+  }
+
+  static LogRecord encodePolicy(
+      LogPosition position, long commitIndex, long wallClockMillis, WitnessPolicy policy) {
+    return encodeKind(POLICY_KIND, position, commitIndex, wallClockMillis, policy.toByteArray());
+  }
+
+  private static LogRecord encodeKind(
+      int kind, LogPosition position, long commitIndex, long wallClockMillis, byte[] payload) {
     ByteWriter writer = new ByteWriter(HEADER_BYTES + payload.length);
     writer.writeByte(FORMAT_VERSION);
-    writer.writeByte(membership == null ? COMMAND_KIND : MEMBERSHIP_KIND);
+    writer.writeByte(kind);
     writer.writeLong(position.index());
     writer.writeLong(position.term());
     writer.writeLong(commitIndex);
@@ -61,7 +77,7 @@ record LogRecord(
     long term = reader.readLong();
     long commitIndex = reader.readLong();
     long wallClockMillis = reader.readLong();
-    WireFormat.checkRange("record kind", kind, MEMBERSHIP_KIND);
+    WireFormat.checkRange("record kind", kind, POLICY_KIND);
     WireFormat.checkIndex(index);
     WireFormat.checkTerm(term);
     WireFormat.checkRange("commit index", commitIndex, index - 1);
@@ -74,7 +90,18 @@ record LogRecord(
             "entry " + index + " holds membership " + membership.getIndex());
       }
     }
-    return new LogRecord(index, (int) term, commitIndex, wallClockMillis, membership, bytes);
+    WitnessPolicy policy = null;
+    if (kind == POLICY_KIND) {
+      policy = WireFormat.parse(WitnessPolicy.parser(), bytes, HEADER_BYTES);
+      WireFormat.checkRange(
+          "policy mode", policy.getModeValue(), WitnessPolicy.Mode.REQUIRED_VALUE);
+    }
+    return new LogRecord(
+        index, (int) term, commitIndex, wallClockMillis, membership, policy, bytes);
+  }
+
+  boolean hasCommand() {
+    return getCommandEnd() > HEADER_BYTES;
   }
 
   /** Returns what the record counts for against limits in bytes. */
@@ -97,6 +124,6 @@ record LogRecord(
   }
 
   private int getCommandEnd() {
-    return membership == null ? bytes.length : HEADER_BYTES;
+    return membership == null && policy == null ? bytes.length : HEADER_BYTES;
   }
 }

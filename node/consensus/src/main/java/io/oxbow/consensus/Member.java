@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +39,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   private final LogReceiver receiver;
   private final Delivery delivery;
   private final WitnessGate gate;
+  private final WitnessHandover handover;
   private final ReadIndexRequests readIndexRequests;
   private final CheckpointTransfers checkpoints;
   private final CheckpointCatchUp catchUp;
@@ -80,9 +82,11 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
             Math.max(appliedIndex, group.getBaseIndex()));
     this.messenger = new Messenger(links, restartRule, group.getHistoryId());
     this.receiver = new LogReceiver(log, messenger);
-    this.gate = new WitnessGate(context, metadata);
+    this.gate = new WitnessGate(context, metadata, log.findPolicy(log.getLastIndex()) != null);
+    this.handover = new WitnessHandover(context, log, gate, peerReports);
     this.delivery = new Delivery(context, log, gate, appliedIndex);
-    this.readIndexRequests = new ReadIndexRequests(context, messenger, () -> core);
+    this.readIndexRequests =
+        new ReadIndexRequests(context, messenger, () -> core, this::confirmLeadership);
     this.checkpoints = new CheckpointTransfers(context, group.getHistoryId(), peerReports, this);
     this.catchUp =
         new CheckpointCatchUp(context, metadata, log, delivery, checkpoints, this::scheduleAdvance);
@@ -102,6 +106,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     catchUp.close();
     core.close();
     endLeadership();
+    handover.close();
     readIndexRequests.close();
     log.close();
     checkpoints.close(onClosed);
@@ -149,6 +154,14 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     }
   }
 
+  void suspendProtection(CompletableFuture<Boolean> result) {
+    if (leadership == null) {
+      result.completeExceptionally(createNotLeaderError("suspends protection"));
+    } else {
+      leadership.getWitnesses().suspendProtection(result);
+    }
+  }
+
   void requestReadIndex(CompletableFuture<Long> result) {
     readIndexRequests.add(result);
   }
@@ -183,6 +196,9 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     peerReports.runTick();
     confirmations.completeConfirmed(context.name(), getCommittedMembership(), peerReports);
     supervisor.runTick(core, getPhase() == Phase.ACTIVE, missedTicks);
+    if (handover.runTick(leadership != null, core.getLeader() != null)) {
+      supervisor.deposeLeader(core, core.getTerm(), "only other members reach the witnesses");
+    }
     sendReports();
     if (leadership != null) {
       leadership.runTick();
@@ -251,7 +267,8 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     if (permitsVote(request)
         && catchUp.hasState()
         && !gate.isFenced()
-        && (!request.getIsPreVote() || supervisor.permitsCandidacy())) {
+        && (!request.getIsPreVote()
+            || (supervisor.permitsCandidacy() && handover.permitsCandidacy()))) {
       messenger.send(peer, Envelope.newBuilder().setVoteRequest(request));
     }
   }
@@ -334,6 +351,12 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
             voter ->
                 peerReports.isReachable(voter)
                     && peerReports.hasRecentReport(voter, Report::getCanLead));
+  }
+
+  private void confirmLeadership(LongConsumer onConfirmed) {
+    if (leadership != null) {
+      leadership.getWitnesses().confirmLeadership(onConfirmed);
+    }
   }
 
   private ConsensusException createNotLeaderError(String action) {
@@ -487,6 +510,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
             .setIsDownloading(checkpoints.isFetching())
             .setHasReachedFloor(restartRule.hasReachedFloor())
             .setFenceReason(metadata.getContent().getFenceReason())
+            .setReachesWitnesses(handover.reachesWitnesses())
             .setLogLost(metadata.getContent().getLogLost());
     Long neededAfterIndex = catchUp.getNeededAfterIndex(core.getCommitIndex());
     if (neededAfterIndex != null) {

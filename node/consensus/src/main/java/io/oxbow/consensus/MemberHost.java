@@ -50,7 +50,8 @@ final class MemberHost implements ReplicatedLog {
         new GroupLinks(context, Channel.CONSENSUS, context.raftLoop(), this::handleMessage);
     this.discovery = new GroupDiscovery(context.name(), metadata, links, appliedIndex > 0);
     this.status = createDiscoveryStatus();
-    this.protection = new WitnessGate(context, metadata).describeProtection();
+    this.protection =
+        new WitnessGate(context, metadata, /* hasLoggedPolicy= */ false).describeProtection();
     this.pauses = new PauseDetector(context.environment().getClock(), context.getHeartbeatMillis());
     this.lastTickMillis = context.getMonotonicMillis();
   }
@@ -155,6 +156,12 @@ final class MemberHost implements ReplicatedLog {
   public CompletableFuture<Void> foundWitnesses() {
     CompletableFuture<Void> result = new CompletableFuture<>();
     return submitRequest(result, current -> current.foundWitnesses(result));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> suspendProtection() {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    return submitRequest(result, current -> current.suspendProtection(result));
   }
 
   @Override

@@ -140,7 +140,8 @@ final class ProgressSupervisor {
     deposeLeader(core, slowTerm, "its links are slower than those between its followers");
   }
 
-  private void deposeLeader(RaftCore core, int term, String reason) {
+  /** Ends {@code term}, if that is the current one. */
+  void deposeLeader(RaftCore core, int term, String reason) {
     if (term <= deposedTerm || term != core.getTerm()) {
       return;
     }

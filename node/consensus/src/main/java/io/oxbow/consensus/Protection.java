@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One member's view of whether the loss of the whole group would lose a verdict.
  *
+ * @param isLeader whether this member leads in Raft, which it also does behind a closed gate
  * @param witnessedIndex the last entry that two witnesses are known to have synced
  * @param needsBackup at the leader: a witness lacks entries that follow the newest backup, or is
  *     nearly full
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Protection(
     State state,
+    boolean isLeader,
     long witnessedIndex,
     boolean needsBackup,
     boolean isCatchingUp,
@@ -27,9 +29,16 @@ public record Protection(
     NO_WITNESSES,
     /** Entries are executed only once two witnesses have synced them. */
     PROTECTED,
-    /** The wait has timed out, and the witnesses have not caught up since. */
+    /** Entries and read indexes wait, because two witnesses do not answer or sync. */
+    WAITING,
+    /** An admin has suspended protection, or the witnesses are new. They have not caught up. */
     UNPROTECTED,
     /** The group has been replaced or has lost entries, and never executes another. */
     FENCED
+  }
+
+  /** Returns whether this member leads, but may be unable to become ready without the witnesses. */
+  public boolean isWaitingLeader() {
+    return isLeader && state == State.WAITING;
   }
 }

@@ -27,6 +27,7 @@ import io.oxbow.consensus.wire.AppendRequest;
 import io.oxbow.consensus.wire.AppendResponse;
 import io.oxbow.consensus.wire.VoteRequest;
 import io.oxbow.consensus.wire.VoteResponse;
+import io.oxbow.consensus.wire.WitnessPolicy;
 import io.oxbow.runtime.Invariants;
 import java.util.List;
 import java.util.Optional;
@@ -69,6 +70,7 @@ final class RaftCore {
 
   // The bytes behind the placeholders of the call in progress, and that call's reply.
   private byte[] proposedCommand = NO_COMMAND;
+  private @Nullable WitnessPolicy proposedPolicy;
   private List<LogRecord> receivedRecords = List.of();
   private @Nullable RaftMessage appendReply;
 
@@ -173,6 +175,14 @@ final class RaftCore {
     finishCall();
     throwIfFailed(result);
     return true;
+  }
+
+  /** Like {@link #tryAppend}. To the library, a policy is a command. */
+  boolean tryAppendPolicy(WitnessPolicy policy) {
+    proposedPolicy = policy;
+    boolean isAppended = tryAppend(NO_COMMAND);
+    proposedPolicy = null;
+    return isAppended;
   }
 
   /** Starts a membership change on the leader, if the previous one has been committed. */
@@ -311,10 +321,15 @@ final class RaftCore {
     if (!receivedRecords.isEmpty()) {
       return receivedRecords.get((int) (entry.getIndex() - receivedRecords.getFirst().index()));
     }
+    LogPosition position = new LogPosition(entry.getTerm(), entry.getIndex());
+    long wallClockMillis = context.environment().getClock().getWallClockMillis();
+    if (proposedPolicy != null) {
+      return LogRecord.encodePolicy(position, commitIndex, wallClockMillis, proposedPolicy);
+    }
     return LogRecord.encode(
-        new LogPosition(entry.getTerm(), entry.getIndex()),
+        position,
         commitIndex,
-        context.environment().getClock().getWallClockMillis(),
+        wallClockMillis,
         RaftModels.extractMembership(entry, log.getLatestMembership()),
         proposedCommand);
   }

@@ -6,6 +6,8 @@ import io.oxbow.consensus.wire.ReadIndexResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -21,6 +23,7 @@ final class ReadIndexRequests {
   private final MemberContext context;
   private final Messenger messenger;
   private final Supplier<RaftCore> currentCore;
+  private final Consumer<LongConsumer> confirmLeadership;
   private List<Request> queried = new ArrayList<>();
   private List<Request> waiting = new ArrayList<>();
   private long queryId;
@@ -29,11 +32,17 @@ final class ReadIndexRequests {
    * Creates an empty set of requests.
    *
    * @param currentCore the member's core, which a checkpoint replaces
+   * @param confirmLeadership passes a read index to its argument, if this member proves it leads
    */
-  ReadIndexRequests(MemberContext context, Messenger messenger, Supplier<RaftCore> currentCore) {
+  ReadIndexRequests(
+      MemberContext context,
+      Messenger messenger,
+      Supplier<RaftCore> currentCore,
+      Consumer<LongConsumer> confirmLeadership) {
     this.context = context;
     this.messenger = messenger;
     this.currentCore = currentCore;
+    this.confirmLeadership = confirmLeadership;
   }
 
   void add(CompletableFuture<Long> result) {
@@ -78,8 +87,7 @@ final class ReadIndexRequests {
   void answerQuery(String sender, ReadIndexRequest request) {
     ReadIndexResponse.Builder response =
         ReadIndexResponse.newBuilder().setRequestId(request.getRequestId());
-    RaftCore core = currentCore.get();
-    core.confirmLeadership(
+    confirmLeadership.accept(
         index ->
             messenger.send(
                 sender, Envelope.newBuilder().setReadIndexResponse(response.setIndex(index))));
@@ -89,7 +97,7 @@ final class ReadIndexRequests {
     RaftCore core = currentCore.get();
     String leader = core.getLeader();
     if (core.isLeader()) {
-      core.confirmLeadership(index -> handleAnswer(sentQueryId, index));
+      confirmLeadership.accept(index -> handleAnswer(sentQueryId, index));
     } else if (leader != null) {
       ReadIndexRequest.Builder request = ReadIndexRequest.newBuilder().setRequestId(sentQueryId);
       messenger.send(leader, Envelope.newBuilder().setReadIndexRequest(request));

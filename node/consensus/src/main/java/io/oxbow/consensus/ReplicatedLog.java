@@ -50,7 +50,8 @@ public interface ReplicatedLog {
 
   /**
    * Returns an index that is at least that of every entry committed before this call. A read is
-   * linearizable once the state machine has applied that index. Any member may call this.
+   * linearizable once the state machine has applied that index. Any member may call this. A group
+   * that requires its witnesses answers only if two of them confirm that it is not replaced.
    */
   CompletableFuture<Long> requestReadIndex();
 
@@ -107,6 +108,14 @@ public interface ReplicatedLog {
    * new disks then count once they have caught up, although no other witness vouches for them.
    */
   CompletableFuture<Void> foundWitnesses();
+
+  /**
+   * On the leader, the operator's decision to release entries without the witnesses. It ends once
+   * two of them have caught up, or at an override of the restart rule. No member has to be ready.
+   *
+   * @return whether the decision is in the log; otherwise it also ends with this leader's term
+   */
+  CompletableFuture<Boolean> suspendProtection();
 
   /** Closes the links and files. No listener call starts after the future completes. */
   CompletableFuture<Void> close();

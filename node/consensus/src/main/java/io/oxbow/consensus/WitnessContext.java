@@ -1,11 +1,11 @@
 package io.oxbow.consensus;
 
-import java.util.List;
-
 /** What a member needs from its node to use witnesses. Any thread calls it; it must not block. */
 public interface WitnessContext {
-  /** Returns the witnesses of the current topology: none or three. */
-  List<String> listWitnesses();
+  WitnessTopology getTopology();
+
+  /** Returns whether the fleet is finalized at a release that reads witness policies in the log. */
+  boolean permitsPolicyEntries();
 
   /** Returns the generation in which the group was founded or restored. */
   int getGeneration();

@@ -8,10 +8,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Limits delivery to the <i>released</i> entries: those that two witnesses have synced, or for
- * which a leader has stopped waiting. Both indexes state facts about committed entries, so they
- * only grow, and hold across terms. A restarted member learns them again from a leader. Owned by
- * the Raft loop.
+ * Limits delivery to the <i>released</i> entries: those that two witnesses have synced, or that
+ * were committed while protection was suspended. Both indexes state facts about committed entries,
+ * so they only grow, and hold across terms. A restarted member learns them again from a leader.
+ * Owned by the Raft loop.
  */
 final class WitnessGate {
   private static final Logger LOG = LoggerFactory.getLogger(WitnessGate.class);
@@ -21,24 +21,48 @@ final class WitnessGate {
   private final MemberContext context;
   private final MetadataFile metadata;
 
-  /** As the latest leader says, or before that, as this member's topology does. */
+  /** As the latest leader says. Before that, whether anything at this member suggests witnesses. */
   private boolean hasWitnesses;
+
+  private boolean hasLeaderDeniedWitnesses;
+  private Gate latestDecision = Gate.getDefaultInstance();
 
   private long releasedIndex;
   private long witnessedIndex;
   private long announcedIndex = UNANNOUNCED;
 
-  WitnessGate(MemberContext context, MetadataFile metadata) {
+  WitnessGate(MemberContext context, MetadataFile metadata, boolean hasLoggedPolicy) {
     this.context = context;
     this.metadata = metadata;
-    this.hasWitnesses = !context.witnesses().listWitnesses().isEmpty();
+    this.hasWitnesses =
+        hasLoggedPolicy || isFounded() || !context.witnesses().getTopology().names().isEmpty();
+  }
+
+  /** Returns whether the latest leader has said that the group has no witnesses. */
+  boolean hasLeaderDeniedWitnesses() {
+    return hasLeaderDeniedWitnesses;
+  }
+
+  /** Returns whether the latest leader has said that it has no link to two witnesses. */
+  boolean isLeaderDisconnected() {
+    return latestDecision.getIsDisconnected();
+  }
+
+  /** Returns whether the latest leader has said that it waits for the witnesses. */
+  boolean isWaiting() {
+    return latestDecision.getIsWaiting();
+  }
+
+  /** Returns the id of the latest override of the restart rule, or 0. */
+  int getOverrideId() {
+    return metadata.getContent().getRuleOverride().getId();
   }
 
   long getWitnessedIndex() {
     return witnessedIndex;
   }
 
-  boolean isUnprotected() {
+  private boolean isUnprotected() {
     return releasedIndex > witnessedIndex;
   }
 
@@ -74,6 +98,8 @@ final class WitnessGate {
   /** Takes the leader's decision; null means that the fleet has no witnesses. */
   void recordDecision(@Nullable Gate gate) {
     hasWitnesses = gate != null;
+    hasLeaderDeniedWitnesses = gate == null;
+    latestDecision = gate == null ? Gate.getDefaultInstance() : gate;
     if (gate == null) {
       setFounded(false);
     } else {
@@ -85,7 +111,7 @@ final class WitnessGate {
 
   /** Returns what a leader with witnesses tells its followers. */
   Gate describeDecision() {
-    return Gate.newBuilder()
+    return latestDecision.toBuilder()
         .setReleasedIndex(releasedIndex)
         .setWitnessedIndex(witnessedIndex)
         .setIsFounded(isFounded())
@@ -133,21 +159,29 @@ final class WitnessGate {
 
   /** Returns the view of a member that does not lead. */
   Protection describeProtection() {
-    return describeProtection(false, false, List.of());
+    return describeProtection(false, false, false, List.of());
   }
 
   Protection describeProtection(
-      boolean needsBackup, boolean isCatchingUp, List<WitnessProgress> witnesses) {
+      boolean isLeader,
+      boolean needsBackup,
+      boolean isCatchingUp,
+      List<WitnessProgress> witnesses) {
     Protection.State state;
     if (isFenced()) {
       state = Protection.State.FENCED;
     } else if (!hasWitnesses) {
       state = Protection.State.NO_WITNESSES;
+    } else if (isWaiting()) {
+      state = Protection.State.WAITING;
     } else {
-      state = isUnprotected() ? Protection.State.UNPROTECTED : Protection.State.PROTECTED;
+      state =
+          isUnprotected() || latestDecision.getIsSuspended()
+              ? Protection.State.UNPROTECTED
+              : Protection.State.PROTECTED;
     }
     return new Protection(
-        state, witnessedIndex, needsBackup, isCatchingUp, witnesses, getFenceReason());
+        state, isLeader, witnessedIndex, needsBackup, isCatchingUp, witnesses, getFenceReason());
   }
 
   private void announceProtection(long index) {

@@ -8,8 +8,11 @@ import io.oxbow.witness.Lineage;
 import io.oxbow.witness.WitnessProgress;
 import io.oxbow.witness.WitnessShipper;
 import io.oxbow.witness.wire.Entry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +33,15 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
   /** Witnesses that are slower than the live writes must not hold backlog back for good. */
   private static final long MAX_CATCH_UP_MILLIS = 30_000;
 
+  /** A longer wait for the witnesses is reported. It still has no timeout. */
+  private static final long MAX_UNREPORTED_WAIT_MILLIS = 1_000;
+
+  /** A suspension ends once the witnesses lag by less than this. */
+  private static final long RESUME_LAG_MILLIS = 500;
+
+  /** Leaves a new leader time to dial the witnesses. */
+  private static final int MAX_DISCONNECTED_TICKS = 2 * MemberContext.HEARTBEATS_PER_LEADER_TIMEOUT;
+
   /** The indexes of the oldest and the newest verified backup; 0 without any. */
   record Backups(long oldestIndex, long newestIndex) {
     static final Backups NONE = new Backups(0, 0);
@@ -41,18 +53,28 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
   private final EntryLog log;
   private final WitnessGate gate;
   private final Runnable scheduleAdvance;
+  private final PolicyMaintainer policy;
+  private final WitnessedReads reads;
   private final WitnessLag lag;
 
-  /** Raft's own entry that begins the term. */
-  private final long firstIndex;
+  /** Measures the age of the oldest round of queries that two witnesses have not answered. */
+  private final WitnessLag queryLag;
 
   private @Nullable WitnessShipper shipper;
   private Backups backups = Backups.NONE;
-  private boolean hasWitnesses;
-  private boolean hasTimedOut;
+  private boolean isWaiting;
+  private int disconnectedTicks;
   private boolean closed;
 
-  /** When the witnessed index first and last grew since the timeout; null before that. */
+  /** The number of the latest round of queries, which continues across shippers. */
+  private long queryRound;
+
+  private boolean isRoundRequested;
+
+  /** The first round that began after the policy last changed. */
+  private long policyRound;
+
+  /** When the witnessed index first and last grew in a suspension; null before that. */
   private @Nullable Long catchUpStartMillis;
 
   private long progressMillis;
@@ -71,8 +93,9 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
     this.gate = gate;
     this.scheduleAdvance = scheduleAdvance;
     this.lag = new WitnessLag(context.getMonotonicMillis());
-    this.firstIndex = log.getLastIndex();
-    this.hasWitnesses = !listWitnesses().isEmpty();
+    this.queryLag = new WitnessLag(context.getMonotonicMillis());
+    this.policy = new PolicyMaintainer(context, group, core, log, gate);
+    this.reads = new WitnessedReads(core, policy::requiresWitnesses);
   }
 
   void setBackups(Backups backups) {
@@ -81,10 +104,22 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
 
   /** Runs once per heartbeat interval. */
   void runTick() {
-    hasWitnesses = !listWitnesses().isEmpty();
-    if (!hasWitnesses) {
-      closeShipper();
-    }
+    policy.reloadTopology();
+    isRoundRequested = true;
+    boolean isDisconnected = shipper != null && !shipper.reachesQuorum();
+    disconnectedTicks =
+        isDisconnected ? Math.min(disconnectedTicks + 1, MAX_DISCONNECTED_TICKS) : 0;
+  }
+
+  void suspendProtection(CompletableFuture<Boolean> result) {
+    LOG.warn("the operator asks the group to commit without its witnesses");
+    policy.suspendProtection(result);
+  }
+
+  /** Calls {@code onConfirmed} with a read index, unless a later leader or group may exist. */
+  void confirmLeadership(LongConsumer onConfirmed) {
+    isRoundRequested |= policy.requiresWitnesses();
+    reads.addRead(queryRound + 1, onConfirmed);
   }
 
   /**
@@ -94,48 +129,62 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
    * @return what to tell the followers; null without witnesses
    */
   @Nullable Gate advance(boolean hasState) {
-    if (!hasWitnesses) {
+    if (policy.advance(haveWitnessesCaughtUp())) {
+      policyRound = queryRound + 1;
+    }
+    if (!policy.hasWitnesses()) {
+      closeShipper();
+      reads.completeReads(0);
       gate.recordDecision(null);
       return null;
     }
     if (shipper == null && hasState && !gate.isFenced()) {
       shipper =
           new WitnessShipper(context.environment(), context.raftLoop(), getLineage(), this, this);
-      // A group that is unprotected does not wait again for each new leader.
-      hasTimedOut = gate.isUnprotected() && !isSynchronous();
     }
     Gate.Builder decision = Gate.newBuilder();
     if (shipper != null) {
-      shipper.advance();
-      long witnessedIndex = shipper.getWitnessedIndex();
-      updateTimeout(Math.max(witnessedIndex, gate.getWitnessedIndex()));
-      if (!hasTimedOut) {
-        catchUpStartMillis = null;
-      } else if (witnessedIndex > gate.getWitnessedIndex()) {
-        progressMillis = context.getMonotonicMillis();
-        catchUpStartMillis = Objects.requireNonNullElse(catchUpStartMillis, progressMillis);
+      if (isRoundRequested) {
+        isRoundRequested = false;
+        shipper.sendQueries(++queryRound);
       }
+      shipper.advance();
+      reads.completeReads(shipper.getConfirmedRound());
+      long witnessedIndex = shipper.getWitnessedIndex();
+      updateWaiting(shipper.getConfirmedRound());
+      updateCatchUp(witnessedIndex);
       decision
           .setWitnessedIndex(witnessedIndex)
-          .setReleasedIndex(hasTimedOut ? getCommitIndex() : witnessedIndex)
-          .setIsFounded(witnessedIndex > 0);
+          .setReleasedIndex(policy.requiresWitnesses() ? witnessedIndex : getCommitIndex())
+          .setIsFounded(witnessedIndex > 0)
+          .setIsWaiting(isWaiting)
+          .setIsSuspended(policy.isSuspended())
+          .setIsDisconnected(disconnectedTicks == MAX_DISCONNECTED_TICKS);
     }
     gate.recordDecision(decision.build());
     return gate.describeDecision();
   }
 
   Protection describeProtection() {
-    List<WitnessProgress> witnesses = shipper == null ? List.of() : shipper.listProgress();
+    List<WitnessProgress> witnesses =
+        new ArrayList<>(shipper == null ? List.of() : shipper.listProgress());
+    for (String name : policy.listWitnesses()) {
+      if (witnesses.stream().noneMatch(witness -> witness.name().equals(name))) {
+        witnesses.add(new WitnessProgress(name, WitnessProgress.State.UNREACHABLE, 0, 0, false));
+      }
+    }
     boolean needsBackup =
         witnesses.stream()
             .anyMatch(
                 witness ->
                     witness.firstIndex() > backups.newestIndex() + 1 || witness.isNearlyFull());
-    return gate.describeProtection(needsBackup, isCatchingUp(), witnesses);
+    return gate.describeProtection(
+        /* isLeader= */ true, needsBackup, isCatchingUp(), List.copyOf(witnesses));
   }
 
   void close() {
     closed = true;
+    policy.close();
     closeShipper();
   }
 
@@ -163,7 +212,7 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
 
   @Override
   public List<String> listWitnesses() {
-    return context.witnesses().listWitnesses();
+    return policy.listKnownWitnesses();
   }
 
   @Override
@@ -227,25 +276,48 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
         && nowMillis - progressMillis < MAX_STALL_MILLIS;
   }
 
-  private boolean isSynchronous() {
-    return context.settings().gate().maxWaitMillis() == GateSettings.SYNCHRONOUS;
+  private boolean haveWitnessesCaughtUp() {
+    return shipper != null
+        && shipper.getConfirmedRound() >= policyRound
+        && shipper.getWitnessedIndex() >= policy.getChangeIndex()
+        && measureLagMillis() < RESUME_LAG_MILLIS;
   }
 
-  /** Waiting resumes at half the limit, so that a lag near the limit does not alternate. */
-  private void updateTimeout(long witnessedIndex) {
-    long maxWaitMillis = context.settings().gate().maxWaitMillis();
-    long lagMillis =
-        lag.measureMillis(context.getMonotonicMillis(), getCommitIndex(), witnessedIndex);
-    if (!hasTimedOut && !isSynchronous() && lagMillis >= maxWaitMillis) {
-      hasTimedOut = true;
+  private long measureLagMillis() {
+    long witnessedIndex =
+        Math.max(shipper == null ? 0 : shipper.getWitnessedIndex(), gate.getWitnessedIndex());
+    return lag.measureMillis(context.getMonotonicMillis(), getCommitIndex(), witnessedIndex);
+  }
+
+  /** A new leader keeps its predecessor's report of a wait until two witnesses have answered. */
+  private void updateWaiting(long confirmedRound) {
+    long waitMillis =
+        Math.max(
+            measureLagMillis(),
+            queryLag.measureMillis(context.getMonotonicMillis(), queryRound, confirmedRound));
+    boolean wasWaiting = isWaiting;
+    isWaiting =
+        policy.requiresWitnesses()
+            && (waitMillis >= MAX_UNREPORTED_WAIT_MILLIS
+                || (confirmedRound == 0 && gate.isWaiting()));
+    if (isWaiting && !wasWaiting) {
       LOG.error(
-          "the group continues unprotected: two witnesses have not synced entry {} within {} ms",
-          witnessedIndex + 1,
-          maxWaitMillis);
-      context.incrementCounter("commit_witness_timeouts", "Waits for the witnesses that timed out");
-    } else if (hasTimedOut && witnessedIndex >= firstIndex && lagMillis < maxWaitMillis / 2) {
-      hasTimedOut = false;
-      LOG.info("the group waits for its witnesses again, which are at entry {}", witnessedIndex);
+          "the group gives no verdict until two witnesses answer: {}; the topology file lists {}",
+          describeProtection().witnesses(),
+          context.witnesses().getTopology().names());
+      context.incrementCounter(
+          "commit_witness_timeouts", "Waits for the witnesses that exceeded one second");
+    } else if (wasWaiting && !isWaiting) {
+      LOG.info("the group no longer waits for its witnesses");
+    }
+  }
+
+  private void updateCatchUp(long witnessedIndex) {
+    if (policy.requiresWitnesses()) {
+      catchUpStartMillis = null;
+    } else if (witnessedIndex > gate.getWitnessedIndex()) {
+      progressMillis = context.getMonotonicMillis();
+      catchUpStartMillis = Objects.requireNonNullElse(catchUpStartMillis, progressMillis);
     }
   }
 

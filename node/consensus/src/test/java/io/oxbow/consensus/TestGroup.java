@@ -27,7 +27,12 @@ final class TestGroup {
   List<String> peerNames;
 
   /** The witnesses in the topology, which running members reload. */
-  List<String> witnessNames = List.of();
+  WitnessTopology topology = WitnessTopology.NONE;
+
+  /** The members that have another file than {@link #topology}. */
+  final Map<String, WitnessTopology> outdatedTopologies = new TreeMap<>();
+
+  boolean isFinalized = true;
 
   private final ConsensusSettings settings;
   private final Map<String, TestMember> members = new TreeMap<>();
@@ -68,7 +73,14 @@ final class TestGroup {
 
   void startMember(String name) {
     members.put(
-        name, new TestMember(getNode(name), settings, peerNames, () -> witnessNames, history));
+        name,
+        new TestMember(
+            getNode(name),
+            settings,
+            peerNames,
+            () -> outdatedTopologies.getOrDefault(name, topology),
+            () -> isFinalized,
+            history));
   }
 
   void restartWithEmptyDisk(String name) {

@@ -11,6 +11,7 @@ import io.oxbow.testkit.SimulatedNode;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** One process of a member, whose state is a hash of its entries. It checks what it is told. */
@@ -25,7 +26,8 @@ final class TestMember implements LogListener, CheckpointStore, WitnessContext {
   private final SimulatedNode node;
   private final CommittedHistory history;
   private final long committedIndexAtStart;
-  private final Supplier<List<String>> witnessNames;
+  private final Supplier<WitnessTopology> topology;
+  private final BooleanSupplier isFinalized;
   private KeyValueStore store;
   private boolean isUnprotected;
   private long appliedIndex;
@@ -43,9 +45,11 @@ final class TestMember implements LogListener, CheckpointStore, WitnessContext {
       SimulatedNode node,
       ConsensusSettings settings,
       List<String> peerNames,
-      Supplier<List<String>> witnessNames,
+      Supplier<WitnessTopology> topology,
+      BooleanSupplier isFinalized,
       CommittedHistory history) {
-    this.witnessNames = witnessNames;
+    this.topology = topology;
+    this.isFinalized = isFinalized;
     this.node = node;
     this.history = history;
     this.committedIndexAtStart = history.getLastIndex();
@@ -245,8 +249,13 @@ final class TestMember implements LogListener, CheckpointStore, WitnessContext {
   }
 
   @Override
-  public List<String> listWitnesses() {
-    return witnessNames.get();
+  public WitnessTopology getTopology() {
+    return topology.get();
+  }
+
+  @Override
+  public boolean permitsPolicyEntries() {
+    return isFinalized.getAsBoolean();
   }
 
   @Override

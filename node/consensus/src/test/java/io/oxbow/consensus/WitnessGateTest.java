@@ -3,7 +3,9 @@ package io.oxbow.consensus;
 import static io.oxbow.consensus.TestGroup.SMALL_LIMITS;
 import static io.oxbow.consensus.TestGroup.TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.oxbow.consensus.LogStatus.Phase;
 import io.oxbow.consensus.Protection.State;
 import io.oxbow.runtime.Environment;
@@ -21,10 +23,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group of five with three witnesses, in simulated time. */
 class WitnessGateTest {
   private static final List<String> WITNESSES = List.of("witness-1", "witness-2", "witness-3");
+  private static final WitnessTopology TOPOLOGY = new WitnessTopology(WITNESSES, 2);
   private static final GateSettings SYNCHRONOUS = new GateSettings(GateSettings.SYNCHRONOUS, 0);
 
   private final Map<String, WitnessNode> witnesses = new HashMap<>();
@@ -53,10 +58,13 @@ class WitnessGateTest {
   }
 
   @Test
-  void groupContinuesUnprotectedAfterItsWaitUntilWitnessesCatchUp() {
+  void suspendedGroupContinuesUnprotectedUntilWitnessesCatchUp() {
     startGroup(GateSettings.DEFAULTS);
     killTwoWitnesses();
-    assertThat(measureCommitMillis()).isBetween(990L, 1_200L);
+    verifyGateIsClosed();
+    long waitingIndex = group.awaitLeader().log.getStatus().lastIndex();
+    assertThat(suspendProtection()).isTrue();
+    waitUntil(() -> group.history.getLastIndex() >= waitingIndex);
     group.commitEverywhere(100);
     assertThat(group.getRunningMembers()).allMatch(TestMember::isUnprotected);
     waitUntilState(State.UNPROTECTED);
@@ -69,6 +77,182 @@ class WitnessGateTest {
     waitUntilState(State.PROTECTED);
     assertThat(group.getRunningMembers()).noneMatch(TestMember::isUnprotected);
     assertThat(witnesses.get("witness-1").getStatus().firstIndex()).isEqualTo(1);
+
+    group.getNode("witness-1").kill();
+    verifyGateIsClosed();
+  }
+
+  @Test
+  void suspensionWorksWhileNoMemberIsReadyAndSurvivesRestarts() {
+    startGroup(GateSettings.DEFAULTS);
+    killTwoWitnesses();
+    restartMembers();
+    waitUntilState(State.WAITING);
+    assertThat(group.founders).allMatch(name -> group.getStatus(name).phase() == Phase.CATCHING_UP);
+
+    assertThat(suspendProtection()).isTrue();
+    group.commitEverywhere(300);
+    restartMembers();
+    group.commitEverywhere(1);
+    waitUntilState(State.UNPROTECTED);
+  }
+
+  @Test
+  void overrideOfRestartRuleEndsSuspension() {
+    startGroup(GateSettings.DEFAULTS);
+    killTwoWitnesses();
+    suspendProtection();
+    group.commitEverywhere(1);
+    List<String> followers = group.getFollowers();
+    followers.subList(0, 3).forEach(name -> group.getNode(name).kill());
+    group.startMember(followers.getFirst());
+    group.simulation.runFor(2_000);
+    CompletableFuture<Void> override =
+        group.getMember(followers.getFirst()).log.overrideRestartRule();
+    waitUntil(override::isDone);
+    assertThat(override).isCompleted();
+    verifyGateIsClosed();
+
+    suspendProtection();
+    group.commitEverywhere(1);
+  }
+
+  @Test
+  void idleGroupGivesNoReadIndexWithoutTwoWitnesses() {
+    startGroup(GateSettings.DEFAULTS);
+    group.getNode("witness-3").kill();
+    assertThat(requestReadIndexes()).allMatch(index -> !index.isCompletedExceptionally());
+
+    group.simulation.getNetwork().isolate(List.of("witness-2"));
+    assertThat(requestReadIndexes()).allMatch(CompletableFuture::isCompletedExceptionally);
+    waitUntilState(State.WAITING);
+    assertThat(group.getRunningMembers())
+        .allMatch(member -> member.log.getHealth() == MemberHealth.HEALTHY);
+
+    suspendProtection();
+    assertThat(requestReadIndexes()).allMatch(index -> !index.isCompletedExceptionally());
+  }
+
+  @Test
+  void outageOfWitnessesCausesNoElection() {
+    startGroup(GateSettings.DEFAULTS);
+    long term = group.awaitLeader().getLeaderTerm();
+    killTwoWitnesses();
+    verifyGateIsClosed();
+    assertThat(group.awaitLeader().getLeaderTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void onlyMemberThatReachesWitnessesBecomesLeader() {
+    startGroup(GateSettings.DEFAULTS);
+    String connected = group.getFollowers().getLast();
+    for (String name : group.founders) {
+      if (!name.equals(connected)) {
+        WITNESSES.forEach(witness -> group.simulation.getNetwork().cut(name, witness));
+      }
+    }
+    waitUntil(() -> group.awaitLeader().getName().equals(connected));
+    group.commitEverywhere(5);
+    waitUntilState(State.PROTECTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void outdatedTopologyLowersNoProtection(boolean isFinalized) {
+    startGroupAndAddWitnesses(isFinalized);
+    group.commitEverywhere(300);
+    group.founders.forEach(name -> group.outdatedTopologies.put(name, WitnessTopology.NONE));
+    verifyGateIsClosed();
+    long index = group.history.getLastIndex();
+    restartMembers();
+    verifyGateIsClosed();
+    assertThat(group.history.getLastIndex()).isEqualTo(index);
+
+    String current =
+        group.founders.stream().filter(name -> !isLeader(name)).findFirst().orElseThrow();
+    group.outdatedTopologies.remove(current);
+    waitUntil(() -> isLeader(current));
+    group.commitEverywhere(1);
+    waitUntilState(State.PROTECTED);
+  }
+
+  @Test
+  void memberThatIsRebuiltFromCheckpointKnowsThePolicy() {
+    startGroup(SYNCHRONOUS);
+    killTwoWitnesses();
+    suspendProtection();
+    long policyIndex = group.awaitLeader().log.getStatus().lastIndex();
+    group.commitEverywhere(300);
+    for (String name : group.founders) {
+      group.restartWithEmptyDisk(name);
+      group.commitEverywhere(1);
+    }
+    assertThat(group.founders).allMatch(name -> group.getStatus(name).firstIndex() > policyIndex);
+  }
+
+  @Test
+  void outdatedTopologyDoesNotBringBackRenamedWitness() {
+    startGroup(GateSettings.DEFAULTS);
+    group.simulation.addNode("witness-4", WitnessNode.SITE);
+    startWitness("witness-4");
+    group.topology = new WitnessTopology(List.of("witness-1", "witness-2", "witness-4"), 3);
+    waitUntil(() -> witnesses.get("witness-4").getStatus().isReady());
+
+    group.founders.forEach(name -> group.outdatedTopologies.put(name, TOPOLOGY));
+    group.getNode("witness-1").kill();
+    restartMembers();
+    verifyGateIsClosed();
+  }
+
+  @Test
+  void laterTopologyRemovesWitnessesOnlyInSuspension() {
+    startGroup(GateSettings.DEFAULTS);
+    group.topology = new WitnessTopology(List.of(), 3);
+    verifyGateIsClosed();
+    suspendProtection();
+    waitUntilState(State.NO_WITNESSES);
+
+    group.topology = TOPOLOGY;
+    restartMembers();
+    group.commitEverywhere(1);
+    waitUntilState(State.NO_WITNESSES);
+  }
+
+  @Test
+  void suspensionIsLoggedOnlyOnceFleetIsFinalized() {
+    startGroupAndAddWitnesses(/* isFinalized= */ false);
+    killTwoWitnesses();
+    verifyGateIsClosed();
+    long lastIndex = group.awaitLeader().log.getStatus().lastIndex();
+    assertThat(suspendProtection()).isFalse();
+    waitUntil(() -> group.history.getLastIndex() == lastIndex);
+    assertThat(group.awaitLeader().log.getStatus().lastIndex()).isEqualTo(lastIndex);
+
+    restartMembers();
+    verifyGateIsClosed();
+    assertThat(suspendProtection()).isFalse();
+    group.isFinalized = true;
+    group.commitEverywhere(1);
+    restartMembers();
+    group.commitEverywhere(1);
+  }
+
+  @Test
+  void newGroupWaitsForItsWitnesses() {
+    group = new TestGroup(1, 5, SMALL_LIMITS);
+    group.topology = TOPOLOGY;
+    group.isFinalized = false;
+    WITNESSES.forEach(name -> group.simulation.addNode(name, WitnessNode.SITE));
+    group.founders.forEach(group::createOnDisk);
+    group.founders.forEach(group::startMember);
+    verifyGateIsClosed();
+    assertThat(suspendProtection()).isTrue();
+    group.commitEverywhere(1);
+  }
+
+  @Test
+  void timeoutOfPreviousReleaseIsRefused() {
+    assertThatThrownBy(() -> new GateSettings(1_000, 0)).hasMessageContaining("suspend-protection");
   }
 
   @Test
@@ -80,6 +264,7 @@ class WitnessGateTest {
     group.discardState(follower);
     group.simulation.getNetwork().cut(follower, group.awaitLeader().getName());
     killTwoWitnesses();
+    suspendProtection();
     group.commitEverywhere(5);
     group.startMember(follower);
     waitUntil(() -> group.getMember(follower).getAppliedIndex() == group.history.getLastIndex());
@@ -116,22 +301,23 @@ class WitnessGateTest {
 
   @Test
   void pauseOfLeaderIsNoTimeout() {
-    startGroup(new GateSettings(500, 0));
+    startGroup(SYNCHRONOUS);
     TestMember leader = group.awaitLeader();
     long index = leader.log.getStatus().commitIndex();
     leader.propose(100);
     waitUntil(() -> leader.log.getStatus().commitIndex() > index);
-    group.getNode(leader.getName()).pause();
-    group.simulation.runFor(700);
-    group.getNode(leader.getName()).resume();
+    group.founders.forEach(name -> group.getNode(name).pause());
+    group.simulation.runFor(1_400);
+    group.founders.forEach(name -> group.getNode(name).resume());
     group.commitEverywhere(1);
     assertThat(group.simulation.getCounterTotal("commit_witness_timeouts")).isZero();
   }
 
   @Test
   void rangeBeyondQuotaIsMissedAndNeedsNewerBackup() {
-    startGroup(new GateSettings(100, 4_096));
+    startGroup(new GateSettings(GateSettings.SYNCHRONOUS, 4_096));
     WITNESSES.forEach(name -> group.getNode(name).kill());
+    suspendProtection();
     group.commitEverywhere(300);
     group.simulation.runFor(1_000);
     TestMember leader = group.awaitLeader();
@@ -202,10 +388,8 @@ class WitnessGateTest {
     replaceDisk("witness-1");
     replaceDisk("witness-2");
     group.getNode(group.awaitLeader().getName()).kill();
-    group.commitEverywhere(5);
-    group.simulation.runFor(10_000);
-    TestMember leader = group.awaitLeader();
-    assertThat(leader.log.getProtection().state()).isEqualTo(State.UNPROTECTED);
+    verifyGateIsClosed();
+    TestMember leader = waitForRaftLeader();
     assertThat(leader.log.getProtection().witnesses().getFirst().state())
         .isEqualTo(WitnessProgress.State.AWAITING_PEERS);
 
@@ -218,7 +402,7 @@ class WitnessGateTest {
     group = TestGroup.startFive(1, SMALL_LIMITS);
     group.commitEverywhere(200);
     waitUntilState(State.NO_WITNESSES);
-    group.witnessNames = WITNESSES;
+    group.topology = TOPOLOGY;
     waitUntilState(State.UNPROTECTED);
     assertThat(measureCommitMillis()).isLessThan(100);
     addWitnesses();
@@ -228,12 +412,65 @@ class WitnessGateTest {
 
   private void startGroup(GateSettings gate) {
     group = new TestGroup(1, 5, SMALL_LIMITS.withGate(gate));
-    group.witnessNames = WITNESSES;
+    group.topology = TOPOLOGY;
     addWitnesses();
     group.founders.forEach(group::createOnDisk);
     group.founders.forEach(group::startMember);
     group.commitEverywhere(1);
     waitUntilWitnessesCatchUp();
+  }
+
+  private void startGroupAndAddWitnesses(boolean isFinalized) {
+    group = TestGroup.startFive(1, SMALL_LIMITS);
+    group.isFinalized = isFinalized;
+    // The first leader of a new group knows that no member has an earlier release.
+    restartMembers();
+    group.commitEverywhere(1);
+    group.topology = TOPOLOGY;
+    addWitnesses();
+    waitUntilWitnessesCatchUp();
+  }
+
+  private void restartMembers() {
+    group.founders.forEach(name -> group.getNode(name).crash());
+    group.founders.forEach(group::startMember);
+  }
+
+  private boolean isLeader(String name) {
+    return group.getNode(name).isRunning() && name.equals(group.getStatus(name).leader());
+  }
+
+  /** Behind a closed gate, a new leader does not become ready. */
+  private TestMember waitForRaftLeader() {
+    waitUntil(() -> group.founders.stream().anyMatch(this::isLeader));
+    return group.getMember(
+        group.founders.stream().filter(this::isLeader).findFirst().orElseThrow());
+  }
+
+  @CanIgnoreReturnValue
+  private boolean suspendProtection() {
+    CompletableFuture<Boolean> result = waitForRaftLeader().log.suspendProtection();
+    waitUntil(result::isDone);
+    return result.join();
+  }
+
+  /** Checks that the group commits an entry, executes none, and says why. */
+  private void verifyGateIsClosed() {
+    waitUntilState(State.WAITING);
+    long index = group.history.getLastIndex();
+    group.findLeader().ifPresent(leader -> leader.propose(100));
+    group.simulation.runFor(20_000);
+    assertThat(waitForRaftLeader().log.getStatus().commitIndex()).isGreaterThan(index);
+    assertThat(group.history.getLastIndex()).isEqualTo(index);
+    assertThat(group.getRunningMembers())
+        .allMatch(member -> member.log.getProtection().state() == State.WAITING);
+  }
+
+  private List<CompletableFuture<Long>> requestReadIndexes() {
+    List<CompletableFuture<Long>> indexes =
+        group.getRunningMembers().stream().map(member -> member.log.requestReadIndex()).toList();
+    waitUntil(() -> indexes.stream().allMatch(CompletableFuture::isDone));
+    return indexes;
   }
 
   private void addWitnesses() {

@@ -3,6 +3,7 @@ package io.oxbow.server;
 import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.restore.GapStart;
+import io.oxbow.consensus.WitnessTopology;
 import io.oxbow.runtime.Environment;
 import io.oxbow.server.config.SettingsBinder;
 import io.oxbow.server.config.Topology;
@@ -66,7 +67,7 @@ record Roles(
               disk,
               self.name(),
               commitNodeNames,
-              witnessNames,
+              () -> describeWitnesses(topology.get()),
               commitSettings,
               callerVerifier);
       new RevocationSender(environment, node, witnessNames).scheduleRefresh();
@@ -91,5 +92,9 @@ record Roles(
     ThreadPriority.lowerStoreThreads();
     return new NodeServer.RunningRole(
         node, (command, _, responder) -> node.runAdminCommand(command, responder));
+  }
+
+  private static WitnessTopology describeWitnesses(Topology topology) {
+    return new WitnessTopology(topology.listNodeNames(Topology.WITNESS_SITE), topology.revision());
   }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,14 +120,24 @@ public final class WitnessShipper {
 
   /** Returns the last committed entry that two intact witnesses have synced, or 0. */
   public long getWitnessedIndex() {
-    long highestIndex = 0;
-    long secondIndex = 0;
-    for (Witness witness : witnesses.values()) {
-      long index = witness.stream.isIntact() ? witness.stream.getDurableIndex() : 0;
-      secondIndex = Math.max(secondIndex, Math.min(highestIndex, index));
-      highestIndex = Math.max(highestIndex, index);
-    }
-    return Math.min(secondIndex, source.getCommitIndex());
+    return Math.min(getQuorumValue(WitnessStream::getDurableIndex), source.getCommitIndex());
+  }
+
+  /** Asks each witness whether it still accepts this generation. {@code round} must grow. */
+  public void sendQueries(long round) {
+    Query query = createQuery();
+    witnesses.values().forEach(witness -> witness.stream.sendQuery(query, round));
+  }
+
+  /** Returns the last round in which two intact witnesses have accepted this generation, or 0. */
+  public long getConfirmedRound() {
+    return getQuorumValue(WitnessStream::getAnsweredRound);
+  }
+
+  /** Returns whether two witnesses have answered on their current links, in whatever state. */
+  public boolean reachesQuorum() {
+    return witnesses.values().stream().filter(witness -> witness.stream.hasStatus()).count()
+        >= QUORUM_SIZE;
   }
 
   /** Returns the witnesses in the order of their names. */
@@ -163,17 +174,32 @@ public final class WitnessShipper {
           name,
           _ -> new Witness(new WitnessStream(environment, loop, name, lineage, new Events())));
     }
-    Query query =
-        Query.newBuilder()
-            .setBackupIndex(host.getOldestBackupIndex())
-            .setExecutedCsn(host.getExecutedCsn())
-            .build();
+    Query query = createQuery();
     for (Witness witness : witnesses.values()) {
       witness.stream.runTick(query);
       witness.backfill.runTick();
     }
     host.onChange();
     loop.schedule(WitnessLink.TICK_MILLIS, this::runTick);
+  }
+
+  private Query createQuery() {
+    return Query.newBuilder()
+        .setBackupIndex(host.getOldestBackupIndex())
+        .setExecutedCsn(host.getExecutedCsn())
+        .build();
+  }
+
+  /** Returns the highest value that two intact witnesses have reached, or 0. */
+  private long getQuorumValue(ToLongFunction<WitnessStream> getValue) {
+    long highestValue = 0;
+    long secondValue = 0;
+    for (Witness witness : witnesses.values()) {
+      long value = witness.stream.isIntact() ? getValue.applyAsLong(witness.stream) : 0;
+      secondValue = Math.max(secondValue, Math.min(highestValue, value));
+      highestValue = Math.max(highestValue, value);
+    }
+    return secondValue;
   }
 
   private void advanceReadmission(Witness witness) {

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class WitnessStream implements WitnessLink.Handler {
   private static final long WINDOW_BYTES = 8 << 20;
 
+  /** A witness that answers none of these gets no more until it does, or its link is closed. */
+  private static final int MAX_UNANSWERED_QUERY_COUNT = 1_024;
+
   /** Receives a stream's events. */
   interface Listener {
     /** Returns whether the last entry in {@code status}, which answers a join, is the source's. */
@@ -36,17 +39,21 @@ final class WitnessStream implements WitnessLink.Handler {
 
   private record SentAppend(long lastIndex, int sizeBytes) {}
 
+  private record SentQuery(long requestId, long round) {}
+
   private final String name;
   private final Lineage lineage;
   private final Listener listener;
   private final WitnessLink link;
   private final Deque<SentAppend> window = new ArrayDeque<>();
+  private final Deque<SentQuery> unansweredQueries = new ArrayDeque<>();
   private final Map<Long, Consumer<Entries>> readsById = new HashMap<>();
 
   /** The latest status on this connection. */
   private @Nullable Status status;
 
   private long statusRequestId;
+  private long answeredRound;
   private long pendingJoinId;
   private long connectionCount;
   private boolean isVerified;
@@ -75,6 +82,22 @@ final class WitnessStream implements WitnessLink.Handler {
   /** Returns whether the latest status answers request {@code requestId} or a later one. */
   boolean hasAnswered(long requestId) {
     return statusRequestId >= requestId;
+  }
+
+  boolean hasStatus() {
+    return status != null;
+  }
+
+  /** Returns the last round whose query the latest status answers, or 0. */
+  long getAnsweredRound() {
+    return answeredRound;
+  }
+
+  void sendQuery(Query query, long round) {
+    if (link.isOpen() && unansweredQueries.size() < MAX_UNANSWERED_QUERY_COUNT) {
+      unansweredQueries.addLast(
+          new SentQuery(link.send(Request.newBuilder().setQuery(query)), round));
+    }
   }
 
   /** Changes whenever a connection ends, after which the witness may have another disk. */
@@ -174,6 +197,8 @@ final class WitnessStream implements WitnessLink.Handler {
   public void onClose() {
     connectionCount++;
     status = null;
+    answeredRound = 0;
+    unansweredQueries.clear();
     pendingJoinId = 0;
     isVerified = false;
     isStreaming = false;
@@ -191,6 +216,9 @@ final class WitnessStream implements WitnessLink.Handler {
   private void handleStatus(long requestId, Status latest) {
     status = latest;
     statusRequestId = requestId;
+    while (!unansweredQueries.isEmpty() && hasAnswered(unansweredQueries.getFirst().requestId())) {
+      answeredRound = unansweredQueries.removeFirst().round();
+    }
     listener.onStatus(latest);
     if (pendingJoinId != 0 && requestId >= pendingJoinId) {
       pendingJoinId = 0;

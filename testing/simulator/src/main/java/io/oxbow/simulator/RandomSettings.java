@@ -17,6 +17,7 @@ import io.oxbow.replication.digest.DigestSettings;
 import io.oxbow.replication.snapshot.SnapshotSettings;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.witness.WitnessSettings;
+import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
 
 /**
@@ -24,6 +25,7 @@ import java.util.random.RandomGenerator;
  */
 final class RandomSettings {
   private final RandomGenerator random;
+  private OptionalLong suspensionDelayMillis = OptionalLong.empty();
 
   RandomSettings(RandomGenerator random) {
     this.random = random;
@@ -218,11 +220,18 @@ final class RandomSettings {
 
   private GateSettings drawGateSettings() {
     GateSettings defaults = GateSettings.DEFAULTS;
+    suspensionDelayMillis =
+        random.nextInt(4) == 0 ? OptionalLong.empty() : OptionalLong.of(drawLimit(100, 1_000));
     return new GateSettings(
-        random.nextInt(4) == 0
-            ? GateSettings.SYNCHRONOUS
-            : drawLimit(100, defaults.maxWaitMillis()),
-        drawLimit(1 << 10, defaults.maxRetainedBytes()));
+        defaults.maxWaitMillis(), drawLimit(1 << 10, defaults.maxRetainedBytes()));
+  }
+
+  /**
+   * Returns how long the operator may take to suspend protection, or nothing if the operator never
+   * does. It is drawn with the commit settings.
+   */
+  OptionalLong getSuspensionDelayMillis() {
+    return suspensionDelayMillis;
   }
 
   WitnessSettings drawWitnessSettings() {

@@ -4,6 +4,7 @@ import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.restore.GapStart;
 import io.oxbow.commit.restore.RestoreFleet;
+import io.oxbow.consensus.WitnessTopology;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.runtime.Environment;
 import io.oxbow.service.CallerVerifier;
@@ -71,6 +72,8 @@ final class SimulatedCluster {
   private final Map<String, WitnessNode> witnesses = new LinkedHashMap<>();
   private WitnessSettings witnessSettings = WitnessSettings.DEFAULTS;
   private List<String> witnessNames = List.of();
+  private @Nullable String outdatedMember;
+  private boolean suspendsProtection;
   private List<String> reservedNames = List.of();
   private @Nullable Path backupDirectory;
 
@@ -148,6 +151,26 @@ final class SimulatedCluster {
   /** Returns the witnesses in the topology: none or {@link #WITNESSES}. */
   List<String> getWitnessNames() {
     return witnessNames;
+  }
+
+  void setSuspendsProtection(boolean suspendsProtection) {
+    this.suspendsProtection = suspendsProtection;
+  }
+
+  /** Returns whether a {@link ProtectionOperator} lets the group commit without its witnesses. */
+  boolean suspendsProtection() {
+    return suspendsProtection;
+  }
+
+  /** Gives {@code name}, or with null no member, the topology from before the witnesses. */
+  void setOutdatedMember(@Nullable String name) {
+    outdatedMember = name;
+  }
+
+  private WitnessTopology getWitnessTopology(String member) {
+    return member.equals(outdatedMember)
+        ? WitnessTopology.NONE
+        : new WitnessTopology(witnessNames, 1);
   }
 
   /** Returns the status of the witness's latest process, or null unless that has opened its log. */
@@ -334,7 +357,7 @@ final class SimulatedCluster {
               node.getDisk(),
               node.getName(),
               this::getMemberNames,
-              this::getWitnessNames,
+              () -> getWitnessTopology(node.getName()),
               limitCache(commitSettings),
               CallerVerifier.TRUSTING);
       if (backupDirectory != null) {

@@ -7,7 +7,6 @@ import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.PlacementSettings;
 import io.oxbow.commit.settings.RequestSettings;
 import io.oxbow.commit.settings.RetentionSettings;
-import io.oxbow.consensus.GateSettings;
 import io.oxbow.engine.catalog.IndexRecord;
 import io.oxbow.freight.FreightPack;
 import io.oxbow.replication.state.StateView;
@@ -110,7 +109,7 @@ public final class SimulationRun {
   private final RetentionSettings retention;
 
   private final Scenario scenario;
-  private final boolean isSynchronous;
+  private final ProtectionOperator protectionOperator;
 
   /** Has the backups and the archive. */
   private final Path directory;
@@ -155,10 +154,11 @@ public final class SimulationRun {
       commitSettings = RecoveryEquivalence.addArchive(commitSettings, directory);
     }
     retention = commitSettings.retention();
-    isSynchronous = commitSettings.consensus().gate().maxWaitMillis() == GateSettings.SYNCHRONOUS;
     cluster =
         new SimulatedCluster(
             simulation, siteSettings, commitSettings, /* hasPeerSites= */ seed % 3 == 0);
+    protectionOperator = new ProtectionOperator(cluster, settings.getSuspensionDelayMillis());
+    cluster.setSuspendsProtection(!protectionOperator.isSynchronous());
     WriteLedger ledger = new WriteLedger(cluster, recorder, retention);
     run =
         new RunContext(
@@ -221,6 +221,7 @@ public final class SimulationRun {
     } else if (scenario != Scenario.FAULTS && simulation.getSeed() % 8 > 4) {
       cluster.addWitnesses(WitnessSettings.DEFAULTS);
     }
+    protectionOperator.start(run);
     SimulatedCluster.COMMIT_NODES.forEach(cluster::startNode);
     Administrator administrator = new Administrator(cluster);
     if (scenario != Scenario.RESTORES) {
@@ -307,18 +308,27 @@ public final class SimulationRun {
     FaultInjector faults = new FaultInjector(run, administrator);
     participants.add(faults);
     // Of eight fleets, six start with witnesses, one adds them under faults, and one has none.
-    if (simulation.getSeed() % 8 == 6) {
+    boolean addsWitnesses = simulation.getSeed() % 8 == 6;
+    if (addsWitnesses) {
       addWitnesses();
+    } else if (!cluster.getWitnessNames().isEmpty()) {
+      participants.add(new LeaderWitnessFaults(run));
     }
     if (!cluster.getWitnessNames().isEmpty()) {
-      WitnessAudit witnessAudit = new WitnessAudit(run, isSynchronous);
+      WitnessAudit witnessAudit =
+          new WitnessAudit(run, protectionOperator::hasSuspended, addsWitnesses);
       participants.add(witnessAudit);
       WitnessFaults witnessFaults = new WitnessFaults(run, witnessAudit);
       participants.add(witnessFaults);
       // The progress check of the even seeds needs a group as soon as the faults end.
       if (simulation.getSeed() % 2 == 1) {
         participants.add(
-            new GroupLosses(run, faults.getDiskFaults(), witnessFaults, directory, isSynchronous));
+            new GroupLosses(
+                run,
+                faults.getDiskFaults(),
+                witnessFaults,
+                directory,
+                protectionOperator.isSynchronous()));
       }
       if (simulation.getSeed() % 4 == 3) {
         participants.add(new RestartRuleOverrides(run, faults.getDiskFaults()));

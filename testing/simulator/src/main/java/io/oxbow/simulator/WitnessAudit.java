@@ -9,31 +9,34 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * Checks {@link Check#WITNESSED_BEFORE_EXECUTION} against the witnesses' own status: a member has
  * executed only entries that two of them have synced, unless it marks their CSNs as unprotected.
- * Verdicts, feeds, reads and backups all come from executed state. An exact restore keeps the
- * indexes.
+ * Even that takes a suspension by the operator, or witnesses that are being added. Verdicts, feeds,
+ * reads and backups all come from executed state. An exact restore keeps the indexes.
  */
 final class WitnessAudit implements Participant {
   private static final int MAX_POLL_INTERVAL_MILLIS = 20;
 
   private final RunContext run;
   private final SimulatedCluster cluster;
-  private final boolean isSynchronous;
+  private final BooleanSupplier hasSuspended;
 
   /** The highest entry that each witness has ever had on its disk. */
   private final long[] syncedIndexes = new long[SimulatedCluster.WITNESSES.size()];
 
   private final NavigableMap<Long, Long> csnsByIndex = new TreeMap<>();
   private boolean hasStarted;
+  private boolean isAdding;
   private boolean hasFailed;
 
-  WitnessAudit(RunContext run, boolean isSynchronous) {
+  WitnessAudit(RunContext run, BooleanSupplier hasSuspended, boolean isAdding) {
     this.run = run;
     this.cluster = run.cluster();
-    this.isSynchronous = isSynchronous;
+    this.hasSuspended = hasSuspended;
+    this.isAdding = isAdding;
     poll();
   }
 
@@ -71,6 +74,7 @@ final class WitnessAudit implements Participant {
   private void poll() {
     var _ = recordSyncedIndexes();
     long witnessedIndex = Arrays.stream(syncedIndexes).sorted().toArray()[1];
+    isAdding = isAdding && !(hasStarted && haveAllSeenProtection());
     for (String name : cluster.getMemberNames()) {
       NodeService member = cluster.findService(name);
       if (member != null && !hasFailed) {
@@ -78,6 +82,18 @@ final class WitnessAudit implements Participant {
       }
     }
     run.scheduleTask(run.getRandom().nextInt(1, MAX_POLL_INTERVAL_MILLIS), this::poll);
+  }
+
+  /** A member that has just started reports protection before it has heard from a leader. */
+  private boolean haveAllSeenProtection() {
+    return cluster.getMemberNames().stream()
+        .map(cluster::findService)
+        .allMatch(
+            member ->
+                member != null
+                    && isProtected(member.getStatus())
+                    && getNumber(getDetails(member.getStatus(), "protection"), "witnessed_index")
+                        > 0);
   }
 
   private void checkMember(String name, NodeStatus status, long witnessedIndex) {
@@ -94,7 +110,7 @@ final class WitnessAudit implements Participant {
     }
     run.recorder().incrementCount("unprotected_observations");
     long maxCsn = Objects.requireNonNull(csnsByIndex.ceilingEntry(witnessedIndex)).getValue();
-    if (isSynchronous
+    if (!(isAdding || hasSuspended.getAsBoolean())
         || !(protection.get("unprotected_after_csn") instanceof Long afterCsn)
         || afterCsn > maxCsn) {
       reportViolation(

@@ -5,7 +5,6 @@ import static io.oxbow.simulator.SimulatedCluster.WITNESSES;
 import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.commit.restore.GroupRestore;
 import io.oxbow.commit.restore.RestoreReport;
-import io.oxbow.consensus.GateSettings;
 import io.oxbow.storage.UnusableDirectoryException;
 import io.oxbow.testkit.SimulatedNode;
 import java.nio.file.Path;
@@ -43,8 +42,7 @@ final class WitnessLosses {
   void drawFault() {
     String spared = random.nextBoolean() ? run.drawElement(WITNESSES) : "";
     lostNames = WITNESSES.stream().filter(name -> !name.equals(spared)).toList();
-    long maxWaitMillis = cluster.getCommitSettings().consensus().gate().maxWaitMillis();
-    if (maxWaitMillis != GateSettings.SYNCHRONOUS && random.nextBoolean()) {
+    if (cluster.suspendsProtection() && random.nextBoolean()) {
       run.trace().accept("outage of " + lostNames);
       lostNames.forEach(name -> getNode(name).crash());
       lostNames = List.of();

@@ -434,6 +434,7 @@ final class ExactRestoreTest {
   /** Leaves the witnesses stopped, and returns the write's CSN. */
   private long commitWithoutWitnesses() {
     fleet.killNodes(WITNESSES);
+    steps.suspendProtection();
     long csn = steps.addStock(NODE_A, 1).csn();
     fleet.simulation.runFor(1000);
     return csn;

@@ -243,6 +243,7 @@ final class RestartRuleOverrideTest {
   /** Leaves a bare majority without witnesses, and returns the disk of its one survivor. */
   private SimulatedDisk startLostBranch() {
     fleet.killNodes(WITNESSES);
+    steps.suspendProtection();
     fleet.killNodes(SURVIVORS.subList(0, 2));
     fleet.simulation.runFor(5000);
     return fleet.getDisk("hq-3").copy();
@@ -262,6 +263,9 @@ final class RestartRuleOverrideTest {
           name,
           (service, responder) ->
               ((CommitNode) service).runAdminCommand("override-restart-rule", Map.of(), responder));
+    }
+    if (WITNESSES.stream().noneMatch(name -> fleet.simulation.getNode(name).isRunning())) {
+      steps.suspendProtection();
     }
     fleet.waitUntil(() -> SURVIVORS.stream().allMatch(fleet.cluster::isReady));
   }

@@ -41,6 +41,7 @@ final class UnwitnessedCommitTest {
     fleet = steps.fleet;
     runbook = new RestoreRunbook(fleet, steps.takeBackup());
     fleet.killNodes(WITNESSES);
+    steps.suspendProtection();
   }
 
   @Test

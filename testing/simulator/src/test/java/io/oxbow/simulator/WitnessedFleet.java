@@ -62,6 +62,11 @@ final class WitnessedFleet {
                     .allMatch(status -> status != null && status.isReady()));
   }
 
+  /** Lets the group commit without its witnesses, two of which must be down or cut off. */
+  void suspendProtection() {
+    ProtectionOperator.suspendProtection(fleet.cluster);
+  }
+
   @CanIgnoreReturnValue
   WriteStatus addStock(String node, long quantity) {
     return fleet.commitWrite(node, createReceipt("receipt-" + ++writeCount, 1, quantity));

@@ -132,6 +132,7 @@ final class WitnessedVerdictTest {
 
   private void killTwoWitnesses() {
     WITNESSES.subList(0, 2).forEach(name -> simulation.getNode(name).kill());
+    ProtectionOperator.suspendProtection(cluster);
   }
 
   private void setWitnessBandwidth(long bytesPerSecond) {

@@ -6,8 +6,11 @@ import static io.oxbow.systemtests.Commands.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import io.oxbow.cluster.ClusterOptions;
 import io.oxbow.cluster.LocalCluster;
+import io.oxbow.cluster.ProbedStatus;
+import io.oxbow.server.config.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +33,11 @@ final class WitnessDeploymentTest {
     }
     try (LocalCluster _ = startCluster(/* hasWitnesses= */ true)) {
       checkStatus();
+      rotationChecksWitnessesThatItsFileLacks();
       survivesOneFailureAndReportsTwo();
+      cluster.wipe("witness");
+    }
+    try (LocalCluster _ = startCluster(/* hasWitnesses= */ true)) {
       foundsWitnessesThatAllLostTheirDisks();
       witnessKeepsRevocations();
       revokedWitnessDoesNotCount();
@@ -60,11 +67,32 @@ final class WitnessDeploymentTest {
         .contains("a witness holds no records");
   }
 
+  private void rotationChecksWitnessesThatItsFileLacks() throws IOException {
+    Path earlierTopology = directory.resolve("earlier.json");
+    Topology topology = cluster.getTopology();
+    new Topology(topology.clusterId(), topology.listCommitNodes(), List.of())
+        .write(earlierTopology);
+    Path keys = directory.resolve("keys");
+    Path token = Files.writeString(directory.resolve("test.token"), cluster.getAdminToken());
+    fleet.runAdmin("admin rotate-ca start --keys " + keys);
+    assertThat(
+            runForError(
+                "admin rotate-ca switch --topology %s --keys %s --ca-certificate %s --token-file %s",
+                earlierTopology, keys, keys.resolve("ca.crt"), token))
+        .contains("witness-1 is not in the topology file", "witness-3 is not in the topology file");
+  }
+
   private void survivesOneFailureAndReportsTwo() {
     runForJson("fault wipe witness-1 --dir %s", directory);
     commitWrite();
     cluster.waitUntilReady("witness", Commands.TIMEOUT);
     runForJson("fault cut witness --dir %s", directory);
+    waitForProtection("waiting");
+    cluster.restart("hq");
+    waitUntil(
+        "a leader that is not ready",
+        () -> cluster.getStatus("hq").stream().anyMatch(node -> node.leader() && !node.ready()));
+    fleet.runAdmin("admin suspend-protection");
     commitWrite();
     waitForProtection("unprotected");
     runForJson("fault heal witness --dir %s", directory);
@@ -72,11 +100,11 @@ final class WitnessDeploymentTest {
   }
 
   private void foundsWitnessesThatAllLostTheirDisks() {
-    cluster.wipe("witness");
-    commitWrite();
+    waitForProtection("waiting");
     waitForWitnessStates("awaiting_peers", "awaiting_peers", "awaiting_peers");
     fleet.runAdmin("admin found-witnesses");
     waitForWitnessStates("active", "active", "active");
+    commitWrite();
     waitForProtection("protected");
   }
 
@@ -123,7 +151,12 @@ final class WitnessDeploymentTest {
   }
 
   private JsonNode fetchProtection() {
-    String leader = cluster.waitForLeader(Commands.TIMEOUT).name();
-    return fleet.runAdmin("admin status --node " + leader).at("/details/protection");
+    // A leader that waits for its witnesses need not be ready.
+    return cluster.getStatus("hq").stream()
+        .filter(ProbedStatus::leader)
+        .map(leader -> fleet.runAdmin("admin status --node " + leader.node().name()))
+        .map(status -> status.at("/details/protection"))
+        .findFirst()
+        .orElse(MissingNode.getInstance());
   }
 }

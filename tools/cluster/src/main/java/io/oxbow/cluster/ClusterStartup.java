@@ -70,21 +70,33 @@ final class ClusterStartup {
     if (options.areSitesStarted()) {
       startNodes(cluster.getNodes(ClusterOptions.ALL_SITES));
     }
-    waitUntilReady(
-        options.areSitesStarted()
-            ? cluster.getNodes()
-            : cluster.getNodes(ClusterNames.HEADQUARTERS),
-        catalogCsn);
-    Polling.waitUntil(
-        RESTARTED_WITNESS_TIMEOUT,
-        () ->
-            checkProcessesRun()
-                && cluster.fetchStatus(witnesses).stream().allMatch(ProbedStatus::ready));
+    if (waitUntilGroupIsReady(witnesses, catalogCsn) && options.areSitesStarted()) {
+      waitUntilReady(cluster.getNodes(ClusterOptions.ALL_SITES), catalogCsn);
+    }
     if (options.isDetached()) {
       try (OutputStream pipe = proxy.getOutputStream()) {
         pipe.write(ProxyMain.DETACH_COMMAND);
       }
     }
+  }
+
+  /** Returns false if the members cannot become ready, since two witnesses wait for an admin. */
+  private boolean waitUntilGroupIsReady(List<ClusterNode> witnesses, long minimumCsn) {
+    List<ClusterNode> members = cluster.getNodes(ClusterNames.HEADQUARTERS);
+    waitUntil(
+        "the commit group (log: " + members.getFirst().logFile() + ")",
+        () -> cluster.fetchStatus(members).stream().anyMatch(ProbedStatus::leader));
+    Polling.waitUntil(
+        RESTARTED_WITNESS_TIMEOUT, () -> checkProcessesRun() && countUnready(witnesses) == 0);
+    if (countUnready(witnesses) > 1) {
+      return false;
+    }
+    waitUntilReady(members, minimumCsn);
+    return true;
+  }
+
+  private long countUnready(List<ClusterNode> nodes) {
+    return cluster.fetchStatus(nodes).stream().filter(status -> !status.ready()).count();
   }
 
   /** The JDK keeps a child's pipe open for as long as the child runs. */

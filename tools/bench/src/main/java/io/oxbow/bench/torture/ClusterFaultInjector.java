@@ -47,6 +47,7 @@ final class ClusterFaultInjector {
   private final SplittableRandom random;
   private final ProgressProbe probe;
   private final GroupRestores restores;
+  private final WitnessOutages outages;
 
   ClusterFaultInjector(
       LocalRun run,
@@ -63,6 +64,8 @@ final class ClusterFaultInjector {
     this.load = load;
     this.site = site;
     this.random = random;
+    this.outages =
+        new WitnessOutages(cluster, probe, new SplittableRandom(load.shape().seed() + 3));
   }
 
   /** Cycles through shuffled {@code faults}, so that each occurs, and returns those it applied. */
@@ -80,7 +83,9 @@ final class ClusterFaultInjector {
       }
       applied.add(remaining.getLast());
       Fault fault = remaining.removeLast();
-      if (site.equals(ClusterNames.WITNESSES)) {
+      if (site.equals(ClusterNames.WITNESSES) && fault.stopsWitnesses()) {
+        restores.runBetweenRestores(() -> outages.runOutage(() -> applyFault(fault)));
+      } else if (site.equals(ClusterNames.WITNESSES)) {
         restores.runBetweenRestores(() -> applyFault(fault));
       } else {
         applyFault(fault);

@@ -42,6 +42,11 @@ enum Fault {
               fault -> fault != SPLIT_TWO_NODES && fault != SLOW_UPLINK && fault != RESTORE_GROUP)
           .toList();
 
+  /** Returns whether this fault, applied to the witnesses, leaves fewer than two. */
+  boolean stopsWitnesses() {
+    return UPLINK_FAULTS.contains(this) || this == KILL_TWO_NODES || this == KILL_ALL_NODES;
+  }
+
   /** Names what this fault hits, given the site and its two chosen nodes. */
   String describeTarget(String site, List<String> chosenNodes) {
     return switch (this) {

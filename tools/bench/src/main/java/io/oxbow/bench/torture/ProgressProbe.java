@@ -24,7 +24,7 @@ final class ProgressProbe {
   private final OxbowClient client;
   private final String site;
   private final List<String> violations = new ArrayList<>();
-  private boolean isGroupAvailable = true;
+  private int outageCount;
   private long gapStartMicros = WallClock.getMicros();
   private long maxGapMicros;
   private long verdictCount;
@@ -46,10 +46,13 @@ final class ProgressProbe {
     endGap();
   }
 
-  /** The group is unavailable from the loss of several members until all are ready again. */
+  /**
+   * The group is unavailable from the loss of several members, or of witnesses that it waits for,
+   * until all are ready again. Each call with false needs one with true, since outages may overlap.
+   */
   synchronized void setGroupAvailable(boolean isAvailable) {
     endGap();
-    isGroupAvailable = isAvailable;
+    outageCount += isAvailable ? -1 : 1;
   }
 
   synchronized void addFigures(BenchmarkReport report) {
@@ -88,7 +91,7 @@ final class ProgressProbe {
   }
 
   private synchronized void endGap() {
-    long gapMicros = isGroupAvailable ? WallClock.getMicros() - gapStartMicros : 0;
+    long gapMicros = outageCount == 0 ? WallClock.getMicros() - gapStartMicros : 0;
     gapStartMicros = WallClock.getMicros();
     maxGapMicros = Math.max(maxGapMicros, gapMicros);
     if (gapMicros > gapLimitMicros) {

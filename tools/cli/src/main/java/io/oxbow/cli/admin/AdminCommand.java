@@ -23,6 +23,7 @@ import picocli.CommandLine.Command;
       RevertCommand.class,
       GroupCommands.ReplaceMember.class,
       GroupCommands.FoundWitnesses.class,
+      GroupCommands.SuspendProtection.class,
       GroupCommands.OverrideRestartRule.class,
       GroupCommands.OverridePeerWait.class,
       BackupCommands.Backup.class,

@@ -195,6 +195,23 @@ final class GroupCommands {
   }
 
   @Command(
+      name = "suspend-protection",
+      description = {
+        "Lets the group give verdicts while two witnesses are down, until they have caught up.",
+        "Losing the commit disks meanwhile loses those verdicts. First make sure that no restore"
+            + " has replaced this group."
+      })
+  static final class SuspendProtection implements Runnable {
+    @Mixin private Connection connection;
+    @Mixin private Output output;
+
+    @Override
+    public void run() {
+      runCommand(connection.createLeaderOptions(), "suspend-protection", Map.of(), output);
+    }
+  }
+
+  @Command(
       name = "override-peer-wait",
       description = "Lets a site node that started with an empty disk serve without its peers.")
   static final class OverridePeerWait implements Runnable {

@@ -1,5 +1,6 @@
 package io.oxbow.cli.admin;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.StatusReply;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
@@ -20,6 +21,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -78,8 +81,10 @@ final class RotationCommands {
     private void checkNoLockout(KeyRotation rotation) throws IOException {
       OxbowClient client = new OxbowClient(connection.createOptions(Topology.COMMIT_SITE));
       Catalog catalog = new CatalogAdmin(client).readCatalog(View.LATEST);
-      List<String> blockers = listUncheckedNodes(catalog, client.getStatus());
-      for (Map.Entry<String, Future<StatusReply>> entry : fetchStatuses().entrySet()) {
+      Map<String, Future<StatusReply>> statuses = fetchStatuses();
+      List<String> blockers =
+          listUncheckedNodes(catalog, client.getStatus(), listWitnesses(statuses));
+      for (Map.Entry<String, Future<StatusReply>> entry : statuses.entrySet()) {
         Future<StatusReply> status = entry.getValue();
         String blocker =
             status.state() == Future.State.SUCCESS
@@ -104,10 +109,11 @@ final class RotationCommands {
     }
 
     /** The catalog and the commit group know the fleet's nodes; the file may be an old one. */
-    private List<String> listUncheckedNodes(Catalog catalog, StatusReply status) {
+    private List<String> listUncheckedNodes(
+        Catalog catalog, StatusReply status, Set<String> witnesses) {
       Topology topology = connection.getTopology();
       List<String> blockers = new ArrayList<>();
-      List<String> names = new ArrayList<>();
+      List<String> names = new ArrayList<>(witnesses);
       status.details().at("/group/voters").forEach(voter -> names.add(voter.asText()));
       for (SiteRecord site : catalog.getSites()) {
         names.addAll(site.nodes());
@@ -120,6 +126,20 @@ final class RotationCommands {
           .filter(name -> topology.findNode(name) == null)
           .forEach(name -> blockers.add(name + " is not in the topology file"));
       return blockers;
+    }
+
+    /** The leader reports the group's witnesses, and each member those of its own file. */
+    private Set<String> listWitnesses(Map<String, Future<StatusReply>> statuses) {
+      Set<String> names = new TreeSet<>();
+      for (Topology.Node member : connection.getTopology().listCommitNodes()) {
+        Future<StatusReply> status = statuses.get(member.name());
+        if (status != null && status.state() == Future.State.SUCCESS) {
+          JsonNode details = status.resultNow().details();
+          names.addAll(details.at("/protection/witnesses").findValuesAsText("name"));
+          details.path("witness_urls").fieldNames().forEachRemaining(names::add);
+        }
+      }
+      return names;
     }
 
     /** Returns each node's completed status request, by node name. */

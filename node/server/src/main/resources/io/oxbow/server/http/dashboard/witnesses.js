@@ -22,7 +22,7 @@ const BADGES_BY_STATE = {
 };
 
 export function createProtectionTile({ protection: { state, witnesses } }) {
-  const value = { protected: "Protected", fenced: "Fenced" }[state] ?? "Unprotected";
+  const value = { protected: "Protected", waiting: "Waiting", fenced: "Fenced" }[state] ?? "Unprotected";
   const activeCount = witnesses?.filter((witness) => witness.state === "active").length;
   const note = witnesses ? `${activeCount} of ${witnesses.length} witnesses active` : undefined;
   return ["Loss of headquarters", value, state === "no_witnesses" ? "no witnesses" : note];
@@ -34,6 +34,8 @@ export function listProtectionProblems({ protection }) {
   const problems = [];
   if (state === "no_witnesses") {
     problems.push({ tone: "warning", text: "Unprotected: the fleet has no witnesses. Losing the commit nodes' disks would lose writes." });
+  } else if (state === "waiting") {
+    problems.push({ tone: "bad", text: "No verdicts: the commit group waits for two witnesses. Bring them back, or run `oxbow admin suspend-protection`." });
   } else if (state === "unprotected") {
     problems.push({ tone: "bad", text: "Unprotected: verdicts do not wait for the witnesses until two of them have caught up." });
   } else if (state === "fenced") {
@@ -48,7 +50,7 @@ export function listProtectionProblems({ protection }) {
 /** Returns no panel unless `details` list witnesses. */
 export function createWitnessPanels({ protection: { witnesses }, witness_urls: urlsByName }) {
   const columns = [
-    { title: "Witness", renderCell: ({ name }) => createElement("a", { href: urlsByName[name] }, name) },
+    { title: "Witness", renderCell: ({ name }) => (name in urlsByName ? createElement("a", { href: urlsByName[name] }, name) : name) },
     { title: "State", renderCell: ({ state }) => createBadge(...(BADGES_BY_STATE[state] ?? ["warning", state])) },
     { title: "First index", isNumber: true, renderCell: (witness) => formatCount(witness.first_index) },
     { title: "Last index", isNumber: true, renderCell: (witness) => formatCount(witness.last_index) },

@@ -189,7 +189,12 @@ final class Components implements AutoCloseable {
             identity.nodeName().hashCode(),
             uplink::isSiteConnected);
     queries.setUnprotectedListener(replica.getCommitLog()::markUnprotected);
-    peerReads = new PeerReads(environment, membership.getSitePeers());
+    peerReads =
+        new PeerReads(
+            environment,
+            membership.getSitePeers(),
+            replica.getCommitLog()::getUnprotectedAfterCsn,
+            replica.getCommitLog()::markUnprotected);
     readiness = new SiteReadiness(clock, membership, catchUp, watchdog, handoff);
     demand = new DemandMonitor(readiness, waiters, peerLinks, handoff);
     salvage =

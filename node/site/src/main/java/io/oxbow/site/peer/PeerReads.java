@@ -12,6 +12,9 @@ import io.oxbow.service.QueryServer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /**
  * Lets the nodes of a site answer each other's tentative reads, and take each other's writes.
@@ -22,9 +25,23 @@ import java.util.Map;
 public final class PeerReads {
   private final Environment environment;
   private final List<PeerState> sitePeers;
+  private final Supplier<OptionalLong> unprotectedAfterCsn;
+  private final BiConsumer<Long, Runnable> onUnprotected;
   private final Map<String, QueryLink> linksByPeer = new LinkedHashMap<>();
 
-  public PeerReads(Environment environment, List<PeerState> sitePeers) {
+  /**
+   * A reply may hold a verdict that this node lacks, so it carries the peer's unprotected mark.
+   *
+   * @param unprotectedAfterCsn this node's mark
+   * @param onUnprotected see {@link QueryLink#setUnprotectedListener}
+   */
+  public PeerReads(
+      Environment environment,
+      List<PeerState> sitePeers,
+      Supplier<OptionalLong> unprotectedAfterCsn,
+      BiConsumer<Long, Runnable> onUnprotected) {
+    this.unprotectedAfterCsn = unprotectedAfterCsn;
+    this.onUnprotected = onUnprotected;
     this.environment = environment;
     this.sitePeers = sitePeers;
   }
@@ -52,15 +69,15 @@ public final class PeerReads {
   }
 
   private QueryLink getLink(String peerName) {
-    return linksByPeer.computeIfAbsent(
-        peerName,
-        _ ->
-            new QueryLink(
-                environment,
-                Channel.PEER_READS,
-                () -> List.of(peerName),
-                0,
-                () -> isServing(peerName)));
+    return linksByPeer.computeIfAbsent(peerName, this::createLink);
+  }
+
+  private QueryLink createLink(String peerName) {
+    QueryLink link =
+        new QueryLink(
+            environment, Channel.PEER_READS, () -> List.of(peerName), 0, () -> isServing(peerName));
+    link.setUnprotectedListener(onUnprotected);
+    return link;
   }
 
   private boolean isServing(String peerName) {
@@ -97,12 +114,12 @@ public final class PeerReads {
           message.getQuery().getPayload().toByteArray(),
           payload -> {
             byte[] limited = QueryServer.limitReply(payload, link.getQueuedBytes());
-            link.send(
-                Envelope.newBuilder()
-                    .setQueryReply(
-                        QueryReply.newBuilder()
-                            .setQueryId(message.getQuery().getQueryId())
-                            .setPayload(UnsafeByteOperations.unsafeWrap(limited))));
+            QueryReply.Builder reply =
+                QueryReply.newBuilder()
+                    .setQueryId(message.getQuery().getQueryId())
+                    .setPayload(UnsafeByteOperations.unsafeWrap(limited));
+            unprotectedAfterCsn.get().ifPresent(reply::setUnprotectedAfterCsn);
+            link.send(Envelope.newBuilder().setQueryReply(reply));
           });
     }
 

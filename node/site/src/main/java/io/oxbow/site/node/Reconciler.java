@@ -109,7 +109,8 @@ final class Reconciler implements SnapshotHandoff.Listener {
             requiresLowLatency(),
             parts.watchdog.isStalled(),
             parts.handoff.lacksSpace(),
-            parts.uplink.getUploadDelayMillis()),
+            parts.uplink.getUploadDelayMillis(),
+            parts.uplink.getRestoringMember()),
         parts.uplink.isReceivingFrames(),
         parts.fanOut);
     parts.uplink.exchange();

@@ -40,7 +40,8 @@ public final class AntiEntropySession {
       boolean urgent,
       boolean diskStalled,
       boolean lacksSpace,
-      long uploadDelayMillis) {}
+      long uploadDelayMillis,
+      String restoringMember) {}
 
   private final MessageLink link;
   private final PeerState peer;
@@ -306,6 +307,7 @@ public final class AntiEntropySession {
                     .setSoftwareVersion(lineageChanged ? Release.VERSION : "")
                     .setFeatureVersion(lineageChanged ? FeatureVersion.CURRENT : 0)
                     .setUploadDelayMillis(flags.uploadDelayMillis())
+                    .setRestoringMember(flags.restoringMember())
                     .setReady(flags.ready())
                     .setUrgent(flags.urgent())
                     .setDiskStalled(flags.diskStalled())

@@ -99,6 +99,11 @@ public final class PeerState {
     return isAlive() && status.getClaimsUplink();
   }
 
+  /** Returns the commit node at which a restore has just asked the peer, or an empty string. */
+  public String getRestoringMember() {
+    return isAlive() ? status.getRestoringMember() : "";
+  }
+
   public boolean isReceivingSnapshot() {
     return status.getReceivingSnapshot();
   }

@@ -35,6 +35,9 @@ final class FeedSubscriber implements MessageLink.Handler {
    */
   private static final long STALL_TIMEOUT_MILLIS = 5000;
 
+  /** How long a node tells its peers of a restore that has asked for its position. */
+  private static final long RESTORE_NOTICE_MILLIS = MessageLink.MAX_STEP_MILLIS;
+
   /** Less than this is acknowledged at the next tick, since it holds back no window. */
   private static final long ACKNOWLEDGEMENT_BYTES = 16 << 10;
 
@@ -68,6 +71,8 @@ final class FeedSubscriber implements MessageLink.Handler {
   private boolean acknowledgementDue;
   private long commitGroupCsn;
   private long stalledMillis;
+  private String restoringMember = "";
+  private long remainingNoticeMillis;
 
   /** The CSN at which the node last followed a redirect. */
   private long redirectedCsn = -1;
@@ -127,7 +132,13 @@ final class FeedSubscriber implements MessageLink.Handler {
     return commitGroupCsn;
   }
 
+  /** Returns the commit node at which a restore has just asked this node, or an empty string. */
+  String getRestoringMember() {
+    return remainingNoticeMillis > 0 ? restoringMember : "";
+  }
+
   void handleTick(long elapsedMillis) {
+    remainingNoticeMillis = answered ? 0 : Math.max(0, remainingNoticeMillis - elapsedMillis);
     slowMemberDetector.handleTick(elapsedMillis);
     MessageLink link = connection.getOpenLink();
     if (link == null) {
@@ -276,6 +287,8 @@ final class FeedSubscriber implements MessageLink.Handler {
   }
 
   private void answerClaim(MessageLink link, GenerationClaim claim) {
+    restoringMember = link.getPeerName();
+    remainingNoticeMillis = RESTORE_NOTICE_MILLIS;
     link.send(
         Envelope.newBuilder()
             .setGenerationReport(

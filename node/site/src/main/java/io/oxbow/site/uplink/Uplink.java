@@ -43,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A node that is behind a peer, or whose disk is stalled or too full for a snapshot, does not
  * report its uplink as working. It keeps its links only until a peer has taken over, so the uplink
  * ends up at a current node.
+ *
+ * <p>A restore needs the positions of most nodes. The first that it reaches tells its peers where
+ * it runs, and all of them then connect at once.
  */
 public final class Uplink {
   private static final long REPORT_INTERVAL_MILLIS = 1000;
@@ -108,6 +111,9 @@ public final class Uplink {
   private long unlinkedMillis;
   private long millisSinceReport;
   private long thinReportCount;
+
+  /** The member at which a peer has met a restore, as of the last exchange; or empty. */
+  private String peersRestoringMember = "";
 
   /** The parts of the node whose state decides whether its uplink works. */
   public record Parts(
@@ -271,6 +277,10 @@ public final class Uplink {
         .orElse(null);
   }
 
+  public String getRestoringMember() {
+    return feed.getRestoringMember();
+  }
+
   public boolean isReceivingFrames() {
     return feed.isReceivingFrames();
   }
@@ -340,9 +350,10 @@ public final class Uplink {
 
   /** Opens or closes the links as the peers' state requires, and sends what is due. */
   public void exchange() {
+    followRestoreNotice();
     boolean enabled = !membership.isRetired() && shouldConnect();
     limitAttempts();
-    feed.setEnabled(enabled);
+    feed.setEnabled(enabled || (!membership.isRetired() && isAskedByRestore()));
     uploader.setEnabled(enabled && replica.hasState() && !isChangingHistory());
 
     if (!isClaimContestable()) {
@@ -354,6 +365,23 @@ public final class Uplink {
       }
       uploader.sendNextBlock();
     }
+  }
+
+  private void followRestoreNotice() {
+    String member = "";
+    for (PeerState peer : peers) {
+      member = member.isEmpty() ? peer.getRestoringMember() : member;
+    }
+    boolean isNew = !member.isEmpty() && !member.equals(peersRestoringMember);
+    peersRestoringMember = member;
+    if (isNew && !isSiteConnected() && !feed.getConnection().hasTarget(member)) {
+      feed.getConnection().redirect(member);
+    }
+  }
+
+  private boolean isAskedByRestore() {
+    return !(peersRestoringMember.isEmpty() && getRestoringMember().isEmpty())
+        && !isSiteConnected();
   }
 
   /**
@@ -376,7 +404,7 @@ public final class Uplink {
             || unlinkedMillis % LONG_TURN_INTERVAL_MILLIS
                 >= LONG_TURN_INTERVAL_MILLIS - LONG_TURN_MILLIS;
     boolean isAnswered = probe.getOpenLink() != null || probe.hasSlowSetUp();
-    probe.setPaused(defersToPeer && !isOwnTurn && !isAnswered);
+    probe.setPaused(defersToPeer && !isOwnTurn && !isAnswered && !isAskedByRestore());
     uploader.getConnection().setPaused(defersToPeer && !isAnswered);
   }
 

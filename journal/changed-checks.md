@@ -4,6 +4,9 @@
 
 | Check | Change | Why |
 | --- | --- | --- |
+| `WitnessGateTest`, `WitnessedVerdictTest`, `UnwitnessedCommitTest`, `ExactRestoreTest`, `RestartRuleOverrideTest`, `WitnessDeploymentTest` | A test that commits without witnesses first runs `suspend-protection`. Where one expected a verdict after 1 s, it now requires that there is none. `pauseOfLeaderIsNoTimeout` pauses all members for 1.4 s, since the limit is now fixed at 1 s | [The group waits by default](bug-commits-without-witnesses.md) |
+| The simulator's `WitnessAudit` | The seeds that drew a timeout now draw an operator who suspends protection. Execution without witnesses is a violation in every seed until that operator has acted. It is allowed, with the mark, while witnesses are being added, which the synchronous seeds did not allow | Adding witnesses stops nothing, and no setting makes it wait |
+| `torture`'s `ProgressProbe` | Half of the outages of two or three witnesses get `suspend-protection` and keep the limit of 10 s. In the others the probe pauses | Verdicts then wait by design |
 | `SessionTokenTest.droppingReadGuaranteesKeepsTheVerdictSequence` | The expected token also has the dropped CSN | [The fix](bug-conflict-binds-after-read.md) |
 | `HelloTest`, `LinkTest`, `UpgradeProgressTest` | They expect link protocol 8 and feature version 3. `LinkTest` also requires that a finalized fleet refuses protocol 7 | The release's versions |
 

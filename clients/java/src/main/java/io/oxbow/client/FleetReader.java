@@ -48,6 +48,11 @@ public final class FleetReader {
         .collect(Collectors.toList());
   }
 
+  /** Returns a CSN that covers every commit so far. The client's later reads cover it too. */
+  public long readLatestCsn() {
+    return readPage(FleetQuery.ofKey("any").withLatestView(), null, Protocol.MAX_PAGE_SIZE).csn();
+  }
+
   /**
    * Returns one page of records, ordered by partition.
    *

@@ -4,6 +4,7 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -45,7 +46,11 @@ public final class QueryClient implements ReadService, FleetReadService {
     ByteWriter query = startQuery(QueryCodec.GET_RECORD, context);
     query.writeBytes(key.getEncoded());
     QueryCodec.writeView(query, view);
-    sendQuery(query, 0, QueryCodec::readRecord, responder);
+    sendQuery(
+        query,
+        0,
+        input -> QueryCodec.readRestriction(input, QueryCodec.readRecord(input)),
+        responder);
   }
 
   @Override
@@ -76,7 +81,12 @@ public final class QueryClient implements ReadService, FleetReadService {
     sendQuery(
         query,
         request.scan().after() == null ? FLUSH_WAIT_MILLIS : 0,
-        QueryCodec::readPage,
+        input -> {
+          RecordPage page = QueryCodec.readPage(input);
+          List<RecordResult> records = new ArrayList<>(page.records());
+          records.replaceAll(record -> QueryCodec.readRestriction(input, record));
+          return new RecordPage(records, page.next(), page.csn());
+        },
         responder);
   }
 

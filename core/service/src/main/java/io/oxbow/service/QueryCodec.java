@@ -11,6 +11,7 @@ import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +104,15 @@ final class QueryCodec {
         input.readVarint(),
         readFlag(input),
         input.readVarint());
+  }
+
+  /** The restriction ends a reply, where a node of release 0.7.0 ignores it. It sends none. */
+  static void writeRestriction(ByteWriter output, RecordResult record) {
+    output.writeBytes(Objects.requireNonNull(record.restriction()));
+  }
+
+  static RecordResult readRestriction(ByteReader input, RecordResult record) {
+    return input.hasRemaining() ? record.withDescription(input.readBytes()) : record;
   }
 
   static void writeScan(ByteWriter output, ScanRequest request, boolean withRange) {

@@ -81,7 +81,13 @@ public final class QueryServer {
     switch (kind) {
       case QueryCodec.GET_RECORD -> {
         RecordKey key = RecordKey.wrap(input.readBytes());
-        Responder<RecordResult> responder = createResponder(onReply, QueryCodec::writeRecord);
+        Responder<RecordResult> responder =
+            createResponder(
+                onReply,
+                (output, record) -> {
+                  QueryCodec.writeRecord(output, record);
+                  QueryCodec.writeRestriction(output, record.withRestriction(service.getCatalog()));
+                });
         if (checkReadRight(site, key.getPartition(), responder)) {
           service.getRecord(context, key, QueryCodec.readView(input), responder);
         }
@@ -191,7 +197,19 @@ public final class QueryServer {
                 QueryCodec.readScan(input, /* withRange= */ true), QueryCodec.readFlag(input));
         service
             .getFleetReads()
-            .readRecords(context, request, createResponder(onReply, QueryCodec::writePage));
+            .readRecords(
+                context,
+                request,
+                createResponder(
+                    onReply,
+                    (output, page) -> {
+                      QueryCodec.writePage(output, page);
+                      if (request.isExactKey()) {
+                        page.withRestrictions(service.getCatalog())
+                            .records()
+                            .forEach(record -> QueryCodec.writeRestriction(output, record));
+                      }
+                    }));
       }
       case QueryCodec.LIST_FLEET_CHANGES -> {
         FleetChangeRequest request =

@@ -177,8 +177,12 @@ final class ProgressSupervisor {
                 recentReports.stream().mapToLong(Report::getAppliedIndex))
             .sorted()
             .toArray();
+    // The reports of a member with delayed links are as late as its entries, and show no lag.
+    boolean hasTimelyQuorum =
+        Quorums.isQuorum(
+            membership, voter -> voter.equals(context.name()) || reports.isReachable(voter));
     return new Observation(
-        core.getLeader() != null,
+        core.getLeader() != null && hasTimelyQuorum,
         log.getLastIndex(),
         core.getCommitIndex(),
         new Progress(log.getDurableIndex(), groupCommitIndex),

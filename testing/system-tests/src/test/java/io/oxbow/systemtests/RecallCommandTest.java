@@ -87,6 +87,26 @@ final class RecallCommandTest {
     assertThat(predictClaim("id-29999")).contains("pallet_quarantined");
   }
 
+  /** The commands ask hq-1 first. */
+  @Test
+  void commandsDoNotReportTheStateOfACutMember() throws IOException {
+    Path export = directory.resolve("export.jsonl");
+    cluster.cut("hq-1");
+    try {
+      run("recall place unseen --pallet U --reason dented --wait 0s");
+      write("create_pallet pallet_id=unseen location=x");
+      waitUntil("the site confirms", () -> getStatusExitCode("unseen") == 0);
+
+      assertThat(run("recall status").toString()).contains("unseen");
+      run("export " + PARTITION + " --output " + export);
+      assertThat(Files.readString(export)).contains("pallet/unseen");
+    } finally {
+      cluster.heal("hq-1");
+    }
+    waitUntil(
+        "hq-1 is ready", () -> cluster.getStatus().stream().allMatch(status -> status.ready()));
+  }
+
   @Test
   void explainsMistakes() {
     assertThat(runForFailure("recall lift absent")).contains("no restriction named 'absent'");

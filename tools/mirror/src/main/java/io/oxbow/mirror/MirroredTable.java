@@ -1,7 +1,5 @@
 package io.oxbow.mirror;
 
-import io.oxbow.api.Protocol;
-import io.oxbow.client.FleetQuery;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.RefusedException;
 import java.time.Duration;
@@ -36,14 +34,6 @@ interface MirroredTable {
    */
   void produceBatches(OxbowClient client, @Nullable Long csn, BatchSink sink)
       throws InterruptedException;
-
-  /** Returns a CSN that covers every commit so far. The client's later reads cover it too. */
-  static long readLatestCsn(OxbowClient client) {
-    return client
-        .getFleetReader()
-        .readPage(FleetQuery.ofKey("any").withLatestView(), null, Protocol.MAX_PAGE_SIZE)
-        .csn();
-  }
 
   /**
    * Returns the fork point of a restore that has lost the request's cursor, or null for another

@@ -124,7 +124,7 @@ final class RecordTable implements MirroredTable {
   /** Produces one transaction that replaces the table, and returns its CSN. */
   private long copyRecords(OxbowClient client, BatchSink sink) throws InterruptedException {
     FleetReader reader = client.getFleetReader();
-    long csn = MirroredTable.readLatestCsn(client);
+    long csn = client.getFleetReader().readLatestCsn();
 
     long recordCount = 0;
     long followedNanos = System.nanoTime();
@@ -157,7 +157,7 @@ final class RecordTable implements MirroredTable {
       } while (after != null);
     }
     // A partition that has ceased to exist was empty at a CSN that no page names.
-    csn = stageChanges(reader, csn, MirroredTable.readLatestCsn(client), sink);
+    csn = stageChanges(reader, csn, client.getFleetReader().readLatestCsn(), sink);
     sink.addBatch(new Batch(new CopyRows(), new Batch.Boundary(csn, REPLACE_ALL_SQL, csn)));
     return csn;
   }

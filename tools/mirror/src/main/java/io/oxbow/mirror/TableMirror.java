@@ -99,7 +99,7 @@ final class TableMirror {
    */
   private static @Nullable String fetchFleetId(OxbowClient client) {
     // Any node answers for its status, so this read first moves the client to one with a quorum.
-    var _ = MirroredTable.readLatestCsn(client);
+    var _ = client.getFleetReader().readLatestCsn();
     StatusReply status = client.getStatus();
     if (!status.site().equals("hq")) {
       throw new MirrorException(

@@ -77,10 +77,8 @@ final class WriteTable implements MirroredTable {
     try (LogReader reader = client.openLog(afterCsn, LogFilter.ALL, Protocol.MAX_PAGE_SIZE)) {
       LogReply page = findFirstPage(reader, afterCsn, sink);
       while (page != null) {
-        // A member that is cut off from its group also sends empty pages. This read leaves it.
-        long nodeCsn = page.writes().isEmpty() ? MirroredTable.readLatestCsn(client) : page.csn();
         sink.addBatch(
-            new Batch(encodeWrites(page), new Batch.Boundary(page.next(), APPEND_SQL, nodeCsn)));
+            new Batch(encodeWrites(page), new Batch.Boundary(page.next(), APPEND_SQL, page.csn())));
         if (page.next() >= page.csn()) {
           Thread.sleep(MIN_PAGE_INTERVAL);
         }

@@ -25,14 +25,17 @@ public final class RestrictionMatcher {
   private final Map<List<?>, IndexGroup> groupsByDefinition = new LinkedHashMap<>();
   private @Nullable Restrictions groupedRestrictions;
 
-  /** Returns the restrictions in force that select {@code key} with the whole {@code record}. */
+  /**
+   * Returns the restrictions in force at {@code csn} that select {@code key} with the whole {@code
+   * record}.
+   */
   public static List<Restriction> listActive(
-      Restrictions restrictions, RecordKey key, byte[] record) {
+      Restrictions restrictions, RecordKey key, byte[] record, long csn) {
     return restrictions.isEmpty() || key.isInternal()
         ? List.of()
         : new RestrictionMatcher()
             .listSelecting(restrictions, key.getKey(), record).stream()
-                .filter(each -> restrictions.getLiftedCsn(each) == Restrictions.NOT_LIFTED)
+                .filter(each -> each.placedCsn() <= csn && csn < restrictions.getLiftedCsn(each))
                 .toList();
   }
 

@@ -67,7 +67,7 @@ public final class ChangeReads {
     long deadlineMillis = clock.getMonotonicMillis() + waitMillis;
     reads.read(
         context.token().advanceCsn(afterCsn),
-        false,
+        /* linearizable= */ true,
         0,
         responder,
         (view, token, mayWait) -> {

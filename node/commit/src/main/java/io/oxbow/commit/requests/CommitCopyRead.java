@@ -54,7 +54,7 @@ public final class CommitCopyRead {
   private void readState(boolean mayUseFeed) {
     reads.<Optional<CopyPage>>read(
         context.token(),
-        false,
+        /* linearizable= */ true,
         0,
         Responders.create(
             (page, token) ->

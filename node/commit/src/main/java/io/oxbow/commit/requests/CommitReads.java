@@ -95,7 +95,7 @@ public final class CommitReads implements ReadService {
       Responder<WriteStatus> responder) {
     BiPredicate<Verdict, String> isReadable = createDetailFilter(context);
     SessionKey key = SessionKey.of(context.caller().principal(), session);
-    readAtTokenCsn(
+    readVerdicts(
         context,
         waitMillis,
         responder,
@@ -175,8 +175,9 @@ public final class CommitReads implements ReadService {
   public void getSession(
       RequestContext context, String session, Responder<SessionStatus> responder) {
     SessionKey key = SessionKey.of(context.caller().principal(), session);
-    readAtTokenCsn(
-        context,
+    reads.read(
+        SessionToken.fromCsn(context.token().csn()),
+        /* linearizable= */ true,
         0,
         responder,
         (state, token, mayWait) -> {
@@ -198,7 +199,7 @@ public final class CommitReads implements ReadService {
       Responder<List<WriteStatus>> responder) {
     BiPredicate<Verdict, String> isReadable = createDetailFilter(context);
     SessionKey key = SessionKey.of(context.caller().principal(), session);
-    readAtTokenCsn(
+    readVerdicts(
         context,
         waitMillis,
         responder,
@@ -278,21 +279,40 @@ public final class CommitReads implements ReadService {
   /** Runs {@code scan} on the readers, one step at a time, so that it delays no other read. */
   public void scanExceptions(
       SessionToken token, ExceptionScan scan, Responder<ExceptionScan> responder) {
+    runExceptionStep(token, /* isFirst= */ true, scan, responder);
+  }
+
+  private void runExceptionStep(
+      SessionToken token, boolean isFirst, ExceptionScan scan, Responder<ExceptionScan> responder) {
     reads.<ExceptionScan>read(
         token,
-        false,
+        /* linearizable= */ isFirst,
         0,
         responder,
         (state, viewToken, mayWait) ->
             scan.runStep(state, _ -> null, EXCEPTION_STEP_RECORD_COUNT)
                 ? Answer.createResponse(scan, viewToken)
-                : _ -> scanExceptions(token, scan, responder));
+                : _ -> runExceptionStep(token, /* isFirst= */ false, scan, responder));
   }
 
-  /** Reads a view that covers the token's CSN, without waiting for the token's tentative writes. */
-  private <T> void readAtTokenCsn(
+  /**
+   * Reads a view that covers the token's CSN, without waiting for the token's tentative writes. A
+   * verdict is final in any view, but only the latest one shows that there is none.
+   */
+  private <T> void readVerdicts(
       RequestContext context, long waitMillis, Responder<T> responder, ViewReads.Reader<T> reader) {
-    reads.read(SessionToken.fromCsn(context.token().csn()), false, waitMillis, responder, reader);
+    SessionToken csnToken = SessionToken.fromCsn(context.token().csn());
+    reads.<T>read(
+        csnToken,
+        /* linearizable= */ false,
+        waitMillis,
+        responder,
+        (state, token, _) -> {
+          Answer<T> answer = reader.read(state, token, /* mayWait= */ true);
+          return answer != null
+              ? answer
+              : _ -> reads.read(csnToken, /* linearizable= */ true, waitMillis, responder, reader);
+        });
   }
 
   private static RecordReader createRowReader(StateView state) {

@@ -85,7 +85,7 @@ public final class FleetReads implements FleetReadService {
   public void listPartitions(RequestContext context, Responder<List<String>> responder) {
     readLatestView(
         context,
-        /* linearizable= */ false,
+        /* linearizable= */ true,
         responder,
         (view, token) -> {
           List<String> names =
@@ -123,7 +123,7 @@ public final class FleetReads implements FleetReadService {
       RequestContext context, FleetChangeRequest request, Responder<FleetChangePage> responder) {
     awaitToken(
         context.token().advanceCsn(request.afterCsn()),
-        /* linearizable= */ false,
+        /* linearizable= */ true,
         responder,
         token -> changes.listChanges(context.caller(), token, request, responder));
   }

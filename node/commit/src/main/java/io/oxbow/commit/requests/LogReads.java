@@ -72,7 +72,7 @@ public final class LogReads {
     long deadlineMillis = clock.getMonotonicMillis() + request.waitMillis();
     reads.read(
         context.token().advanceCsn(request.afterCsn()),
-        false,
+        /* linearizable= */ true,
         0,
         responder,
         (view, token, _) -> {
@@ -99,7 +99,7 @@ public final class LogReads {
       Responder<T> responder) {
     reads.read(
         context.token(),
-        false,
+        /* linearizable= */ true,
         0,
         responder,
         (view, token, _) -> {

@@ -64,6 +64,7 @@ public final class ViewReads {
   private final ReplicatedLog log;
   private final MemberReadiness readiness;
   private List<PendingRead<?>> waiting = new ArrayList<>();
+  private List<PendingRead<?>> unconfirmed = new ArrayList<>();
   private int pendingCount;
   private boolean retryScheduled;
 
@@ -128,17 +129,29 @@ public final class ViewReads {
       read.attempt();
       return;
     }
+    if (unconfirmed.isEmpty()) {
+      loop.execute(this::requestReadIndex);
+    }
+    unconfirmed.add(read);
+  }
+
+  /** The reads of one turn of the loop share a request, which is a task of the Raft loop. */
+  private void requestReadIndex() {
+    List<PendingRead<?>> batch = unconfirmed;
+    unconfirmed = new ArrayList<>();
     var _ =
         log.requestReadIndex()
             .whenComplete(
                 (index, failure) ->
                     loop.execute(
                         () -> {
-                          if (failure == null) {
-                            read.minIndex = index;
-                            read.attempt();
-                          } else {
-                            read.finish(Answer.createRefusal(createUnreachable()));
+                          for (PendingRead<?> read : batch) {
+                            if (failure == null) {
+                              read.minIndex = index;
+                              read.attempt();
+                            } else {
+                              read.finish(Answer.createRefusal(createUnreachable()));
+                            }
                           }
                         }));
   }

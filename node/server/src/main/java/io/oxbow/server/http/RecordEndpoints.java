@@ -85,7 +85,7 @@ final class RecordEndpoints {
             exchange.sendJson(
                 HttpResponseStatus.OK,
                 json ->
-                    ResponseJson.writeRecord(json, record, service.getCatalog().getRestrictions()));
+                    ResponseJson.writeRecord(json, record.withRestriction(service.getCatalog())));
           }
         });
   }
@@ -137,8 +137,9 @@ final class RecordEndpoints {
                 json ->
                     RecordJson.writeFleetPage(
                         json,
-                        page,
-                        request.isExactKey() ? service.getCatalog().getRestrictions() : null)));
+                        request.isExactKey()
+                            ? page.withRestrictions(service.getCatalog())
+                            : page)));
   }
 
   private void serveScan(Exchange exchange, ScanRequest request) {

@@ -3,14 +3,12 @@ package io.oxbow.server.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
-import io.oxbow.engine.catalog.Restrictions;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.FleetChangePage;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import java.io.IOException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The JSON of pages of records and changes. */
 final class RecordJson {
@@ -33,8 +31,7 @@ final class RecordJson {
   }
 
   /** The cursor precedes the records, so that a client can request the next page meanwhile. */
-  static void writeFleetPage(
-      JsonGenerator json, RecordPage page, @Nullable Restrictions restrictions) throws IOException {
+  static void writeFleetPage(JsonGenerator json, RecordPage page) throws IOException {
     json.writeStartObject();
     json.writeNumberField("csn", page.csn());
     json.writeStringField("next", page.next());
@@ -42,7 +39,7 @@ final class RecordJson {
     for (RecordResult record : page.records()) {
       json.writeStartObject();
       writeRecordFields(json, record);
-      ResponseJson.writeRestriction(json, record, restrictions);
+      ResponseJson.writeRestriction(json, record);
       json.writeEndObject();
     }
     json.writeEndArray();

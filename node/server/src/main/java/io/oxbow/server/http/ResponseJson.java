@@ -6,10 +6,7 @@ import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.engine.acceptance.FirstAcceptance;
-import io.oxbow.engine.catalog.Restriction;
-import io.oxbow.engine.catalog.Restrictions;
 import io.oxbow.engine.record.Outcome;
-import io.oxbow.engine.transaction.RestrictionMatcher;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.SessionKey;
 import io.oxbow.engine.write.Write;
@@ -178,32 +175,20 @@ final class ResponseJson {
   }
 
   static void writeRecord(JsonGenerator json, RecordResult record) throws IOException {
-    writeRecord(json, record, null);
-  }
-
-  /** Adds those of {@code restrictions} that select the record, if any. */
-  static void writeRecord(
-      JsonGenerator json, RecordResult record, @Nullable Restrictions restrictions)
-      throws IOException {
     json.writeStartObject();
     json.writeStringField("key", record.key().getKey());
     writeValueField(json, "value", record.value());
     json.writeNumberField("version", record.version());
     json.writeBooleanField("tentative", record.tentative());
     json.writeNumberField("csn", record.csn());
-    writeRestriction(json, record, restrictions);
+    writeRestriction(json, record);
     json.writeEndObject();
   }
 
-  static void writeRestriction(
-      JsonGenerator json, RecordResult record, @Nullable Restrictions restrictions)
-      throws IOException {
-    List<Restriction> selecting =
-        restrictions == null || record.value() == null
-            ? List.of()
-            : RestrictionMatcher.listActive(restrictions, record.key(), record.value());
-    if (!selecting.isEmpty()) {
-      writeValueField(json, "restriction", Restriction.encodeDescription(selecting));
+  static void writeRestriction(JsonGenerator json, RecordResult record) throws IOException {
+    byte[] restriction = record.restriction();
+    if (restriction != null && restriction.length > 0) {
+      writeValueField(json, "restriction", restriction);
     }
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.oxbow.api.Protocol;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
+import io.oxbow.cli.LatestState;
 import io.oxbow.cli.Output;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
@@ -94,7 +95,8 @@ public final class ExportCommand implements Callable<Integer> {
       return ExitCode.OK;
     }
     try (PartitionSnapshot snapshot =
-        new PartitionSnapshot(connection.createClient(), partition, prefix, getSpoolDirectory())) {
+        new PartitionSnapshot(
+            LatestState.createClient(connection, output), partition, prefix, getSpoolDirectory())) {
       long csn = snapshot.fetchRecords(count -> meter.reportProgress("Read %,d records", count));
       long recordCount =
           outputFile == null ? printRecords(snapshot) : saveRecords(snapshot, outputFile);

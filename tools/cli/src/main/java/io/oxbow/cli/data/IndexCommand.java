@@ -2,6 +2,7 @@ package io.oxbow.cli.data;
 
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
+import io.oxbow.cli.LatestState;
 import io.oxbow.cli.Output;
 import io.oxbow.cli.TextTable;
 import io.oxbow.client.OxbowClient;
@@ -135,7 +136,9 @@ public final class IndexCommand {
 
     @Override
     public void run() {
-      Catalog catalog = new CatalogAdmin(connection.createClient()).readCatalog(View.COMMITTED);
+      Catalog catalog =
+          new CatalogAdmin(LatestState.createClient(connection, output))
+              .readCatalog(View.COMMITTED);
       TextTable table = new TextTable("INDEX", "STATE", "PREFIX", "FIELDS");
       List<Map<String, ?>> results = new ArrayList<>();
       for (IndexRecord index : catalog.getIndexes()) {

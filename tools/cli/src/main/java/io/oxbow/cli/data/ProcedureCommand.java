@@ -6,8 +6,10 @@ import io.oxbow.api.WriteReply;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.JsonInput;
+import io.oxbow.cli.LatestState;
 import io.oxbow.cli.Output;
 import io.oxbow.cli.TextTable;
+import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.client.View;
 import io.oxbow.engine.catalog.Catalog;
@@ -101,7 +103,9 @@ public final class ProcedureCommand {
 
     @Override
     public void run() {
-      Catalog catalog = new CatalogAdmin(connection.createClient()).readCatalog(View.COMMITTED);
+      Catalog catalog =
+          new CatalogAdmin(LatestState.createClient(connection, output))
+              .readCatalog(View.COMMITTED);
       TextTable table = new TextTable("PROCEDURE", "VERSION", "OPEN");
       List<Map<String, ?>> results = new ArrayList<>();
       for (ProcedureRecord latest : catalog.getLatestProcedures()) {
@@ -133,7 +137,7 @@ public final class ProcedureCommand {
     @Override
     public void run() {
       JsonNode definition =
-          listVersions(connection, name + "/").stream()
+          listVersions(LatestState.createClient(connection, output), name + "/").stream()
               .filter(version -> number == null || version.version() == number)
               .max(Comparator.comparingInt(Version::version))
               .orElseThrow(
@@ -187,9 +191,8 @@ public final class ProcedureCommand {
     }
   }
 
-  private static List<Version> listVersions(Connection connection, String prefix) {
-    return connection
-        .createClient()
+  private static List<Version> listVersions(OxbowClient client, String prefix) {
+    return client
         .scanRecords(Catalog.SYSTEM_PARTITION, "procedure/" + prefix, View.COMMITTED)
         .map(ProcedureCommand::parseVersion)
         .toList();

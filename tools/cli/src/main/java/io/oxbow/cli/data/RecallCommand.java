@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.StatusReply;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
+import io.oxbow.cli.LatestState;
 import io.oxbow.cli.Output;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.engine.builtin.RestrictionProcedures;
@@ -30,7 +31,6 @@ import picocli.CommandLine.Parameters;
         "Quarantines pallets in every partition, and shows which sites have learned of it.",
     subcommands = {RecallCommand.Place.class, RecallCommand.Status.class, RecallCommand.Lift.class})
 public final class RecallCommand {
-  private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(10);
 
   private static OxbowClient connectToHeadquarters(Connection connection) {
     OxbowClient client = connection.createClient();
@@ -41,16 +41,6 @@ public final class RecallCommand {
     return client;
   }
 
-  /** Returns the status of a member that has applied {@code csn}. */
-  private static StatusReply fetchStatus(OxbowClient client, long csn) {
-    var _ = Polling.waitUntil(APPLY_TIMEOUT, () -> client.getStatus().csn() >= csn);
-    StatusReply status = client.getStatus();
-    if (status.csn() < csn) {
-      throw new CommandException(status.name() + " has not applied CSN " + csn);
-    }
-    return status;
-  }
-
   private static RecallProgress findRecall(StatusReply status, String name) {
     return RecallProgress.listRecalls(status).stream()
         .filter(recall -> recall.name().equals(name))
@@ -58,11 +48,11 @@ public final class RecallCommand {
         .orElseThrow(() -> new CommandException("no recall named '" + name + "' is in force"));
   }
 
-  private static RecallProgress waitForSites(
-      OxbowClient client, String name, long csn, Duration timeout) {
+  private static RecallProgress waitForSites(OxbowClient client, String name, Duration timeout) {
     var _ =
-        Polling.waitUntil(timeout, () -> findRecall(fetchStatus(client, csn), name).isComplete());
-    return findRecall(fetchStatus(client, csn), name);
+        Polling.waitUntil(
+            timeout, () -> findRecall(LatestState.fetchMemberStatus(client), name).isComplete());
+    return findRecall(LatestState.fetchMemberStatus(client), name);
   }
 
   @Command(name = "place", description = "Places a recall, or adds pallets to one.")
@@ -104,7 +94,7 @@ public final class RecallCommand {
       }
       output.printProgress("Recall " + name + " is in force.");
       output.printProgress(selection.describeMatches(client.getFleetReader()));
-      RecallProgress recall = waitForSites(client, name, csn, waitTimeout);
+      RecallProgress recall = waitForSites(client, name, waitTimeout);
       output.printResult(recall.formatText(), recall.toJson());
     }
   }
@@ -128,7 +118,7 @@ public final class RecallCommand {
 
     @Override
     public Integer call() {
-      StatusReply status = connectToHeadquarters(connection).getStatus();
+      StatusReply status = LatestState.fetchMemberStatus(connectToHeadquarters(connection));
       if (name != null) {
         RecallProgress recall = findRecall(status, name);
         output.printResult(recall.formatText(), recall.toJson());

@@ -38,7 +38,10 @@ final class OwnedWriter implements Participant {
   private static final int MAX_PENDING_COUNT = 30;
   private static final int MAX_OWNER_DELAY_MILLIS = 2000;
 
-  private record PendingWrite(WriteRequest request, List<WriteStatus> predictions) {}
+  private record PendingWrite(WriteRequest request, List<Prediction> predictions) {}
+
+  /** {@code excessLossCount} is that of the replica set when the request was sent. */
+  private record Prediction(WriteStatus status, int excessLossCount) {}
 
   private final RunContext run;
   private final String site;
@@ -112,6 +115,7 @@ final class OwnedWriter implements Participant {
       return;
     }
     List<PendingWrite> sent = List.copyOf(pendingWrites.values());
+    int excessLossCount = run.recorder().getExcessLossCount(site);
     List<WriteSubmission> submissions =
         sent.stream().map(write -> new WriteSubmission(write.request())).toList();
     run.cluster()
@@ -122,7 +126,7 @@ final class OwnedWriter implements Participant {
             answer -> {
               List<WriteResult> results = answer.value();
               for (int index = 0; results != null && index < results.size(); index++) {
-                recordResult(sent.get(index), results.get(index));
+                recordResult(sent.get(index), results.get(index), excessLossCount);
               }
               run.scheduleTask(run.getRandom().nextInt(MAX_PAUSE_MILLIS), this::sendPendingWrites);
             });
@@ -243,15 +247,21 @@ final class OwnedWriter implements Participant {
             _ -> {});
   }
 
-  private void recordResult(PendingWrite write, WriteResult result) {
+  private void recordResult(PendingWrite write, WriteResult result, int excessLossCount) {
     if (result instanceof WriteStatus status && status.isTentative()) {
       // A write on a single disk may be lost with it, and be predicted again after a recall.
       if (pinnedNode == null || !status.singleDisk()) {
-        write.predictions().add(status);
+        write.predictions().add(new Prediction(status, excessLossCount));
       }
     } else if (result instanceof WriteStatus verdict) {
       pendingWrites.remove(verdict.sequence());
-      write.predictions().forEach(prediction -> checkPrediction(write, prediction, verdict));
+      for (Prediction prediction : write.predictions()) {
+        // So may a replicated write, if its site then loses several disks at once.
+        if (pinnedNode == null
+            || prediction.excessLossCount() == run.recorder().getExcessLossCount(site)) {
+          checkPrediction(write, prediction.status(), verdict);
+        }
+      }
     } else if (((Refusal) result).code() == ErrorCode.EXPIRED) {
       pendingWrites.remove(write.request().sequence());
     }

@@ -30,6 +30,7 @@ final class Recorder implements AutoCloseable {
   private final List<String> violations = new ArrayList<>();
   private final Map<String, Long> counts = new TreeMap<>();
   private final Map<String, Integer> lostDiskCounts = new HashMap<>();
+  private final Map<String, Integer> excessLossCounts = new HashMap<>();
   private long highestVerdictCsn;
   private Consumer<String> acknowledgementListener = _ -> {};
 
@@ -109,6 +110,12 @@ final class Recorder implements AutoCloseable {
 
   void recordDiskLoss(String replicaSet, int diskCount) {
     lostDiskCounts.merge(replicaSet, diskCount, Math::max);
+    excessLossCounts.merge(replicaSet, diskCount > 1 ? 1 : 0, Integer::sum);
+  }
+
+  /** Returns how often a site of {@code replicaSet} has lost several disks at once. */
+  int getExcessLossCount(String replicaSet) {
+    return excessLossCounts.getOrDefault(replicaSet, 0);
   }
 
   /** Returns the most disks that one site of {@code replicaSet} has lost. */

@@ -127,16 +127,23 @@ public final class WriteValidator {
     }
     BuiltInProcedure builtIn = BuiltInProcedure.find(name);
     if (builtIn != null && request.version() == WriteRequest.LATEST_VERSION) {
-      checkRole(caller, builtIn.getRequiredRole());
-      // The members reject the registration of a procedure that a site could not link.
-      boolean isForMembers = name.equals(BuiltInProcedure.REGISTER_PROCEDURE);
-      Write write = createWrite.apply(checkProgram(catalog, compile(clamped), isForMembers));
-      checkArguments(catalog, write, builtIn.getSignature(), builtIn, false);
-      NestedCall call = builtIn.findNestedCall(catalog, write, _ -> null);
-      if (call != null) {
-        checkNestedCall(catalog, call);
+      try {
+        checkRole(caller, builtIn.getRequiredRole());
+        // The members reject the registration of a procedure that a site could not link.
+        boolean isForMembers = name.equals(BuiltInProcedure.REGISTER_PROCEDURE);
+        Write write = createWrite.apply(checkProgram(catalog, compile(clamped), isForMembers));
+        checkArguments(catalog, write, builtIn.getSignature(), builtIn, false);
+        NestedCall call = builtIn.findNestedCall(catalog, write, _ -> null);
+        if (call != null) {
+          checkNestedCall(catalog, call);
+        }
+        return write;
+      } catch (WriteRefusedException refusal) {
+        // A fleet may have registered the name before a release added the built-in procedure.
+        if (catalog.getProcedure(name, WriteRequest.LATEST_VERSION) == null) {
+          throw refusal;
+        }
       }
-      return write;
     }
     ProcedureRecord record = findProcedure(catalog, name, request.version());
     try {

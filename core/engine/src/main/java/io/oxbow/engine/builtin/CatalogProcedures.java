@@ -76,9 +76,22 @@ final class CatalogProcedures {
             "args.definition", "exceeds " + MAX_DEFINITION_BYTES + " bytes");
       }
       ValueNode name = decodeArguments(write).getField("definition").getField("name");
-      if (!NAME.matcher(name.getString()).matches() || find(name.getString()) != null) {
-        throw name.createError("must match " + NAME + " and differ from the built-in procedures");
+      if (!NAME.matcher(name.getString()).matches()) {
+        throw createNameError(name);
       }
+    }
+
+    /** A later release may add a built-in procedure, which must not change a stored verdict. */
+    @Override
+    public void checkRequest(Write write) {
+      ValueNode name = decodeArguments(write).getField("definition").getField("name");
+      if (find(name.getString()) != null) {
+        throw createNameError(name);
+      }
+    }
+
+    private static InvalidFieldException createNameError(ValueNode name) {
+      return name.createError("must match " + NAME + " and differ from the built-in procedures");
     }
 
     @Override

@@ -32,7 +32,8 @@ public final class FinalizeUpgrade extends CatalogProcedures.CatalogProcedure {
 
   /** Gives a call of this procedure that a commit node has validated its secret. */
   public static Write addSecret(Write write, RandomGenerator random) {
-    if (!(BuiltInProcedure.find(write) instanceof FinalizeUpgrade)) {
+    if (write.getProcedureVersion() != 0
+        || !(BuiltInProcedure.find(write) instanceof FinalizeUpgrade)) {
       return write;
     }
     // No site gets a write of headquarters, and every member reads this format.

@@ -61,6 +61,24 @@ class CatalogTest {
     assertThat(store.readKeys).containsExactly("_system/procedure/constant/1");
   }
 
+  /** Release 0.6.0 had no built-in procedure of that name. */
+  @Test
+  void procedureKeepsWorkingOnceABuiltInOneHasItsName() throws Exception {
+    WriteRequest registration =
+        WriteValidator.compile(
+            createCall(
+                "register_procedure",
+                "{`definition`: {`name`: `lift_restriction`, `update`: [{`result`: `7`}]}}"));
+
+    Execution replayed = store.commit(Write.create(registration, ADMIN, "hq", 0, 4));
+
+    assertThat(replayed.getOutcome()).isEqualTo(Outcome.APPLIED);
+    Write call = store.accept(createCall("lift_restriction", "{}"), ADMIN, "hq");
+    assertThat(formatJson(store.commit(call).getResult())).isEqualTo("7");
+    Write builtInCall = store.accept(createCall("lift_restriction", "{`name`: `r`}"), ADMIN, "hq");
+    TestStore.assertRejected(store.commit(builtInCall), "unknown_restriction");
+  }
+
   @Test
   void badDefinitionIsRefused() {
     for (String definition :

@@ -8,6 +8,7 @@
 | The simulator's `WitnessAudit` | The seeds that drew a timeout now draw an operator who suspends protection. Execution without witnesses is a violation in every seed until that operator has acted. It is allowed, with the mark, while witnesses are being added, which the synchronous seeds did not allow | Adding witnesses stops nothing, and no setting makes it wait |
 | `torture`'s `ProgressProbe` | Half of the outages of two or three witnesses get `suspend-protection` and keep the limit of 10 s. In the others the probe pauses | Verdicts then wait by design |
 | `SessionTokenTest.droppingReadGuaranteesKeepsTheVerdictSequence` | The expected token also has the dropped CSN | [The fix](bug-conflict-binds-after-read.md) |
+| `OwnedWriter` | Its writer of recalled pallets no longer compares a prediction that preceded the loss of two or three of its site's disks at once. The other writer, and all later predictions, are checked as before | Seeds 6100000552 and 6100000727 of 0.7.0 ([journal](bug-lost-write-fails-owned-check.md)) |
 | `HelloTest`, `LinkTest`, `UpgradeProgressTest` | They expect link protocol 8 and feature version 3. `LinkTest` also requires that a finalized fleet refuses protocol 7 | The release's versions |
 
 ## Release 0.7.0: the replaced recovery

@@ -52,7 +52,7 @@ def create_booking(index: int) -> Json:
 def submit_calls(node: Node, session: str, calls: Iterator[Json]) -> int:
     count = 0
     while batch := list(islice(calls, BATCH_SIZE)):
-        writes = [{"session": session, "sequence": count + 1 + index, **call} for index, call in enumerate(batch)]
+        writes = [{"session": session, "sequence": count + 1 + index, "attempt": "first", **call} for index, call in enumerate(batch)]
         results = node.send_request("/v1/writes/batch", {"writes": writes})["results"]
         if failures := [result for result in results if result.get("outcome") != "applied"]:
             raise RuntimeError(f"{len(failures)} writes were not applied, the first with {failures[0]}")

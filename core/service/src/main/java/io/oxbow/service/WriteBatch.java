@@ -10,6 +10,7 @@ import static io.oxbow.service.QueryCodec.writeOptional;
 import io.oxbow.api.Protocol;
 import io.oxbow.engine.acceptance.FirstAcceptance;
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.FeatureVersion;
 import io.oxbow.engine.write.Caller;
 import io.oxbow.engine.write.Role;
 import io.oxbow.engine.write.WriteId;
@@ -18,6 +19,7 @@ import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -35,6 +37,9 @@ public record WriteBatch(
     String procedure = request.procedure();
     return procedure != null
         && request.retry() == null
+        && (submission.attempt() != WriteSubmission.Attempt.AFTER_CONFLICT
+            || request.rejectOnPredictedConflict()
+            || catalog.hasFeatureVersion(FeatureVersion.RELEASE_0_8))
         && catalog.getProcedure(procedure, WriteRequest.LATEST_VERSION) != null;
   }
 
@@ -47,6 +52,8 @@ public record WriteBatch(
     writeOptional(output, context.validationScope(), ByteWriter::writeString);
     writeList(output, submissions, WriteBatch::writeSubmission);
     output.writeVarint(waitMillis);
+    // Release 0.7.0 ignores these last bytes.
+    submissions.forEach(submission -> output.writeString(submission.conflictPolicy().name()));
   }
 
   static WriteBatch readFrom(ByteReader input, RequestContext query) {
@@ -57,10 +64,17 @@ public record WriteBatch(
             readConstant(input, Role.values()),
             readList(input, ByteReader::readString),
             query.caller().bearerToken());
-    return new WriteBatch(
-        new RequestContext(caller, query.token(), readOptional(input, ByteReader::readString)),
-        readList(input, WriteBatch::readSubmission),
-        Math.clamp(input.readVarint(), 0, Protocol.MAX_WAIT_MILLIS));
+    RequestContext context =
+        new RequestContext(caller, query.token(), readOptional(input, ByteReader::readString));
+    List<WriteSubmission> submissions =
+        new ArrayList<>(readList(input, WriteBatch::readSubmission));
+    long waitMillis = Math.clamp(input.readVarint(), 0, Protocol.MAX_WAIT_MILLIS);
+    if (input.hasRemaining()) {
+      submissions.replaceAll(
+          submission ->
+              submission.withConflictPolicy(readConstant(input, ConflictPolicy.values())));
+    }
+    return new WriteBatch(context, submissions, waitMillis);
   }
 
   static void writeResults(ByteWriter output, List<WriteResult> results) {
@@ -94,7 +108,8 @@ public record WriteBatch(
         readOptional(input, _ -> readList(input, _ -> SessionToken.decode(input.readString()))),
         readAcceptance(input),
         readFlag(input),
-        input.readVarint());
+        input.readVarint(),
+        ConflictPolicy.EXPLICIT);
   }
 
   private static void writeRequest(ByteWriter output, WriteRequest request) {

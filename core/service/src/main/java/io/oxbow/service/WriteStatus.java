@@ -159,6 +159,27 @@ public record WriteStatus(
         firstAcceptance);
   }
 
+  /** Returns this tentative status with the outcome {@code deferred}. */
+  public WriteStatus withoutPrediction() {
+    return new WriteStatus(
+        session,
+        sequence,
+        csn,
+        Outcome.DEFERRED,
+        null,
+        contentHash,
+        singleDisk,
+        /* hasSiteScope= */ false,
+        firstAcceptance);
+  }
+
+  /** Returns this status with observations that give a retry no choice. */
+  public WriteStatus withoutChoice() {
+    return firstAcceptance == null
+        ? this
+        : withAcceptance(hasSiteScope, firstAcceptance.withoutChoice());
+  }
+
   /** Returns this status with the facts that only its accepting site knows. */
   WriteStatus withAcceptance(boolean isSiteScope, @Nullable FirstAcceptance acceptance) {
     return new WriteStatus(

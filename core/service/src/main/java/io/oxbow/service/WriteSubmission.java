@@ -31,7 +31,8 @@ public record WriteSubmission(
     @Nullable List<SessionToken> readTokens,
     @Nullable FirstAcceptance firstAcceptance,
     boolean submitsOnRefusal,
-    long resendAgeMillis) {
+    long resendAgeMillis,
+    ConflictPolicy conflictPolicy) {
   /** The reason code of a copy that was sent as {@link Attempt#AFTER_CONFLICT}. */
   public static final String CONFLICT_REPORTED = "conflict_reported";
 
@@ -41,7 +42,7 @@ public record WriteSubmission(
           "the write was resent after a node had reported a binding conflict for it",
           Map.of());
 
-  /** What the client says about earlier submissions of a write whose conflict is binding. */
+  /** What the client says about earlier submissions of a write. */
   public enum Attempt {
     /** Any node at which the client's credential is valid may hold a copy. */
     UNKNOWN,
@@ -80,7 +81,16 @@ public record WriteSubmission(
       Attempt attempt,
       @Nullable List<SessionToken> readTokens,
       @Nullable FirstAcceptance firstAcceptance) {
-    this(request, minCopies, writesFollowReads, attempt, readTokens, firstAcceptance, false, 0);
+    this(
+        request,
+        minCopies,
+        writesFollowReads,
+        attempt,
+        readTokens,
+        firstAcceptance,
+        false,
+        0,
+        ConflictPolicy.EXPLICIT);
   }
 
   public WriteSubmission withRequest(WriteRequest newRequest) {
@@ -92,7 +102,8 @@ public record WriteSubmission(
         readTokens,
         firstAcceptance,
         submitsOnRefusal,
-        resendAgeMillis);
+        resendAgeMillis,
+        conflictPolicy);
   }
 
   public WriteSubmission withoutReadTokens() {
@@ -104,7 +115,8 @@ public record WriteSubmission(
         null,
         firstAcceptance,
         submitsOnRefusal,
-        resendAgeMillis);
+        resendAgeMillis,
+        conflictPolicy);
   }
 
   public WriteSubmission withAttempt(Attempt newAttempt) {
@@ -116,7 +128,8 @@ public record WriteSubmission(
         readTokens,
         firstAcceptance,
         submitsOnRefusal,
-        resendAgeMillis);
+        resendAgeMillis,
+        conflictPolicy);
   }
 
   public WriteSubmission withFirstAcceptance(FirstAcceptance acceptance) {
@@ -128,7 +141,8 @@ public record WriteSubmission(
         readTokens,
         acceptance,
         submitsOnRefusal,
-        resendAgeMillis);
+        resendAgeMillis,
+        conflictPolicy);
   }
 
   public WriteSubmission withResendAge(long ageMillis) {
@@ -140,7 +154,8 @@ public record WriteSubmission(
         readTokens,
         firstAcceptance,
         submitsOnRefusal,
-        ageMillis);
+        ageMillis,
+        conflictPolicy);
   }
 
   public WriteSubmission withSubmissionOnRefusal() {
@@ -152,7 +167,21 @@ public record WriteSubmission(
         readTokens,
         firstAcceptance,
         true,
-        resendAgeMillis);
+        resendAgeMillis,
+        conflictPolicy);
+  }
+
+  public WriteSubmission withConflictPolicy(ConflictPolicy policy) {
+    return new WriteSubmission(
+        request,
+        minCopies,
+        writesFollowReads,
+        attempt,
+        readTokens,
+        firstAcceptance,
+        submitsOnRefusal,
+        resendAgeMillis,
+        policy);
   }
 
   /** Returns a signed write as it is submitted {@code ageMillis} after its signing. */
@@ -160,6 +189,7 @@ public record WriteSubmission(
     long totalMillis = resendAgeMillis + ageMillis;
     // As the clients do for their own resends.
     return withSubmissionOnRefusal()
+        .withConflictPolicy(conflictPolicy.toUnattended())
         .withResendAge(
             totalMillis < Protocol.MIN_RESEND_AGE_MILLIS ? resendAgeMillis : totalMillis);
   }
@@ -216,6 +246,21 @@ public record WriteSubmission(
 
   /** Returns {@code write}, the validated request, with any conflict that already binds it. */
   public Write bindReportedConflict(Write write) {
-    return attempt == Attempt.AFTER_CONFLICT ? write.withPrediction(REPORTED_CONFLICT) : write;
+    return attempt == Attempt.AFTER_CONFLICT && write.canBindConflict()
+        ? write.withBindingConflict(REPORTED_CONFLICT)
+        : write;
+  }
+
+  /** Returns whether the client takes a conflict of {@code copy} in the reply for final. */
+  public boolean bindsConflict(Write copy) {
+    return copy.isRejectOnPredictedConflict()
+        || (conflictPolicy.isBinding() && copy.canBindConflict());
+  }
+
+  /** Returns whether no worker has seen a prediction of the write, or will see one in time. */
+  public boolean isUnattended() {
+    return conflictPolicy.isUnattended()
+        && firstAcceptance == null
+        && attempt != Attempt.AFTER_CONFLICT;
   }
 }

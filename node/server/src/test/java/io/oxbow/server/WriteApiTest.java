@@ -8,14 +8,17 @@ import io.oxbow.api.Problem;
 import io.oxbow.api.WriteReply;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.Write;
 import io.oxbow.engine.write.WriteId;
 import io.oxbow.engine.write.WriteLink;
 import io.oxbow.engine.write.WriteRequest;
+import io.oxbow.service.ConflictPolicy;
 import io.oxbow.service.WriteSubmission;
 import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +60,23 @@ final class WriteApiTest extends FleetTestBase {
     assertThat(service.submissions.getFirst())
         .usingRecursiveComparison()
         .isEqualTo(new WriteSubmission(expected, 2, true, WriteSubmission.Attempt.FIRST));
+  }
+
+  @Test
+  void onlyRejectChangesTheContentHash() throws Exception {
+    for (String policy : List.of("null", "\"list\"", "\"submit\"")) {
+      scanner.post(
+          "/v1/writes",
+          "{\"procedure\": \"noop\", \"on_predicted_conflict\": %s}".formatted(policy));
+    }
+
+    assertThat(service.submissions)
+        .map(WriteSubmission::conflictPolicy)
+        .containsExactly(
+            ConflictPolicy.BINDING, ConflictPolicy.BINDING_UNATTENDED, ConflictPolicy.EXPLICIT);
+    assertThat(service.submissions)
+        .map(submission -> Write.computeContentHash(submission.request()))
+        .containsOnly(Write.computeContentHash(WriteRequest.createCall("s", 1, "noop", Map.of())));
   }
 
   @Test
@@ -135,7 +155,7 @@ final class WriteApiTest extends FleetTestBase {
       {call + "\"min_copies\": 3}", "min_copies"},
       {call + "\"on_predicted_conflict\": \"ignore\"}", "on_predicted_conflict"},
       {call + "\"on_predicted_conflict\": \"reject\", \"attempt\": \"second\"}", "attempt"},
-      {call + "\"attempt\": \"after_conflict\"}", "attempt"},
+      {call + "\"on_predicted_conflict\": \"submit\", \"attempt\": \"after_conflict\"}", "attempt"},
       {call + "\"observations\": \"?\"}", "observations"},
       {call + "\"observations\": \"AQ\"}", "observations"},
       {call + "\"writes_follow_reads\": 1}", "writes_follow_reads"},

@@ -47,8 +47,13 @@ final class PredictionCheck {
 
   /** Checks the events of {@code write}, and forgets them. */
   void finishWrite(Write write) {
-    // An unanswered sending may have left a copy with any prediction.
-    boolean knowsAllCopies = submissionCount > 0 && predictions.size() == submissionCount;
+    // An unanswered sending may have left a copy with any prediction, and so may a withheld choice.
+    boolean isSelecting = SELECTING_PROCEDURES.contains(write.operation().procedure());
+    boolean mayWithholdChoice =
+        isSelecting
+            && predictions.stream().anyMatch(each -> each.outcome() == RecordedOutcome.DEFERRED);
+    boolean knowsAllCopies =
+        submissionCount > 0 && predictions.size() == submissionCount && !mayWithholdChoice;
     Verdict complete =
         verdicts.stream().filter(verdict -> !isWithheld(verdict)).findFirst().orElse(null);
     for (Verdict verdict : verdicts) {
@@ -63,7 +68,7 @@ final class PredictionCheck {
     if (complete != null
         && complete.change() != null
         && knowsAllCopies
-        && SELECTING_PROCEDURES.contains(write.operation().procedure())
+        && isSelecting
         && predictions.stream().allMatch(each -> each.outcome() == RecordedOutcome.APPLIED)) {
       checkChoice(complete);
     }

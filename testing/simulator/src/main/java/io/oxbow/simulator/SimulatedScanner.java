@@ -290,7 +290,7 @@ final class SimulatedScanner implements SessionObserver {
             operation.procedure(),
             ApiJson.MAPPER.valueToTree(operation.arguments()),
             requires,
-            isBinding ? "reject" : null,
+            isBinding ? "reject" : "submit",
             null,
             null,
             followsReads ? true : null);

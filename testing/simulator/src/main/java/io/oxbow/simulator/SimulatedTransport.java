@@ -18,6 +18,7 @@ import io.oxbow.client.core.Transport;
 import io.oxbow.engine.acceptance.FirstAcceptance;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.write.WriteId;
+import io.oxbow.service.ConflictPolicy;
 import io.oxbow.service.CopyCursor;
 import io.oxbow.service.CopyPage;
 import io.oxbow.service.CopyRequest;
@@ -35,6 +36,7 @@ import io.oxbow.simulator.SimulatedCluster.Answer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -308,7 +310,9 @@ final class SimulatedTransport implements Transport, Scheduler {
         followsReads ? ApiConversions.parseReadTokens(json.toString()) : null,
         observations == null ? null : FirstAcceptance.decode(observations),
         json.has(Protocol.ON_REFUSAL_FIELD),
-        json.path("resend_age_ms").asLong());
+        json.path("resend_age_ms").asLong(),
+        Objects.requireNonNull(
+            ConflictPolicy.parse(json.path("on_predicted_conflict").textValue())));
   }
 
   private static JsonNode parseJson(String text) {

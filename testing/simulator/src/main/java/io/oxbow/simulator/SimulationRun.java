@@ -360,11 +360,14 @@ public final class SimulationRun {
     participants.add(new IndexAudit(run, administrator));
     participants.add(new ExpiringHolds(run));
     participants.add(new RevertingAdmin(run));
-    participants.add(new BindingWriter(run));
+    participants.add(BindingWriter.startExplicitWriter(run));
     participants.add(new QueueConsumer(run, administrator));
     participants.add(new FleetAudit(run, administrator));
     if (simulation.getSeed() % 5 != 0) {
       participants.addAll(OwnedWriter.startWriters(run, administrator));
+    }
+    if (simulation.getSeed() % 5 == 0 || simulation.getSeed() % 5 == 4) {
+      participants.add(BindingWriter.startDefaultWriter(run));
     }
     return participants;
   }

@@ -95,6 +95,10 @@ public record FirstAcceptance(
     return new FirstAcceptance(site, procedureVersion, wasDeferred, observed, choice, proof);
   }
 
+  public FirstAcceptance withoutChoice() {
+    return new FirstAcceptance(site, procedureVersion, wasDeferred, observed, null, proof);
+  }
+
   public String encode() {
     ByteWriter output = new ByteWriter(32);
     output.writeByte(choice == null ? 1 : FORMAT_VERSION);

@@ -105,8 +105,16 @@ public final class WriteExecutor {
   public Execution execute(Catalog catalog, Write write, RecordReader reader) {
     byte[] bindingReason = write.getBindingReason();
     if (bindingReason != null) {
-      return repeatConflict(bindingReason);
+      Execution conflict = repeatConflict(bindingReason);
+      return isCommitGroup
+          ? PredictionCauses.checkBindingConflict(
+              write, conflict, () -> executeUnbound(catalog, write, reader))
+          : conflict;
     }
+    return PredictionCauses.checkAlternative(write, executeUnbound(catalog, write, reader));
+  }
+
+  private Execution executeUnbound(Catalog catalog, Write write, RecordReader reader) {
     // Some checks, such as that for canonical names, run only at the accepting node.
     byte[] refusal = write.findExtension(WriteExtension.REFUSAL);
     if (refusal != null) {

@@ -86,6 +86,7 @@ public final class Procedure {
   private final List<String> optionalIndexNames;
   private final List<String> paths;
   private final boolean keepsRangeChoice;
+  private final boolean hasChooseStatement;
   private final Footprint footprint;
   private final byte @Nullable [] contestedProgram;
 
@@ -128,10 +129,9 @@ public final class Procedure {
     constants = linker.buildConstantPool();
     fieldNames = linker.getFieldNames();
     indexNames = linker.getIndexNames();
+    hasChooseStatement = Arrays.stream(body).anyMatch(Statement.Choosing.class::isInstance);
     keepsRangeChoice =
-        linker.hasRangeRead()
-            && !parseFlag(program, RESELECT)
-            && Arrays.stream(body).noneMatch(Statement.Choosing.class::isInstance);
+        linker.hasRangeRead() && !parseFlag(program, RESELECT) && !hasChooseStatement;
     counterNames = linker.getCounterNames().stream().map(Values::fromJava).toList();
     footprint = new Footprint(parameters, program.getField("body").value());
     Object contested = program.getField("contested").value();
@@ -204,6 +204,11 @@ public final class Procedure {
   /** Returns whether a call may select only the records of range reads that its prediction did. */
   public boolean keepsRangeChoice() {
     return keepsRangeChoice;
+  }
+
+  /** Returns whether a call can store a choice, of a range or by {@code choose}. */
+  public boolean keepsChoice() {
+    return keepsRangeChoice || hasChooseStatement;
   }
 
   /** Returns the indexes that the procedure names as constants. */

@@ -121,6 +121,17 @@ public final class Write extends WriteLayout {
     return choice == null ? predicted : predicted.withExtension(WriteExtension.CHOICE, choice);
   }
 
+  /** Returns whether {@link #withBindingConflict} is possible. */
+  public boolean canBindConflict() {
+    return isRejectOnPredictedConflict() || hasFeature(WriteFeature.DEFAULT_BINDING_CONFLICTS);
+  }
+
+  /** Returns a copy that every execution rejects as {@code conflict} does. */
+  public Write withBindingConflict(Execution conflict) {
+    Invariants.check(canBindConflict(), "%s cannot take a binding conflict", this);
+    return copyWith(conflict.getObserved(), Outcome.CONFLICT.getCode() + 1, conflict.getReason());
+  }
+
   /** Returns a copy with {@code observed}, a canonical value. This write must have none yet. */
   public Write withObserved(byte[] observed) {
     return copyWith(observed, buffer[predictionStart], readPredictionPayload());
@@ -440,9 +451,9 @@ public final class Write extends WriteLayout {
         || (predicted != Outcome.CONFLICT && !Arrays.equals(readPredictionPayload(), detail));
   }
 
-  /** Returns the reason of a predicted conflict that the client made binding, otherwise null. */
+  /** Returns the reason of a predicted conflict that binds this copy, otherwise null. */
   public byte @Nullable [] getBindingReason() {
-    return isRejectOnPredictedConflict() && getPredictedOutcome() == Outcome.CONFLICT
+    return getPredictedOutcome() == Outcome.CONFLICT && canBindConflict()
         ? readPredictionPayload()
         : null;
   }

@@ -14,7 +14,9 @@ public enum WriteExtension {
   /** When another node first accepted the write, which an {@link AcceptanceKey} has proved. */
   FIRST_ACCEPT_TIME(4),
   /** Random bytes from the accepting commit node. Unlike the arguments, no endpoint shows them. */
-  SECRET(5);
+  SECRET(5),
+  /** Empty. The write waited on its device, so no worker saw its prediction in time. */
+  UNATTENDED(7);
 
   static final int MAX_TAG = values()[values().length - 1].tag;
 

@@ -43,7 +43,14 @@ public enum WriteFeature {
   /** A change of the catalog must leave every procedure the indexes and calls that it names. */
   CHECKED_REFERENCES(5),
   /** The latest version of a procedure that clients call can be closed. */
-  CLOSABLE_LATEST_VERSION(5);
+  CLOSABLE_LATEST_VERSION(5),
+  /**
+   * A predicted conflict that has its reason binds, whatever the content's flag. The commit group
+   * lists it if the write would have succeeded, and lists an alternative that nobody has seen.
+   */
+  DEFAULT_BINDING_CONFLICTS(6),
+  /** A node withholds a prediction with a choice until it has ruled out copies with another. */
+  CONFIRMED_CHOICES(6);
 
   private final int firstVersion;
 

@@ -16,6 +16,7 @@ import io.oxbow.engine.write.WriteId;
 import io.oxbow.engine.write.WriteLink;
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.runtime.MalformedDataException;
+import io.oxbow.service.ConflictPolicy;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteSubmission;
@@ -63,6 +64,7 @@ final class WriteParser {
   private @Nullable WriteReference previous;
   private List<WriteReference> skipped = List.of();
   private boolean rejectOnPredictedConflict;
+  private ConflictPolicy conflictPolicy = ConflictPolicy.BINDING;
   private Attempt attempt = Attempt.UNKNOWN;
   private boolean submitsOnRefusal;
   private long resendAgeMillis;
@@ -234,13 +236,15 @@ final class WriteParser {
       case FIRST -> isFirst = readBoolean(name);
       case PREVIOUS -> previous = readReference(name);
       case SKIP -> skipped = readReferences(name);
-      case ON_PREDICTED_CONFLICT ->
-          rejectOnPredictedConflict =
-              switch (readString(name)) {
-                case "reject" -> true;
-                case "submit" -> false;
-                default -> throw createInvalid(name, name + " must be \"submit\" or \"reject\"");
-              };
+      case ON_PREDICTED_CONFLICT -> {
+        String text = readString(name);
+        ConflictPolicy policy = ConflictPolicy.parse(text);
+        if (policy == null) {
+          throw createInvalid(name, name + " must be \"list\", \"submit\" or \"reject\"");
+        }
+        conflictPolicy = policy;
+        rejectOnPredictedConflict = text.equals("reject");
+      }
       case ON_REFUSAL ->
           submitsOnRefusal =
               switch (readString(name)) {
@@ -279,8 +283,12 @@ final class WriteParser {
       throw createInvalid(
           "procedure", "a write has either procedure and args, or check, update and merge");
     }
-    if (attempt != Attempt.UNKNOWN && !rejectOnPredictedConflict) {
-      throw createInvalid("attempt", "attempt needs \"on_predicted_conflict\": \"reject\"");
+    if (attempt == Attempt.AFTER_CONFLICT
+        && conflictPolicy == ConflictPolicy.EXPLICIT
+        && !rejectOnPredictedConflict) {
+      throw createInvalid(
+          "attempt",
+          "attempt \"after_conflict\" contradicts \"on_predicted_conflict\": \"submit\"");
     }
     byte[] body = inlineBody != null ? Values.fromJava(inlineBody) : args;
     List<Long> requiredSequences = new ArrayList<>(requires.size());
@@ -314,7 +322,8 @@ final class WriteParser {
         readTokens,
         firstAcceptance,
         submitsOnRefusal,
-        resendAgeMillis);
+        resendAgeMillis,
+        conflictPolicy);
   }
 
   private @Nullable WriteLink createLink() {

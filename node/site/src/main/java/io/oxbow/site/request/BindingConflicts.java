@@ -23,12 +23,17 @@ public final class BindingConflicts {
 
   /** Returns whether no copy of the write can commit before the one with {@code stamp}. */
   boolean isConfirmed(Caller caller, SessionState session, long sequence, Stamp stamp) {
-    return areCopiesLimitedToPeers(caller, session, sequence) && stability.isStable(stamp);
+    return !session.hasOtherCopy(sequence) && precedesUnknownCopies(caller, stamp);
   }
 
-  /** Returns whether {@link #isConfirmed} is expected to become true without a commit. */
-  boolean canBeConfirmed(Caller caller, SessionState session, long sequence) {
-    return areCopiesLimitedToPeers(caller, session, sequence) && stability.areAllPeersAlive();
+  /** Returns whether the copy with {@code stamp} commits before any that this node lacks. */
+  boolean precedesUnknownCopies(Caller caller, Stamp stamp) {
+    return areCopiesLimitedToPeers(caller) && stability.isStable(stamp);
+  }
+
+  /** Returns whether {@link #precedesUnknownCopies} is expected to become true without a commit. */
+  boolean canFindAllCopies(Caller caller) {
+    return areCopiesLimitedToPeers(caller) && stability.areAllPeersAlive();
   }
 
   /** Returns whether the copy of {@code acceptance} is lost, given that the view lacks it. */
@@ -36,10 +41,8 @@ public final class BindingConflicts {
     return ownSite.contains(acceptance.site()) && stability.hasAllSiteEntries(acceptance.site());
   }
 
-  /** Returns whether this node knows of no other copy, and only its site's peers can have one. */
-  private boolean areCopiesLimitedToPeers(Caller caller, SessionState session, long sequence) {
-    return caller.sites().equals(ownSite)
-        && !session.hasOtherCopy(sequence)
-        && !stability.hasUploadingRemovedNode(ownSite.getFirst());
+  /** Returns whether only this site's nodes can have a copy of a write of {@code caller}. */
+  private boolean areCopiesLimitedToPeers(Caller caller) {
+    return caller.sites().equals(ownSite) && !stability.hasUploadingRemovedNode(ownSite.getFirst());
   }
 }

@@ -11,6 +11,8 @@ import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.SessionKey;
 import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteExtension;
+import io.oxbow.engine.write.WriteFeature;
 import io.oxbow.engine.write.WriteId;
 import io.oxbow.engine.write.WriteRefusedException;
 import io.oxbow.engine.write.WriteRequest;
@@ -275,8 +277,8 @@ public final class WriteAcceptance {
     }
   }
 
-  /** Logs a refused call as deferred if its client asks for that, and returns whether it has. */
-  private boolean submitRefusedCall(
+  /** Logs a refused call as deferred if its client asks for that, and returns the logged write. */
+  private @Nullable Write logRefusedCall(
       SessionState session, WriteSubmission submission, Refusal refusal) {
     WriteRequest request = submission.request();
     FirstAcceptance acknowledged = submission.firstAcceptance();
@@ -292,14 +294,24 @@ public final class WriteAcceptance {
                 context,
                 support.identity().siteName(),
                 support.environment().getClock().getWallClockMillis());
+    if (write != null) {
+      // The logged prediction stays deferred, since that lists a rejection.
+      var _ = acceptor.predictWrite(write);
+      entryFull =
+          queue.appendWrite(
+              session, write, Execution.DEFERRED, order.followsInsertion(session, request));
+    }
+    return write;
+  }
+
+  /** Acknowledges a refused call if it can be logged, and returns whether it has. */
+  private boolean submitRefusedCall(
+      SessionState session, WriteSubmission submission, Refusal refusal) {
+    Write write = logRefusedCall(session, submission, refusal);
     if (write == null) {
       return false;
     }
-    // The logged prediction stays deferred, since that lists a rejection.
-    var _ = acceptor.predictWrite(write);
-    entryFull =
-        queue.appendWrite(
-            session, write, Execution.DEFERRED, order.followsInsertion(session, request));
+    WriteRequest request = submission.request();
     reply.addAcceptedWrite(
         session.getKey(),
         submission,
@@ -397,10 +409,29 @@ public final class WriteAcceptance {
         known != null
             ? known
             : support.lookup().findFirstCopy(context.caller(), session, id.sequence());
+    if (known instanceof WriteStatus verdict && verdict.isRejected() && submission.isUnattended()) {
+      listRejection(session, submission, verdict);
+    }
     if (known != null) {
       reply.addRetry(session.getKey(), submission, known);
     }
     return known != null;
+  }
+
+  /** Logs a copy without a prediction, since the reply with the conflict has reached nobody. */
+  private void listRejection(
+      SessionState session, WriteSubmission submission, WriteStatus verdict) {
+    if (!verdict.isUnchanged()
+        || !session.holdsWrite(verdict.sequence())
+        || verdict.contentHash() != Write.computeContentHash(submission.request())) {
+      return;
+    }
+    try {
+      entryFull =
+          queue.appendWrite(session, validateWrite(submission, 0), Execution.DEFERRED, false);
+    } catch (WriteRefusedException e) {
+      var _ = logRefusedCall(session, submission, Refusal.fromException(e));
+    }
   }
 
   private @Nullable Refusal checkPreconditions(SessionState session, WriteSubmission submission) {
@@ -427,9 +458,6 @@ public final class WriteAcceptance {
   private void executeWrite(SessionState session, WriteSubmission submission)
       throws WriteRefusedException {
     WriteRequest request = submission.request();
-    boolean skipsDecidedWrite =
-        request.rejectOnPredictedConflict()
-            && order.skipsDecidedWrite(session, request, queue::closeEntry);
     // The view may include an earlier copy whose marks have expired.
     boolean mayBeExpired =
         submission.resendAgeMillis() > support.settings().retentionVerdictMillis()
@@ -465,27 +493,36 @@ public final class WriteAcceptance {
       return;
     }
     // A conflict may bind only if the view includes everything that the client has done and seen.
-    if (reason != null && request.rejectOnPredictedConflict() && !isBound) {
+    if (reason != null && submission.bindsConflict(write) && !isBound) {
       hasUncoveredConflict = !isTokenCovered();
       if (hasUncoveredConflict && !waited) {
         nextWait = Wait.VIEW;
         return;
       }
-      if (hasUncoveredConflict
-          || skipsDecidedWrite
-          || order.hasDeferredPredecessor(session, request)) {
+      boolean lacksEarlierWrite =
+          hasUncoveredConflict
+              || order.hasDeferredPredecessor(session, request)
+              || order.skipsDecidedWrite(session, request, queue::closeEntry);
+      if (lacksEarlierWrite) {
         long awaitedCsn =
             Math.max(context.token().csn(), order.getPredecessorsAwaitedCsn(session, request));
         write =
             validateWrite(submission, Math.max(awaitedCsn, published.getCsn()))
                 .withPrediction(deferExecution(write, execution));
-        execution = acceptor.predictWrite(write);
+      } else if (request.rejectOnPredictedConflict() || submission.firstAcceptance() == null) {
+        // By default, a copy does not overturn an acknowledged one, which may have been granted.
+        write = write.withBindingConflict(execution);
+        isBound = true;
+      }
+      // The view appends its last prediction, and closing an entry may have run a dry run.
+      execution = acceptor.predictWrite(write);
+      if (lacksEarlierWrite && execution.getOutcome() == Outcome.CONFLICT) {
+        execution = Execution.DEFERRED;
       }
     }
-    Write predicted = write.withPrediction(execution);
+    Write predicted = isBound ? write : write.withPrediction(execution);
     entryFull = queue.appendWrite(session, write, execution, followsInsertion);
-    if (execution.getOutcome() == Outcome.CONFLICT
-        && request.rejectOnPredictedConflict()
+    if (predicted.getBindingReason() != null
         && submission.attempt() == WriteSubmission.Attempt.UNKNOWN) {
       // Another copy may commit first. The reply has the conflict once that is ruled out.
       execution = Execution.DEFERRED;
@@ -493,7 +530,7 @@ public final class WriteAcceptance {
     reply.addAcceptedWrite(
         session.getKey(),
         submission,
-        isBound ? write : predicted,
+        predicted,
         new WriteStatus(
             request.session(),
             request.sequence(),
@@ -522,6 +559,9 @@ public final class WriteAcceptance {
             support.environment().getClock().getWallClockMillis(),
             submission.firstAcceptance());
     CredentialSelector.checkCall(write, context.isKnownName());
+    if (submission.isUnattended() && write.hasFeature(WriteFeature.DEFAULT_BINDING_CONFLICTS)) {
+      write = write.withExtension(WriteExtension.UNATTENDED, new byte[0]);
+    }
     // A peer may get the write before the commits that it follows.
     return submission.writesFollowReads() ? reads.markFollower(write) : write;
   }

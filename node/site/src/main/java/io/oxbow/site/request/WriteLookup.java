@@ -112,12 +112,12 @@ public final class WriteLookup {
             : first;
     // Earlier releases reported each binding conflict at once, so its client has acted on it.
     boolean wasReported = !write.hasFeature(WriteFeature.CONFIRMED_CONFLICTS);
-    // The client of such a write takes any conflict for final.
+    // With rejectOnPredictedConflict, the client also takes a later conflict for final.
     boolean isUnconfirmed =
         current.outcome() == Outcome.CONFLICT
-            && write.isRejectOnPredictedConflict()
             && (write.getBindingReason() == null
-                || !(wasReported || conflicts.isConfirmed(caller, session, sequence, stamp)));
+                ? write.isRejectOnPredictedConflict()
+                : !(wasReported || conflicts.isConfirmed(caller, session, sequence, stamp)));
     Prediction prediction = isUnconfirmed ? DEFERRED : current;
     return new WriteStatus(
         session.getKey().getSession(),

@@ -58,6 +58,7 @@ public final class WriteReplyCollector {
   private final long startNanos;
   private final long deadlineMillis;
   private final RequestContext context;
+  private final ReportedPredictions predictions;
   // One element of each for a write. An object for each would lengthen young collections.
   private final List<SessionKey> sessions = new ArrayList<>();
   private final List<WriteSubmission> submissions = new ArrayList<>();
@@ -68,8 +69,8 @@ public final class WriteReplyCollector {
   private final Map<SessionKey, Long> writtenSequences = new LinkedHashMap<>();
 
   /**
-   * By index, the logged copy of each write whose result may have another prediction: a retry, or a
-   * deferred write whose conflict would be binding. The copy may leave the view before the reply.
+   * By index, the logged copy of each write whose result may have another prediction: a retry, a
+   * withheld prediction, or an unattended conflict. The copy may leave the view before the reply.
    */
   private final Map<Integer, Write> loggedCopies = new LinkedHashMap<>();
 
@@ -94,6 +95,7 @@ public final class WriteReplyCollector {
     this.startNanos = support.tracer().getNowNanos();
     this.deadlineMillis = waitMillis == 0 ? Long.MIN_VALUE : getNowMillis() + waitMillis;
     this.context = context;
+    this.predictions = new ReportedPredictions(support, context.caller());
     this.responder = CopiedVerdicts.wrapResponder(support, context, WriteResult.class, responder);
     this.token = context.token();
   }
@@ -136,8 +138,10 @@ public final class WriteReplyCollector {
   /** Adds the result of a write that was just appended as {@code logged}. */
   void addAcceptedWrite(
       SessionKey session, WriteSubmission submission, Write logged, WriteStatus status) {
-    WriteStatus result = repeatReportedConflict(submission, logged, status);
-    if (mayWithholdConflict(submission, result)) {
+    WriteStatus result = predictions.selectPrediction(submission, logged, status);
+    boolean isWithheld =
+        result.outcome() == Outcome.DEFERRED && logged.getPredictedOutcome() != Outcome.DEFERRED;
+    if (isWithheld || (submission.isUnattended() && result.outcome() == Outcome.CONFLICT)) {
       loggedCopies.put(results.size(), logged);
     }
     addResult(session, submission, result);
@@ -154,7 +158,7 @@ public final class WriteReplyCollector {
       Stamp stamp = support.published().getSession(session).findStamp(status.sequence());
       Write logged = support.published().readWrite(Objects.requireNonNull(stamp));
       loggedCopies.put(results.size(), logged);
-      result = repeatReportedConflict(submission, logged, status);
+      result = predictions.selectPrediction(submission, logged, status);
     }
     addResult(session, submission, result);
   }
@@ -172,7 +176,7 @@ public final class WriteReplyCollector {
     if (delaysReadsUntilCommit) {
       token = support.guarantees().requireCommitOfView(token);
     }
-    confirmConflicts(getNowMillis() + support.settings().siteFailureTimeoutMillis());
+    confirmPredictions(getNowMillis() + support.settings().siteFailureTimeoutMillis());
   }
 
   /**
@@ -205,33 +209,29 @@ public final class WriteReplyCollector {
   }
 
   /**
-   * Waits until {@code endMillis} for each withheld conflict to be confirmed by the site's other
+   * Waits until {@code endMillis} for each withheld prediction to be confirmed by the site's other
    * nodes or to get its verdict, unless neither can happen.
    */
-  private void confirmConflicts(long endMillis) {
+  private void confirmPredictions(long endMillis) {
     boolean isWaiting = false;
-    for (int index : loggedCopies.keySet()) {
-      WriteStatus status = (WriteStatus) results.get(index);
-      SessionState session = support.published().getSession(sessions.get(index));
-      long sequence = status.sequence();
-      if (!mayWithholdConflict(submissions.get(index), status)
-          || !support.lookup().hasBindingConflict(session, sequence)) {
+    for (Map.Entry<Integer, Write> copy : loggedCopies.entrySet()) {
+      int index = copy.getKey();
+      if (((WriteStatus) results.get(index)).outcome() != Outcome.DEFERRED) {
         continue;
       }
-      WriteStatus current = support.lookup().findPrediction(context.caller(), session, sequence);
-      if (current != null && current.outcome() == Outcome.CONFLICT) {
-        results.set(index, current);
+      SessionState session = support.published().getSession(sessions.get(index));
+      WriteStatus confirmed = predictions.findConfirmedPrediction(session, copy.getValue());
+      if (confirmed != null) {
+        results.set(index, confirmed);
       } else {
-        isWaiting |=
-            support.queries().isAvailable()
-                || support.bindingConflicts().canBeConfirmed(context.caller(), session, sequence);
+        isWaiting = isWaiting || predictions.canBeConfirmed(session, copy.getValue());
       }
     }
     if (isWaiting && getNowMillis() < endMillis) {
       support
           .environment()
           .getMainLoop()
-          .schedule(CONFIRMATION_POLL_MILLIS, () -> confirmConflicts(endMillis));
+          .schedule(CONFIRMATION_POLL_MILLIS, () -> confirmPredictions(endMillis));
     } else {
       logPredictions();
       awaitDurability();
@@ -244,6 +244,10 @@ public final class WriteReplyCollector {
       WriteStatus status = (WriteStatus) results.get(index);
       SessionState session = support.published().getSession(sessions.get(index));
       long sequence = status.sequence();
+      if (submissions.get(index).isUnattended() && session.holdsWrite(sequence)) {
+        // A rejection is listed if any copy has no prediction.
+        queue.logPrediction(session, copy.getValue(), status.withoutPrediction());
+      }
       if (sequence <= session.getVerdictSequence()
           && support.lookup().findWrite(context.caller(), session, sequence) != null) {
         hasNewVerdict = true;
@@ -406,20 +410,6 @@ public final class WriteReplyCollector {
    */
   private static boolean isDecided(Refusal refusal) {
     return refusal.code() == ErrorCode.EXPIRED || refusal.code() == ErrorCode.OUTCOME_UNKNOWN;
-  }
-
-  /** A client that already knows of the conflict needs neither a confirmation nor a prediction. */
-  private static WriteStatus repeatReportedConflict(
-      WriteSubmission submission, Write logged, WriteStatus status) {
-    byte[] reason =
-        submission.attempt() == WriteSubmission.Attempt.AFTER_CONFLICT
-            ? logged.getBindingReason()
-            : null;
-    return reason == null ? status : status.withConflict(reason);
-  }
-
-  private static boolean mayWithholdConflict(WriteSubmission submission, WriteStatus status) {
-    return status.outcome() == Outcome.DEFERRED && submission.request().rejectOnPredictedConflict();
   }
 
   private static WriteResult checkContent(WriteSubmission submission, WriteResult known) {

@@ -40,7 +40,8 @@ final class ApiMessages {
         write.operation().procedure(),
         new POJONode(PalletDetails.expandArguments(write.operation())),
         write.requiredSequence() > 0 ? getRequires(write) : null,
-        null,
+        // The workloads and the history checker expect that a predicted conflict can still commit.
+        "submit",
         null,
         acknowledgedSequence > 0 ? acknowledgedSequence : null,
         null);

@@ -44,6 +44,7 @@ final class DepotWriter {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final double PAUSE_SECONDS = 0.05;
   private static final String POOL_SKU = "pooled";
+  private static final String SCARCE_SKU = "scarce";
   private static final String HOLD_SKU = "held";
   private static final long HOLD_STOCK = 1_000_000;
   private static final int MAX_EXPIRY_MILLIS = 3_000;
@@ -61,6 +62,7 @@ final class DepotWriter {
 
   private long writeCount;
   private long holdCount;
+  private long scarceWriteCount;
   private long pickCount;
 
   DepotWriter(
@@ -83,7 +85,10 @@ final class DepotWriter {
       var _ = submitCall(session, freight.receiveStock(HOLD_SKU, HOLD_STOCK));
       while (!isStopped.getAsBoolean()) {
         switch (random.nextInt(4)) {
-          case 0 -> writeStock(session);
+          case 0 -> {
+            writeStock(session);
+            writeScarceStock(session);
+          }
           case 1 -> writeHold(session);
           default -> writePallet(session);
         }
@@ -145,6 +150,29 @@ final class DepotWriter {
             });
   }
 
+  /** Competes with the other sites under the default policy, in which a conflict binds. */
+  private void writeScarceStock(Session session) {
+    Freight pool = new Freight(POOL_PARTITION);
+    SubmittedWrite write =
+        session.submitWrite(
+            ++scarceWriteCount % 3 == 0
+                ? pool.receiveStock(SCARCE_SKU, 1)
+                : pool.reserveStock(SCARCE_SKU, depot + "-scarce-" + scarceWriteCount, 1));
+    if (write.awaitAcknowledgement(TIMEOUT).outcome() == WriteReply.Outcome.CONFLICT) {
+      verdictChecks.add(() -> checkBindingConflict(write.awaitVerdict(TIMEOUT)));
+    }
+  }
+
+  private void checkBindingConflict(WriteReply verdict) {
+    checks.incrementCount("binding_conflicts");
+    if (verdict.status() != WriteReply.Status.REJECTED) {
+      checks.addViolation(
+          Check.EXACTLY_ONE_VERDICT,
+          "a write of %s was answered with a conflict, and took effect: %s"
+              .formatted(depot, verdict));
+    }
+  }
+
   /** A pick comes a few holds later than its reservation, so it races with the expiry. */
   private void writeHold(Session session) {
     if (holdIds.size() < 4 || random.nextInt(3) > 0) {
@@ -159,7 +187,8 @@ final class DepotWriter {
       }
       return;
     }
-    SubmittedWrite pick = session.submitWrite(freight.pickStock(holdIds.removeFirst()));
+    SubmittedWrite pick =
+        session.submitWrite(freight.pickStock(holdIds.removeFirst()).withSubmissionOnConflict());
     WriteReply prediction = pick.awaitAcknowledgement(TIMEOUT);
     verdictChecks.add(() -> checkPick(prediction, pick.awaitVerdict(TIMEOUT)));
   }
@@ -184,7 +213,7 @@ final class DepotWriter {
 
   private SubmittedWrite submitCall(Session session, ProcedureCall call) {
     writeCount++;
-    SubmittedWrite write = session.submitWrite(call);
+    SubmittedWrite write = session.submitWrite(call.withSubmissionOnConflict());
     WriteReply prediction = write.awaitAcknowledgement(TIMEOUT);
     verdictChecks.add(() -> checkScope(prediction, write.awaitVerdict(TIMEOUT)));
     return write;

@@ -93,7 +93,9 @@ final class RevertChecks {
     casesByName.put(name, check);
     if (random.nextBoolean()) {
       Map<String, ?> pick = Map.of("partition", PARTITION, "reservation_id", name, "quantity", 1);
-      WriteReply reply = scanner.sendWrite(ProcedureCall.of("pick_stock", pick), Duration.ZERO);
+      WriteReply reply =
+          scanner.sendWrite(
+              ProcedureCall.of("pick_stock", pick).withSubmissionOnConflict(), Duration.ZERO);
       JsonNode fields = ApiJson.MAPPER.valueToTree(reply);
       if (fields.path("outcome").asText().equals("applied")
           && !fields.path("durability").asText().equals("single_disk")) {
@@ -107,7 +109,9 @@ final class RevertChecks {
 
   /** Returns the CSN, or 0 if the call has not committed in time. */
   private static long commitCall(OxbowClient client, ProcedureCall call, long quantity) {
-    WriteReply reply = client.sendWrite(call.withArgument("quantity", quantity), VERDICT_TIMEOUT);
+    WriteReply reply =
+        client.sendWrite(
+            call.withArgument("quantity", quantity).withSubmissionOnConflict(), VERDICT_TIMEOUT);
     Long csn = reply.csn();
     return csn == null || reply.reason() != null ? 0 : csn;
   }

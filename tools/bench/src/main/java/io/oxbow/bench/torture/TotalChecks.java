@@ -90,7 +90,7 @@ final class TotalChecks {
     // This client has no pending write, for whose verdict a read would wait.
     FleetReader reader = createClient(site, token).getFleetReader();
     return () -> {
-      writer.sendWrite(siteStock.drawTransfer(ownRandom), Duration.ZERO);
+      writer.sendWrite(siteStock.drawTransfer(ownRandom).withSubmissionOnConflict(), Duration.ZERO);
       var _ = siteStock.readCopy(reader, ownRandom.nextInt(2, 12));
       if (reader.listPartitions().contains(HEADQUARTERS_PARTITION)
           || reader

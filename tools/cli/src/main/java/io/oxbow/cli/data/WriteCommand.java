@@ -70,6 +70,11 @@ public final class WriteCommand implements Callable<Integer> {
   @Option(names = "--requires", split = ",", paramLabel = "N", description = "Earlier sequences.")
   private List<Long> requiredSequences = new ArrayList<>();
 
+  @Option(
+      names = "--submit-on-conflict",
+      description = "Lets the write commit although its site predicts a conflict.")
+  private boolean submitsOnConflict;
+
   @Option(names = "--wait", paramLabel = "TIME", description = "Waits for the verdict, up to 60s.")
   private Duration verdictWait = Duration.ZERO;
 
@@ -122,6 +127,9 @@ public final class WriteCommand implements Callable<Integer> {
       body = JsonInput.MAPPER.createObjectNode().put("procedure", procedure);
       body.set("args", parseArguments());
     }
+    if (submitsOnConflict) {
+      body.put("on_predicted_conflict", "submit");
+    }
     if (!requiredSequences.isEmpty()) {
       requiredSequences.forEach(body.putArray("requires")::add);
     }
@@ -160,9 +168,7 @@ public final class WriteCommand implements Callable<Integer> {
     }
     String suffix = HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits());
     body.put("session", "cli-" + suffix).put("sequence", 1);
-    if (body.path("on_predicted_conflict").asText().equals("reject")) {
-      body.put("attempt", "first");
-    }
+    body.put("attempt", "first");
     return true;
   }
 

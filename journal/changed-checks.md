@@ -9,6 +9,14 @@
 | `torture`'s `ProgressProbe` | Half of the outages of two or three witnesses get `suspend-protection` and keep the limit of 10 s. In the others the probe pauses | Verdicts then wait by design |
 | `SessionTokenTest.droppingReadGuaranteesKeepsTheVerdictSequence` | The expected token also has the dropped CSN | [The fix](bug-conflict-binds-after-read.md) |
 | `OwnedWriter` | Its writer of recalled pallets no longer compares a prediction that preceded the loss of two or three of its site's disks at once. The other writer, and all later predictions, are checked as before | Seeds 6100000552 and 6100000727 of 0.7.0 ([journal](bug-lost-write-fails-owned-check.md)) |
+| The checker's freight model | It has the new rules: one title in the fleet, `received_pallet/`, a corrected receipt, the titles on other legs, retained recalls and `attributes_changed`. It follows a site's verdict for a duplicate and for `attributes_changed`, since a history has neither owners nor observations. `retained_restrictions` is an opaque field | The procedures changed. `PhysicalGoodsTest` checks these cases without the store's rules |
+| `PalletTest.moveToAnotherPartitionNeverOverwritesOrDuplicates`, `ImportRuleTest.oldExportDoesNotDuplicateAMovedPallet` | The first stores its second pallet directly. The second also expects `duplicate_pallet` | Both created one id in two partitions |
+| `PartlyContendedDrainTest.rebaseTakesAllBatchesOfAFullQueue` | The same bounds apply to the mean of seeds 1 to 6, where they applied to seed 1 | The limit of 12,000 lay within the spread of single seeds. Seeds 1 to 6 gave 10,484, 7,609, 8,461, 12,666, 11,507 and 11,291 before the new freight pack, and 13,348, 9,234, 10,842, 8,461, 12,274 and 10,802 with it |
+| `CatchUpCostTest.memberWithAShortLogRedirectsToOneThatHasIt` | The site cannot reach the member with the long log until its first redirection | With the new freight pack, the seed's site needed no redirection |
+| `LoadedStoreTest` | Its reference writes run without audits | A bulk load runs none |
+| `RevertTest.readRecords` | It ignores the records `undo~SKU` | A revert must leave a trace for pending counts |
+| The freight pack's `UpgradeTest` | It finalizes to feature version 3 | The pack needs program format 7 |
+| The benchmarks' pallet ids, except in the warehouse shape | They start with the partition's initial and number, and are up to 4 bytes longer | The id ranges of two partitions could overlap, which is now a duplicate |
 | `HelloTest`, `LinkTest`, `UpgradeProgressTest` | They expect link protocol 8 and feature version 3. `LinkTest` also requires that a finalized fleet refuses protocol 7 | The release's versions |
 
 ## Release 0.7.0: the replaced recovery

@@ -111,6 +111,15 @@ final class FreightStore {
     return text.toString();
   }
 
+  /** Returns the outcome or the rejection's code, and the codes of all causes. */
+  static String formatWithCauses(Execution execution) {
+    return formatVerdict(execution).split(" ", -1)[0]
+        + " "
+        + execution.getCauses().stream()
+            .map(cause -> Values.toJavaMap(cause.reason()).get("code"))
+            .toList();
+  }
+
   /** {@code fields} are the arguments without braces. The partition defaults to the site's. */
   Execution execute(String procedure, String fields) throws WriteRefusedException {
     return executeRequest(createCall(procedure, fields));

@@ -356,6 +356,40 @@ class HandoverTest {
   }
 
   @Test
+  void matchedReceiptCannotBeRepeatedAfterTheOnwardShipment() throws Exception {
+    shipPallet("a", "s1", "b");
+    receivePallet("b", "s1");
+    shipPallet("b", "s2", "a");
+    assertThat(receivePallet("b", "s1")).isEqualTo("already_received");
+
+    receivePallet("a", "s2");
+    shipPallet("a", "s1", "b");
+    assertThat(receivePallet("b", "s1")).isEqualTo("APPLIED");
+    assertThat(claimPallet("b")).isEqualTo("APPLIED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void titleFollowsAPalletWhoseReceiptIsCorrectedLate(boolean isSourceCut) throws Exception {
+    List<String> verdicts = new ArrayList<>();
+    if (!isSourceCut) {
+      verdicts.add(shipPallet("a", "s1", "b"));
+    }
+    receivePallet("b", "mistyped");
+    shipPallet("b", "s2", "c");
+    receivePallet("c", "s2");
+    verdicts.add(receivePallet("b", "s1"));
+    if (isSourceCut) {
+      verdicts.add(shipPallet("a", "s1", "b"));
+    }
+
+    assertThat(verdicts).containsExactly("APPLIED", "APPLIED receipt_corrected@b");
+    assertThat(claimPallet("b")).isEqualTo(isSourceCut ? "pallet_provisional" : "unknown_pallet");
+    assertThat(claimPallet("c")).isEqualTo("APPLIED");
+    assertThat(listKeys("transit")).isEmpty();
+  }
+
+  @Test
   void unknownDestinationIsRefused() {
     assertThatThrownBy(() -> shipPallet("a", "s1", "d"))
         .isInstanceOf(WriteRefusedException.class)

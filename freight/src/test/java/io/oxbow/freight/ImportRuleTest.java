@@ -56,7 +56,9 @@ class ImportRuleTest {
     store.assertApplied(
         "move_pallet", "'pallet_id':'P','from':'A','to':'B','to_partition':'region'");
     assertImport("'pallet/P':{'location':'A'}", "already_exists");
-    assertImport("'pallet/P':{'location':'A'},'moved_pallet/P':null", "APPLIED");
+    assertImport(
+        "'pallet/P':{'location':'A'},'moved_pallet/P':null",
+        "APPLIED duplicate_pallet@hq duplicate_pallet@site");
   }
 
   @ParameterizedTest

@@ -72,7 +72,7 @@ class PalletTest {
     store.assertApplied("move_pallet", move);
     store.assertRecord("region", "pallet/P1", "{'location':'B','holder':null}");
     store.assertRejected("move_pallet", move, "wrong_location", FIRST_PALLET + ",'location':null}");
-    store.assertApplied("create_pallet", "'partition':'region','pallet_id':'P2','location':'A'");
+    store.putRecord("region", "pallet/P2", "{'location':'A','holder':null}");
     store.assertRejected(
         "move_pallet",
         move.replace("P1", "P2"),

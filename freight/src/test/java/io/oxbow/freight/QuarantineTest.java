@@ -8,16 +8,18 @@ import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.schedule.Seal;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.WriteExtension;
 import io.oxbow.engine.write.WriteRefusedException;
 import io.oxbow.engine.write.WriteRequest;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Quarantines and recalls. Pallet P is of lot L1, and the younger pallet Q is of lot L2. */
 final class QuarantineTest {
@@ -27,6 +29,8 @@ final class QuarantineTest {
       "'pallet_id':'P','shipment_id':'T','transit_partition':'region'";
   private static final String SHIPMENT = LEG + ",'to_partition':'region'";
   private static final String RECEIPT = LEG + ",'partition':'region','location':'B'";
+  private static final String ONWARD_SHIPMENT =
+      "'partition':'region','pallet_id':'P','shipment_id':'U','to_partition':'site','transit_partition':'region'";
   private static final String MOVE = "'pallet_id':'P','from':'A','to':'B'";
   private static final String MOVE_OUT = MOVE + ",'to_partition':'region'";
 
@@ -208,17 +212,137 @@ final class QuarantineTest {
     assertThat(admin.commitWrites(cut)).containsExactly(QUARANTINED);
   }
 
-  @Test
-  void callWithoutAResultGetsNoPalletThatWasRecalledDuringTheCut() throws Exception {
+  @ParameterizedTest
+  @EnumSource
+  void callWithoutAResultGetsNoPalletThatWasRecalledDuringTheCut(Kind kind) throws Exception {
     FreightStore cut = submitCallThatFallsBackToP();
-    place(Kind.RECALL_BY_ID);
+    place(kind);
 
-    List<String> verdicts = commitWithCauses(cut);
+    assertThat(commitWithCauses(cut)).containsExactly(QUARANTINED + " []");
+  }
 
-    assertThat(verdicts).singleElement().asString().contains(QUARANTINED);
-    ExpectedFailure.expectFailure(
-        "late-fallback-takes-recalled-pallet",
-        () -> assertThat(verdicts).containsExactly(QUARANTINED + " []"));
+  @ParameterizedTest
+  @EnumSource
+  void earlierCallThatNamesNoneOfItsPalletsCommitsAndIsListed(Kind kind) throws Exception {
+    call(
+        "register_procedure",
+        "'definition':{'name':'take_all','parameters':{'partition':'partition','keys':{'type':'list','items':'string'}},"
+            + "'update':[{'for':'key','in':'keys','do':[{'delete':{'partition':'partition','key':'key'}}]}]}");
+    FreightStore cut = admin.cutSiteAtCurrentCsn("site");
+    cut.assertApplied("take_all", "'keys':['pallet/Q','pallet/P']");
+    place(kind);
+
+    assertThat(commitWithCauses(cut)).containsExactly("APPLIED [pallet_quarantined]");
+  }
+
+  @Test
+  void callThatNamesItsPalletStoresNoKeys() throws Exception {
+    FreightStore site = connectSite();
+    site.assertApplied("move_pallet", MOVE);
+    assertThat(site.getLastWrite().findExtension(WriteExtension.GUARDED_KEYS)).isNull();
+    site.assertApplied("ship_pallet", SHIPMENT);
+    assertThat(site.getLastWrite().findExtension(WriteExtension.GUARDED_KEYS)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void palletStaysRecalledAfterAnEarlierWriteDropsItsLot(boolean isImport) throws Exception {
+    FreightStore cut = admin.cutSite("site").connectCaller("site", Role.ADMIN);
+    if (isImport) {
+      cut.assertApplied("put_records", "'records':{'pallet/P':{'location':'A','holder':null}}");
+    } else {
+      cut.assertApplied("set_attributes", "'key':'pallet/P','attributes':{'carrier':'DHL'}");
+    }
+    cut.assertApplied("claim_pallet", CLAIM);
+    cut.assertApplied("release_pallet", CLAIM);
+    place(Kind.RECALL_BY_LOT);
+
+    assertThat(commitWithCauses(cut))
+        .containsExactly(
+            "APPLIED [pallet_quarantined]", "APPLIED [pallet_quarantined]", "APPLIED []");
+    connectSite().assertVerdict("ship_pallet", SHIPMENT, QUARANTINED);
+    assertThat(importPallet(Map.of("pallet/P", Map.of("location", "A")), /* isInline= */ false))
+        .isEqualTo(QUARANTINED);
+    lift(Kind.RECALL_BY_LOT);
+    connectSite().assertApplied("ship_pallet", SHIPMENT);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void mistypedReceiptDoesNotReleaseThePallet(Kind kind) throws Exception {
+    FreightStore cut = admin.cutSiteAtCurrentCsn("second");
+    cut.assertApplied("ship_pallet", SHIPMENT);
+    place(kind);
+    admin.commitWrites(cut);
+    FreightStore site = admin.cutSiteAtCurrentCsn("site");
+
+    site.assertApplied("receive_pallet", RECEIPT.replace("'T'", "'mistyped'"));
+    site.assertVerdict("ship_pallet", ONWARD_SHIPMENT, QUARANTINED);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void onwardShipmentBeforeTheTitleIsListed(Kind kind) throws Exception {
+    FreightStore source = admin.cutSiteAtCurrentCsn("second");
+    source.assertApplied("ship_pallet", SHIPMENT);
+    FreightStore hub = new FreightStore(admin.getCatalog(), new TreeMap<>(), "site", Role.SCANNER);
+    hub.assertApplied("receive_pallet", RECEIPT);
+    place(kind);
+    admin.commitWrites(hub);
+    admin.assertVerdict("ship_pallet", ONWARD_SHIPMENT, QUARANTINED);
+    hub = hub.connectCaller("site", Role.SCANNER);
+    hub.assertApplied("ship_pallet", ONWARD_SHIPMENT);
+
+    assertThat(commitWithCauses(hub))
+        .singleElement()
+        .asString()
+        .startsWith("APPLIED [pallet_quarantined");
+  }
+
+  @Test
+  void onwardShipmentIsListedWhenATitleThatNobodyKnewPassesIt() throws Exception {
+    FreightStore source = admin.cutSiteAtCurrentCsn("second");
+    source.assertApplied(
+        "create_pallet", "'pallet_id':'R','location':'A','attributes':{'lot':'L1'}");
+    source.assertApplied("ship_pallet", SHIPMENT.replace("'P'", "'R'"));
+    place(Kind.RECALL_BY_LOT);
+    connectSite().assertApplied("receive_pallet", RECEIPT.replace("'P'", "'R'"));
+    connectSite().assertApplied("ship_pallet", ONWARD_SHIPMENT.replace("'P'", "'R'"));
+
+    assertThat(admin.commitExecutions(source).getLast().getCauses())
+        .extracting(cause -> Values.toJson(cause.reason()))
+        .anyMatch(cause -> cause.contains(QUARANTINED) && cause.contains("\"shipment_id\":\"U\""));
+  }
+
+  @Test
+  void liftingMustHaveSeenASecondQuarantine() throws Exception {
+    place(Kind.FIELD);
+    FreightStore cut = admin.cutSite("second").connectCaller("second", Role.SUPERVISOR);
+    cut.assertApplied("lift_quarantine", "'pallet_id':'P'");
+    cut.assertApplied("ship_pallet", SHIPMENT);
+    for (int count = 0; count < 10; count++) {
+      admin.assertApplied("place_quarantine", "'pallet_id':'P','reason':'glass'");
+    }
+
+    assertThat(admin.getRecord("site", "pallet/P").toString()).contains("wet", "glass");
+    assertThat(commitWithCauses(cut))
+        .containsExactly("quarantine_changed []", "APPLIED [pallet_quarantined]");
+  }
+
+  @Test
+  void lateAttributesDoNotOverwriteACorrectedLot() throws Exception {
+    String call = "'key':'pallet/P','attributes':{'lot':'L1','carrier':'DHL'}";
+    FreightStore cut = admin.cutSiteAtCurrentCsn("site");
+    FreightStore lagging = admin.cutSiteAtCurrentCsn("second");
+    cut.assertApplied("set_attributes", call);
+    lagging.deferObservedCall("set_attributes", call);
+    admin.assertApplied("set_attributes", "'key':'pallet/P','attributes':{'lot':'L9'}");
+
+    assertThat(commitWithCauses(cut)).containsExactly("attributes_changed []");
+    assertThat(admin.getRecord("site", "pallet/P"))
+        .containsEntry("attributes", Map.of("lot", "L9"));
+    assertThat(commitWithCauses(lagging)).containsExactly("APPLIED [attributes_changed]");
+    assertThat(commitWithCauses(cut)).containsExactly("APPLIED []");
   }
 
   /** Returns a cut site whose call without a result was predicted with Q, which has since moved. */
@@ -517,14 +641,6 @@ final class QuarantineTest {
   }
 
   private List<String> commitWithCauses(FreightStore cut) {
-    return admin.commitExecutions(cut).stream()
-        .map(
-            execution ->
-                FreightStore.formatVerdict(execution)
-                    + " "
-                    + execution.getCauses().stream()
-                        .map(cause -> Values.toJavaMap(cause.reason()).get("code"))
-                        .toList())
-        .toList();
+    return admin.commitExecutions(cut).stream().map(FreightStore::formatWithCauses).toList();
   }
 }

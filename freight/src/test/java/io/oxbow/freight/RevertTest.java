@@ -11,6 +11,7 @@ import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.record.RecordChange;
 import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.record.RecordReader;
 import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.engine.schedule.Seal;
 import io.oxbow.engine.value.Values;
@@ -37,7 +38,8 @@ final class RevertTest {
   private final FreightStore admin = site.connectCaller("hq", Role.ADMIN);
   private long lastCsn;
 
-  private record Commit(long csn, Write write, Execution execution, List<RecordChange> changes) {}
+  private record Commit(
+      long csn, Write write, Execution execution, List<RecordChange> changes, RecordReader state) {}
 
   @Test
   void receiptIsDeductedOnceFromStockThatHasChanged() throws Exception {
@@ -97,6 +99,42 @@ final class RevertTest {
     assertThat(revert(count)).isEqualTo("APPLIED");
     assertThat(revert(receipt)).isEqualTo("APPLIED");
     site.assertRecord("site", "stock/A", "{'available':1}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ",'quantity':1"})
+  void pickConflictsOnceItsStockIsCounted(String quantity) throws Exception {
+    commit("receive_stock", "'sku':'A','quantity':10");
+    commit("count_stock", "'sku':'A','counted':10");
+    commit("reserve_stock", RESERVATION);
+    Commit pick = commit("pick_stock", "'reservation_id':'r'" + quantity);
+    Commit count = commit("count_stock", "'sku':'A','counted':10");
+
+    assertThat(revert(pick)).isEqualTo("record_changed");
+    assertThat(revert(count)).isEqualTo("APPLIED");
+    assertThat(revert(pick)).startsWith("APPLIED");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"first_receipt", "receipt", "pick"})
+  void lateCountAndImportDoNotCorrectARevertedMistakeAgain(String kind) throws Exception {
+    if (!kind.equals("first_receipt")) {
+      commit("receive_stock", "'sku':'A','quantity':200");
+      commit("reserve_stock", RESERVATION);
+    }
+    Commit mistake =
+        kind.equals("pick")
+            ? commit("pick_stock", "'reservation_id':'r'")
+            : commit("receive_stock", "'sku':'A','quantity':900");
+    FreightStore counter = site.cutSite("site");
+    counter.assertApplied("count_stock", "'sku':'A','counted':200");
+    FreightStore importer = site.cutSite("site").connectCaller("site", Role.ADMIN);
+    importer.assertApplied("put_records", "'records':{'stock/A':{'available':200}}");
+
+    assertThat(revert(mistake)).isEqualTo("APPLIED");
+    assertThat(site.commitWrites(counter)).containsExactly("count_superseded");
+    assertThat(site.commitWrites(importer)).containsExactly("count_superseded");
+    site.assertApplied("count_stock", "'sku':'A','counted':200");
   }
 
   @Test
@@ -452,6 +490,8 @@ final class RevertTest {
     for (String partition : List.of("site", "region")) {
       site.scanRecords(partition, "").forEach((key, value) -> records.put(partition + key, value));
     }
+    // These records only tell pending counts that a revert has happened.
+    records.keySet().removeIf(key -> key.contains("undo~"));
     return records;
   }
 
@@ -498,12 +538,23 @@ final class RevertTest {
               SplitRecords.readRecord(before::get, key),
               SplitRecords.readRecord(site.records::get, key)));
     }
-    return new Commit(++lastCsn, caller.getLastWrite(), execution, changes);
+    Map<RecordKey, byte[]> after = new HashMap<>(site.records);
+    return new Commit(
+        ++lastCsn,
+        caller.getLastWrite(),
+        execution,
+        changes,
+        key -> SplitRecords.readRecord(after::get, key));
   }
 
   private List<RevertStep> planSteps(Commit commit) throws NotRevertibleException {
     return new RevertPlanner(admin.getCatalog())
-        .planSteps(commit.csn(), commit.write(), commit.execution().getResult(), commit.changes());
+        .planSteps(
+            commit.csn(),
+            commit.write(),
+            commit.execution().getResult(),
+            commit.changes(),
+            commit.state());
   }
 
   private RevertStep planStep(Commit commit) throws NotRevertibleException {

@@ -134,6 +134,34 @@ class UpgradeTest {
   }
 
   @Test
+  void pendingCallsOfRelease070KeepTheirResults() throws Exception {
+    FreightStore fleet = new FreightStore(Catalog.EMPTY, new TreeMap<>(), "hq", Role.ADMIN);
+    fleet.executeRequest(
+        WriteRequest.createCall(
+            "setup", 1, FeatureVersion.FINALIZE_PROCEDURE, Map.of("feature_version", 2)));
+    registerRelease(fleet, "0.7.0");
+    String leg = "'pallet_id':'P','shipment_id':'T','transit_partition':'region'";
+    fleet.assertApplied("receive_stock", "'sku':'A','quantity':10");
+    FreightStore site = fleet.cutSite("site").connectCaller("site", Role.SUPERVISOR);
+    site.assertApplied("create_pallet", "'pallet_id':'Q','location':'A'");
+    site.assertApplied("create_pallet", "'pallet_id':'P','location':'A'");
+    site.assertApplied("set_attributes", "'key':'stock/A','attributes':{'n':1}");
+    site.assertApplied("count_stock", "'sku':'A','counted':9");
+    site.assertApplied("ship_pallet", leg + ",'to_partition':'region'");
+    site.assertApplied("receive_pallet", leg + ",'partition':'region','location':'B'");
+    site.assertApplied("place_quarantine", "'pallet_id':'Q','reason':'wet'");
+    site.assertApplied("place_quarantine", "'pallet_id':'Q','reason':'torn'");
+    upgradeFleet(fleet);
+    fleet.assertApplied("create_pallet", "'partition':'region','pallet_id':'Q','location':'A'");
+    fleet.assertApplied("set_attributes", "'key':'stock/A','attributes':{'n':2}");
+
+    List<String> verdicts = fleet.commitWrites(site);
+
+    assertThat(verdicts.getFirst()).isEqualTo("APPLIED duplicate_pallet@site duplicate_pallet@hq");
+    assertThat(verdicts.subList(1, 8)).containsOnly("APPLIED");
+  }
+
+  @Test
   void oldPickIsRejectedOnlyIfItsNodeSawTheExpiry() throws Exception {
     cut.assertApplied("pick_stock", "'reservation_id':'r'");
     upgradeFleet(headquarters);
@@ -226,7 +254,10 @@ class UpgradeTest {
   private static void upgradeFleet(FreightStore admin) throws Exception {
     admin.executeRequest(
         WriteRequest.createCall(
-            "upgrade", 1, FeatureVersion.FINALIZE_PROCEDURE, Map.of("feature_version", 2)));
+            "upgrade",
+            1,
+            FeatureVersion.FINALIZE_PROCEDURE,
+            Map.of("feature_version", FeatureVersion.RELEASE_0_8)));
     for (WriteRequest request : FreightPack.getRegistrationRequests()) {
       assertThat(admin.executeRequest(request).isSuccess()).isTrue();
     }

@@ -92,9 +92,15 @@ final class CatchUpCostTest extends SessionTestBase {
 
   @Test
   void memberWithAShortLogRedirectsToOneThatHasIt() {
-    cutSiteAndRebuildItsMembers();
+    String memberWithLog = cutSiteAndRebuildItsMembers();
+    Cost before = readCost();
+    // Otherwise the site may ask that member first.
+    simulation.getNetwork().healAll();
+    SITE_NODES.forEach(node -> simulation.getNetwork().cut(node, memberWithLog));
+    simulation.runUntil(() -> sumCounts(SITE_NODES, "site_feed_redirects") > 0, 15_000);
 
     assertThat(measureHeal()).isEqualTo(new Cost(0, 0, 0));
+    assertThat(readCost()).isEqualTo(before);
     assertThat(sumCounts(SITE_NODES, "site_feed_redirects")).isPositive();
   }
 

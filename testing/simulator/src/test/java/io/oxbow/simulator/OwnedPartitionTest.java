@@ -114,6 +114,28 @@ class OwnedPartitionTest extends FreightFleetTestBase {
     assertThat(reserveStock(OWN, "red").hasSiteScope()).isTrue();
   }
 
+  @Test
+  void revertConflictsWithMovesThatCommitWhileItWaits() {
+    setOwnedPartitions(List.of(SITE));
+    String pallet = OWN + "'pallet_id':'P',";
+    fleet.commitWrite(NODE_A, createCall("create_pallet", pallet + "'location':'a'"));
+    long csn =
+        fleet.commitWrite(NODE_A, createCall("move_pallet", pallet + "'from':'a','to':'b'")).csn();
+    cutSite();
+    submitCall(NODE_A, "move_pallet", pallet + "'from':'b','to':'c'");
+    submitCall(NODE_A, "move_pallet", pallet + "'from':'c','to':'b'");
+    Map<String, Object> plan = runRevertCommand(RevertCommands.PLAN_COMMAND, Map.of("csns", csn));
+    fleet.simulation.getNetwork().healAll();
+
+    Map<String, Object> report =
+        runRevertCommand(
+            RevertCommands.APPLY_COMMAND,
+            Map.of("plan_id", plan.get("plan_id"), "wait_ms", 30_000L));
+
+    assertThat(((Map<?, ?>) report.get("counts")).get("conflict")).isEqualTo(1L);
+    assertThat(readRecord(SITE, "pallet/P")).containsEntry("location", "b");
+  }
+
   /** Returns the number of writes by status. */
   private Map<Object, Object> runRevert(long csn, long waitMillis) {
     Map<String, Object> plan = runRevertCommand(RevertCommands.PLAN_COMMAND, Map.of("csns", csn));

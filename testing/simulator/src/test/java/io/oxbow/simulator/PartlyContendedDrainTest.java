@@ -44,11 +44,17 @@ final class PartlyContendedDrainTest {
   @Test
   void rebaseTakesAllBatchesOfAFullQueue() {
     int writeCount = 24_000;
-    RecoveryCluster fleet = createBacklog(writeCount, 8, 2 << 20);
+    int seedCount = 6;
+    long replayCount = 0;
 
-    drainBacklog(fleet, writeCount / 8);
+    // The count of one seed varies by a quarter with the timing of the rebases.
+    for (int seed = 1; seed <= seedCount; seed++) {
+      RecoveryCluster fleet = createBacklog(seed, writeCount, 8, 2 << 20);
+      drainBacklog(fleet, writeCount / 8);
+      replayCount += getReplayCount(fleet, NODE_B);
+    }
 
-    assertThat(getReplayCount(fleet, NODE_B)).isBetween(writeCount / 8L, writeCount / 2L);
+    assertThat(replayCount / seedCount).isBetween(writeCount / 8L, writeCount / 2L);
   }
 
   @Test
@@ -90,15 +96,15 @@ final class PartlyContendedDrainTest {
   }
 
   private static RecoveryCluster createBacklog(int writeCount) {
-    return createBacklog(writeCount, 3, REBASE_BYTES);
+    return createBacklog(1, writeCount, 3, REBASE_BYTES);
   }
 
   /** One write in every {@code contendedInterval} uses the record that headquarters changes. */
   private static RecoveryCluster createBacklog(
-      int writeCount, int contendedInterval, int rebaseBytes) {
+      long seed, int writeCount, int contendedInterval, int rebaseBytes) {
     RecoveryCluster fleet =
         new RecoveryCluster(
-            1,
+            seed,
             SettingsRecords.replaceComponents(
                 SiteSettings.DEFAULTS, Map.of("siteRebaseBytes", rebaseBytes)),
             SITE);

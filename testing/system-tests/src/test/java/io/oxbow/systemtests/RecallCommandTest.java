@@ -108,6 +108,60 @@ final class RecallCommandTest {
   }
 
   @Test
+  void countsPalletsInTransitAndNamesThoseThatItMayHaveMissed() {
+    run("index register batches pallet/ value.attributes.batch");
+    write("create_pallet pallet_id=stored location=x attributes={\"batch\":\"4711\"}");
+    write("create_pallet pallet_id=shipped location=x attributes={\"batch\":\"4711\"}");
+    write("create_pallet pallet_id=number location=x attributes={\"batch\":4711}");
+    write("create_pallet pallet_id=mixed location=x attributes={\"batch\":[\"7\",\"4711\"]}");
+    write("create_pallet pallet_id=other location=x attributes={\"batch\":\"4712\"}");
+    write("create_pallet pallet_id=unlabelled location=x");
+    write(
+        "ship_pallet pallet_id=shipped shipment_id=T to_partition=global transit_partition=global --wait 60s");
+
+    String output =
+        runCommand(
+                "recall place batch --index batches --equals [\"4711\"] --reason r --wait 0s --dir %s",
+                cluster.getDirectory())
+            .toString();
+
+    assertThat(output)
+        .contains("1 pallets in 1 partitions and 1 in transit")
+        .contains("or type, and are not recalled: mixed in depot, number in depot")
+        .containsPattern("index can hold, and are not recalled: .*unlabelled in depot")
+        .doesNotContain("other in depot");
+    assertThat(run("admin audit-pallets").path("record_count").asLong()).isGreaterThanOrEqualTo(6);
+  }
+
+  @Test
+  void findsAWriteByItsSecondCause() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("load.json"),
+            """
+            {"name": "load", "parameters": {"partition": "partition", "key": "string"},
+             "update": [{"exception": {"code": "too_warm"}},
+                        {"delete": {"partition": "partition", "key": "key"}}]}
+            """);
+    run("procedure register " + file);
+    write("create_pallet pallet_id=warm location=x --wait 60s");
+    cluster.cut(SITE);
+    try {
+      run("recall place warm --pallet warm --reason r --wait 0s");
+      write("load key=pallet/warm");
+    } finally {
+      cluster.heal(SITE);
+    }
+    waitUntil("the site confirms", () -> getStatusExitCode("warm") == 0);
+
+    JsonNode entry =
+        run("exceptions list --fleet --code pallet_quarantined --procedure load")
+            .at("/exceptions/0");
+    assertThat(entry.toString()).contains("too_warm");
+    run("exceptions resolve " + entry.path("csn") + " --site " + SITE);
+  }
+
+  @Test
   void explainsMistakes() {
     assertThat(runForFailure("recall lift absent")).contains("no restriction named 'absent'");
     assertThat(runForFailure("recall place a --index lots --equals L1 --reason r"))

@@ -147,6 +147,45 @@ final class RevertCommandTest {
   }
 
   @Test
+  void moveConflictsWithLaterMovesThatEndAtItsLocation() {
+    commit("create_pallet pallet_id=G location=a");
+    long first = commit("move_pallet pallet_id=G from=a to=b");
+    long second = commit("move_pallet pallet_id=G from=b to=c");
+    long third = commit("move_pallet pallet_id=G from=c to=b");
+
+    JsonNode report = runRevert(first + " --yes", 1);
+
+    assertThat(listStatuses(report)).containsExactly("conflict");
+    assertThat(report.at("/writes/0/changed_at_csn").asLong()).isEqualTo(third);
+    assertThat(listStatuses(runRevert(third + " --yes", 0))).containsExactly("reverted");
+    assertThat(listStatuses(runRevert(first + "," + second + " --yes", 0)))
+        .containsExactly("reverted", "reverted");
+  }
+
+  @Test
+  void repeatedCommandChoosesNoNewWrite() {
+    long csn = commit("receive_stock sku=H quantity=10");
+    commit("receive_stock sku=H quantity=500");
+    String command = "--after " + csn + " --yes";
+    assertThat(listStatuses(runRevert(command, 0))).containsExactly("reverted");
+    long later = commit("receive_stock sku=H quantity=7");
+
+    assertThat(listStatuses(runRevert(command, 0))).containsExactly("already_reverted");
+    assertThat(readStock("H")).isEqualTo(17);
+    assertThat(listStatuses(runRevert(command + " --through " + later, 0)))
+        .containsExactly("reverted", "already_reverted");
+  }
+
+  @Test
+  void refusesARevert() {
+    long csn = commit("receive_stock sku=I quantity=10");
+    long revertCsn = runRevert(csn + " --yes", 0).at("/writes/0/revert_csn").asLong();
+
+    assertThat(listStatuses(runRevert(revertCsn + " --yes", 1))).containsExactly("refused");
+    assertThat(listStatuses(runRevert("--after " + csn + " --yes", 1))).containsExactly("refused");
+  }
+
+  @Test
   void explainsABadSelection() {
     long rejected =
         parseLastLine(

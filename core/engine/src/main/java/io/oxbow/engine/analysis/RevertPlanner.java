@@ -15,6 +15,7 @@ import io.oxbow.engine.procedure.HoldingScope;
 import io.oxbow.engine.procedure.InverseScope;
 import io.oxbow.engine.record.RecordChange;
 import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.record.RecordReader;
 import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.engine.schedule.ScheduledCalls;
 import io.oxbow.engine.schedule.Seal;
@@ -66,11 +67,19 @@ public final class RevertPlanner {
     }
   }
 
-  private record Inverse(String name, InverseScope scope, Set<String> parameters) {
+  /**
+   * @param observes whether its call carries the values of its observations
+   */
+  private record Inverse(
+      ProcedureRecord record, InverseScope scope, Set<String> parameters, boolean observes) {
     /** Returns the call of this inverse with those of {@code values} that it declares. */
-    Map<String, Object> createCall(Map<String, @Nullable Object> values) {
+    Map<String, Object> createCall(
+        Map<String, @Nullable Object> values, InverseObservations observations) {
       values.keySet().retainAll(parameters);
-      return Map.of("inverse", name, "args", values);
+      Object observed = observes ? observations.observeValues(record, values) : null;
+      return observed == null
+          ? Map.of("inverse", record.name(), "args", values)
+          : Map.of("inverse", record.name(), "args", values, "observed", observed);
     }
   }
 
@@ -83,6 +92,10 @@ public final class RevertPlanner {
       @Nullable Map<String, Object> change,
       Set<String> replicaSets,
       @Nullable Map<String, Object> mark) {
+
+    boolean restoresImage() {
+      return change != null && !change.containsKey("inverse");
+    }
 
     long countBytes() {
       return (long) Values.fromJava(change).length + Values.fromJava(mark).length;
@@ -97,7 +110,11 @@ public final class RevertPlanner {
       if (scope != null) {
         inverses.add(
             new Inverse(
-                record.name(), scope, definition.getField("parameters").getFields().keySet()));
+                record,
+                scope,
+                definition.getField("parameters").getFields().keySet(),
+                record.procedure().hasObservations()
+                    && catalog.hasFeatureVersion(FeatureVersion.RELEASE_0_8)));
       }
       HoldingScope holding = HoldingScope.parse(definition);
       if (holding != null) {
@@ -121,9 +138,14 @@ public final class RevertPlanner {
    * several only for a large import.
    *
    * @param effects all that the write changed, internal records included
+   * @param stateAfterWrite returns whole records
    */
   public List<RevertStep> planSteps(
-      long csn, Write write, byte @Nullable [] result, List<RecordChange> effects)
+      long csn,
+      Write write,
+      byte @Nullable [] result,
+      List<RecordChange> effects,
+      RecordReader stateAfterWrite)
       throws NotRevertibleException {
     String procedure = getProcedureName(write);
     if (BOOKKEEPING_PROCEDURES.contains(procedure)) {
@@ -145,12 +167,16 @@ public final class RevertPlanner {
       return List.of();
     }
     boolean restoresRecords = callInverse == null || callInverse.scope().restoresRecords();
+    InverseObservations observations =
+        new InverseObservations(catalog, stateAfterWrite, recordChanges);
     List<Operation> operations = new ArrayList<>();
     for (RecordChange change : recordChanges) {
-      operations.add(planOperation(procedure, change, restoresRecords));
+      operations.add(planOperation(procedure, change, restoresRecords, observations));
     }
     Map<String, Object> call =
-        callInverse == null ? null : createCall(callInverse, procedure, write, result);
+        callInverse == null
+            ? null
+            : createCall(callInverse, procedure, write, result, observations);
     return divideOperations(csn, procedure, operations, call);
   }
 
@@ -179,17 +205,22 @@ public final class RevertPlanner {
   }
 
   private static Map<String, Object> createCall(
-      Inverse inverse, String procedure, Write write, byte @Nullable [] result) {
+      Inverse inverse,
+      String procedure,
+      Write write,
+      byte @Nullable [] result,
+      InverseObservations observations) {
     ValueNode arguments = BuiltInProcedure.decodeArguments(write);
     boolean isNested = !write.isInline() && !write.getProcedure().equals(procedure);
     Map<String, @Nullable Object> values = new HashMap<>();
     values.put("procedure", procedure);
     values.put("args", (isNested ? arguments.getField("args") : arguments).value());
     values.put("result", decodeValue(result));
-    return inverse.createCall(values);
+    return inverse.createCall(values, observations);
   }
 
-  private Operation planOperation(String procedure, RecordChange change, boolean isRestored)
+  private Operation planOperation(
+      String procedure, RecordChange change, boolean isRestored, InverseObservations observations)
       throws NotRevertibleException {
     RecordKey key = change.key();
     Set<String> replicaSets = new TreeSet<>();
@@ -219,7 +250,7 @@ public final class RevertPlanner {
     }
     return new Operation(
         key,
-        isRestored ? planChange(procedure, key, before, after) : null,
+        isRestored ? planChange(procedure, key, before, after, observations) : null,
         replicaSets,
         RevertMarks.describeMark(key, holderSite == null ? null : markField, owner));
   }
@@ -257,7 +288,11 @@ public final class RevertPlanner {
   }
 
   private Map<String, Object> planChange(
-      String procedure, RecordKey key, byte @Nullable [] before, byte @Nullable [] after) {
+      String procedure,
+      RecordKey key,
+      byte @Nullable [] before,
+      byte @Nullable [] after,
+      InverseObservations observations) {
     Map<String, @Nullable Object> values = new HashMap<>(RevertStep.describeKey(key));
     values.put("before", decodeValue(before));
     Map<String, Object> change = new HashMap<>(RevertStep.describeKey(key));
@@ -267,7 +302,7 @@ public final class RevertPlanner {
         values.put("id", key.getKey().substring(prefix.length()));
         values.put("after", decodeValue(after));
         values.put("procedure", procedure);
-        change.putAll(inverse.createCall(values));
+        change.putAll(inverse.createCall(values, observations));
         return change;
       }
     }
@@ -330,6 +365,7 @@ public final class RevertPlanner {
         records,
         procedure,
         operations.stream().map(Operation::key).toList(),
+        operations.stream().filter(Operation::restoresImage).map(Operation::key).toList(),
         List.copyOf(replicaSets),
         Values.fromJava(marks),
         Values.fromJava(

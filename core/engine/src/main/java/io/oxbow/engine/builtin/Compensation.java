@@ -166,7 +166,12 @@ final class Compensation implements RecordRules.RevertReader {
     byte[] arguments = Values.fromJava(call.getField("args").value());
     transaction.restart(this);
     inverse.procedure().bindArguments(transaction.getFrame(), arguments, 0, arguments.length);
+    context.supplyObservations(
+        call.getField("observed").getElements().stream()
+            .map(element -> Values.fromJava(element.value()))
+            .toList());
     Execution execution = transaction.runProcedure(inverse.procedure());
+    context.supplyObservations(List.of());
     if (transaction.getFrame().getTotalCostSteps() > ExecutionLimits.MAX_RULE_STEPS) {
       throw AbortException.createLimitExceeded(
           "the inverses' step count", ExecutionLimits.MAX_RULE_STEPS);

@@ -49,6 +49,12 @@ public final class RevertProcedures {
 
   private RevertProcedures() {}
 
+  /** Returns whether {@code write} announces, applies or cancels a revert. */
+  public static boolean isPhase(Write write) {
+    return write.getProcedureVersion() == 0
+        && List.of(ANNOUNCE, APPLY, CANCEL).contains(write.getProcedure());
+  }
+
   abstract static class Phase extends BuiltInProcedure {
     Phase(String name) {
       super(name, Role.ADMIN, PARAMETERS);

@@ -12,6 +12,7 @@ import java.util.Map;
  * The compensating write for one committed write, as {@code RevertPlanner} derives it.
  *
  * @param keys the records that the original changed
+ * @param restoredKeys those of them that get their former values, and not an inverse
  * @param replicaSets those that may be relying on the original, and whose seals it waits for
  * @param marks the encoded list of the {@link RevertMarks} that are set meanwhile
  * @param operations the encoded map of the arguments {@code changes} and {@code call}
@@ -20,6 +21,7 @@ public record RevertStep(
     RevertRecords records,
     String procedure,
     List<RecordKey> keys,
+    List<RecordKey> restoredKeys,
     List<String> replicaSets,
     byte[] marks,
     byte[] operations) {

@@ -69,17 +69,18 @@ public final class Guard {
    * object, and otherwise null. Throws {@link BodyRequiredException} if the body may have it.
    */
   public byte @Nullable [] findFieldValue(byte[] buffer, int offset) {
-    byte[] name = fieldName;
-    if (name == null) {
-      return null;
-    }
+    return fieldName == null ? null : findField(buffer, offset, fieldName, Encoding.MAP);
+  }
+
+  /** Like {@link #findFieldValue}, for the field with the encoded {@code name} and {@code tag}. */
+  public static byte @Nullable [] findField(byte[] buffer, int offset, byte[] name, int tag) {
     int end = Encoding.getEnd(buffer, offset);
     for (int field = RecordHead.getFieldsStart(buffer, offset); field < end; ) {
       int value = Encoding.getEnd(buffer, field);
       int valueEnd = Encoding.getEnd(buffer, value);
       if (value - field == name.length
           && Arrays.equals(buffer, field, value, name, 0, name.length)) {
-        return buffer[value] == Encoding.MAP ? Arrays.copyOfRange(buffer, value, valueEnd) : null;
+        return buffer[value] == tag ? Arrays.copyOfRange(buffer, value, valueEnd) : null;
       }
       field = valueEnd;
     }

@@ -106,6 +106,10 @@ final class ExpressionTranslator {
         requireFeature.accept(ProgramFeature.INDEX_RANGES);
         yield createOperation(name, operands);
       }
+      case "digest" -> {
+        requireFeature.accept(ProgramFeature.DIGESTS);
+        yield createOperation(name, operands);
+      }
       case "find_restriction" -> {
         requireFeature.accept(ProgramFeature.GUARDS);
         yield createOperation(name, operands);

@@ -107,6 +107,9 @@ public final class ProcedureCompiler {
     if (rule != null && rule.parameters().contains(RuleScope.IS_REVERT)) {
       compiler.expressions.requireFeature(ProgramFeature.REVERT_PARAMETER);
     }
+    if (rule != null && rule.audit() != null) {
+      compiler.expressions.requireFeature(ProgramFeature.AUDITS);
+    }
     if (rule == null || rule.guard() == null) {
       return compiler.compileProgram();
     }

@@ -23,6 +23,7 @@ import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.record.RecordReader;
 import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.engine.schedule.ScheduledCalls;
+import io.oxbow.engine.transaction.AuditRunner;
 import io.oxbow.engine.transaction.GuardRunner;
 import io.oxbow.engine.transaction.NestedCall;
 import io.oxbow.engine.transaction.RangeCandidates;
@@ -69,13 +70,17 @@ public final class WriteExecutor {
   private final Transaction transaction;
   private final boolean isCommitGroup;
 
+  /** Null at a site, and in a bulk load. */
+  private final @Nullable AuditRunner audits;
+
   /** The record whose {@link CounterRange} the current execution finds, if any. */
   private @Nullable RecordKey counterKey;
 
   /** Not null while a scheduled call runs with the rights that its lost verdict proves. */
   private @Nullable List<String> provenPartitions;
 
-  private WriteExecutor(boolean isCommitGroup) {
+  private WriteExecutor(boolean isCommitGroup, boolean runsAudits) {
+    audits = runsAudits ? new AuditRunner(rows) : null;
     this.isCommitGroup = isCommitGroup;
     guards = new GuardRunner(rows, isCommitGroup);
     transaction = new Transaction(context, guards);
@@ -83,19 +88,25 @@ public final class WriteExecutor {
 
   /** Creates an executor for a site, which defers the writes that it cannot decide. */
   public static WriteExecutor createForSite() {
-    return new WriteExecutor(false);
+    return new WriteExecutor(/* isCommitGroup= */ false, /* runsAudits= */ false);
   }
 
   /** Creates an executor for the commit group, whose reader must hold every partition. */
   public static WriteExecutor createForCommitGroup() {
-    return new WriteExecutor(true);
+    return new WriteExecutor(/* isCommitGroup= */ true, /* runsAudits= */ true);
+  }
+
+  /** Like {@link #createForCommitGroup}, but without audits, which compare partitions. */
+  public static WriteExecutor createForOnePartition() {
+    return new WriteExecutor(/* isCommitGroup= */ true, /* runsAudits= */ false);
   }
 
   /** Returns the cost of all executions so far. That of one is the same on every node. */
   public long getTotalCostSteps() {
     return transaction.getFrame().getTotalCostSteps()
         + rows.getTotalCostSteps()
-        + guards.getTotalCostSteps();
+        + guards.getTotalCostSteps()
+        + (audits == null ? 0 : audits.getTotalCostSteps());
   }
 
   /**
@@ -295,7 +306,14 @@ public final class WriteExecutor {
     guards.reset(catalog, write, waiver);
     context.reset(catalog, write);
     transaction.reset(catalog, site, rows);
-    return completeExecution(rows.mapEffects(catalog, write, tryDispatch(catalog, write, rows)));
+    Execution execution = tryDispatch(catalog, write, rows);
+    if (audits != null) {
+      execution =
+          audits.auditEffects(catalog, write, execution, transaction, guards.isLostCommit());
+    }
+    execution =
+        guards.addPredictedKeys(completeExecution(rows.mapEffects(catalog, write, execution)));
+    return audits == null ? execution : audits.addCauses(execution);
   }
 
   /** A built-in procedure may process its nested call's effects, and an index has its own. */

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** A CEL error value. Unlike other aborts, {@code &&}, {@code ||} and quantifiers can absorb it. */
 public final class EvaluationException extends AbortException {
   private static final long serialVersionUID = 1L;
-  private static final String CODE = "evaluation_error";
+  public static final String CODE = "evaluation_error";
   private static final int NO_VALUE = -1;
 
   private final int offendingValue;

@@ -1,5 +1,6 @@
 package io.oxbow.engine.expression;
 
+import io.oxbow.engine.record.ByteHashing;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.Names;
 import io.oxbow.engine.value.RecordHead;
@@ -14,6 +15,9 @@ final class FunctionCall extends Expression {
   private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]{1,100}");
   static final int STEPS_PER_CONVERSION = 8;
 
+  /** Few enough to be exact in JavaScript. Digests are only compared in pairs. */
+  private static final int DIGEST_BITS = 48;
+
   /** In a program, a function's name is its constant in lower case. */
   enum Function {
     ACCEPT_TIME(0),
@@ -25,6 +29,7 @@ final class FunctionCall extends Expression {
     IS_OBSERVED(0),
     IS_RETRY(0),
     NOT(1),
+    DIGEST(1),
     IS_NAME(1),
     IS_PARTITION(1),
     WAS_DELETED(2),
@@ -80,6 +85,7 @@ final class FunctionCall extends Expression {
       case OVERLAPPING ->
           TimeFunctions.listOverlapping(frame, first, second, operands[2].evaluate(frame));
       case NOT -> toReference(!frame.getBoolean(first));
+      case DIGEST -> frame.appendInt(computeDigest(frame, first));
       case IS_NAME -> toReference(Names.isName(frame.getBytes(), first));
       case IS_PARTITION -> toReference(frame.getRecords().isPartition(first));
       case WAS_DELETED -> toReference(frame.getRecords().wasDeleted(first, second));
@@ -127,6 +133,13 @@ final class FunctionCall extends Expression {
         ArithmeticExpressions.Operator.MULTIPLY.apply(
             frame.getWrite().getAcceptTimeMillis(), 1_000_000);
     return frame.appendString(Timestamps.format(nanos));
+  }
+
+  private static long computeDigest(Frame frame, int value) {
+    frame.checkComplete(value);
+    int end = frame.getEnd(value);
+    frame.chargeBytes(end - value);
+    return ByteHashing.computeHash(frame.getBytes(), value, end) >>> (Long.SIZE - DIGEST_BITS);
   }
 
   private static int computeSize(Frame frame, int value) {

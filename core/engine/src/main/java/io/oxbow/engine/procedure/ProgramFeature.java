@@ -22,7 +22,11 @@ public enum ProgramFeature {
   /** The parameter {@code is_revert} of a record rule. */
   REVERT_PARAMETER(6),
   /** The field {@code guard} of a record rule, and the function {@code find_restriction}. */
-  GUARDS(6);
+  GUARDS(6),
+  /** The field {@code audit} of a record rule. */
+  AUDITS(7),
+  /** The function {@code digest}. */
+  DIGESTS(7);
 
   private final int firstVersion;
 

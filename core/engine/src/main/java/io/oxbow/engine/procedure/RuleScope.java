@@ -2,6 +2,7 @@ package io.oxbow.engine.procedure;
 
 import io.oxbow.engine.value.ValueNode;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,14 +12,34 @@ import org.jspecify.annotations.Nullable;
  * @param generatedFields the fields that the rule sets or removes to identify the importing write
  * @param parameters the arguments that the rule declares
  * @param guard if not null, the rule runs for the changes of every write instead
+ * @param audit if not null, the rule runs for every write too, but only at the commit group. For a
+ *     call of one of {@code procedures}, it runs for the records that the call read.
  */
 public record RuleScope(
     String prefix,
     List<String> procedures,
     List<String> generatedFields,
     List<String> parameters,
-    @Nullable GuardOptions guard) {
+    @Nullable GuardOptions guard,
+    @Nullable AuditOptions audit) {
   public static final String IS_REVERT = "is_revert";
+  public static final String OWNER = "owner";
+  public static final String CAN_REJECT = "can_reject";
+
+  /**
+   * The options of a rule that is an audit.
+   *
+   * @param includesUpdates if false, the audit runs only for a created or deleted record
+   */
+  public record AuditOptions(boolean includesUpdates) {
+    private static @Nullable AuditOptions parse(ValueNode audit) {
+      if (!audit.isPresent()) {
+        return null;
+      }
+      audit.checkFieldNames("include_updates");
+      return new AuditOptions(audit.getField("include_updates").withDefault(false).getBoolean());
+    }
+  }
 
   /**
    * The options of a rule that is a guard.
@@ -50,24 +71,33 @@ public record RuleScope(
     if (!rule.isPresent()) {
       return null;
     }
-    rule.checkFieldNames("prefix", "procedures", "generated_fields", "guard");
+    rule.checkFieldNames("prefix", "procedures", "generated_fields", "guard", "audit");
+    AuditOptions audit = AuditOptions.parse(rule.getField("audit"));
+    if (audit != null && rule.hasField("guard")) {
+      throw rule.createError("cannot have both guard and audit");
+    }
     ValueNode parameters = definition.getField("parameters");
     parameters.checkFieldNames(
-        "partition",
-        "key",
-        "id",
-        "previous",
-        "procedure",
-        "observes",
-        "predicted",
-        "is_inline",
-        IS_REVERT);
+        Stream.concat(
+                Stream.of(
+                    "partition",
+                    "key",
+                    "id",
+                    "previous",
+                    "procedure",
+                    "observes",
+                    "predicted",
+                    "is_inline",
+                    IS_REVERT),
+                audit == null ? Stream.empty() : Stream.of(OWNER, CAN_REJECT))
+            .toArray(String[]::new));
     return new RuleScope(
         rule.getField("prefix").getString(),
         listStrings(rule.getField("procedures")),
         listStrings(rule.getField("generated_fields")),
         List.copyOf(parameters.getFields().keySet()),
-        GuardOptions.parse(rule.getField("guard")));
+        GuardOptions.parse(rule.getField("guard")),
+        audit);
   }
 
   private static List<String> listStrings(ValueNode list) {

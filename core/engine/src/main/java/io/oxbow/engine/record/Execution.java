@@ -42,11 +42,12 @@ public final class Execution {
   private final List<ExceptionCause> causes;
   private final byte @Nullable [] observed;
   private final byte @Nullable [] choice;
+  private final byte @Nullable [] guardedKeys;
 
   /** Takes ownership of the arrays. A null in {@code values} is a deletion. */
   public Execution(
       Outcome outcome, byte @Nullable [] resultOrReason, RecordKey[] keys, byte[][] values) {
-    this(outcome, resultOrReason, keys, values, List.of(), null, null);
+    this(outcome, resultOrReason, keys, values, List.of(), null, null, null);
   }
 
   private Execution(
@@ -56,7 +57,8 @@ public final class Execution {
       byte[][] values,
       List<ExceptionCause> causes,
       byte @Nullable [] observed,
-      byte @Nullable [] choice) {
+      byte @Nullable [] choice,
+      byte @Nullable [] guardedKeys) {
     this.outcome = outcome;
     this.resultOrReason = resultOrReason;
     this.keys = keys;
@@ -64,6 +66,7 @@ public final class Execution {
     this.causes = causes;
     this.observed = observed;
     this.choice = choice;
+    this.guardedKeys = guardedKeys;
   }
 
   /** Creates an applied or merged execution. A null value in {@code effects} is a deletion. */
@@ -110,7 +113,14 @@ public final class Execution {
     List<ExceptionCause> extended = new ArrayList<>(causes);
     extended.addAll(addedCauses);
     return new Execution(
-        outcome, resultOrReason, keys, values, List.copyOf(extended), observed, choice);
+        outcome,
+        resultOrReason,
+        keys,
+        values,
+        List.copyOf(extended),
+        observed,
+        choice,
+        guardedKeys);
   }
 
   /** Returns a copy that also puts {@code value}, unless it has an effect on {@code key}. */
@@ -122,13 +132,15 @@ public final class Execution {
     byte[][] allValues = Arrays.copyOf(values, keys.length + 1);
     allKeys[keys.length] = key;
     allValues[keys.length] = value;
-    return new Execution(outcome, resultOrReason, allKeys, allValues, causes, observed, choice);
+    return new Execution(
+        outcome, resultOrReason, allKeys, allValues, causes, observed, choice, guardedKeys);
   }
 
   public Execution withEffects(SequencedMap<RecordKey, byte @Nullable []> effects) {
     RecordKey[] newKeys = effects.keySet().toArray(NO_KEYS);
     byte[][] newValues = effects.values().toArray(NO_VALUES);
-    return new Execution(outcome, resultOrReason, newKeys, newValues, causes, observed, choice);
+    return new Execution(
+        outcome, resultOrReason, newKeys, newValues, causes, observed, choice, guardedKeys);
   }
 
   public SequencedMap<RecordKey, byte @Nullable []> copyEffects() {
@@ -140,7 +152,8 @@ public final class Execution {
   }
 
   public Execution withObserved(byte[] observedValues) {
-    return new Execution(outcome, resultOrReason, keys, values, causes, observedValues, choice);
+    return new Execution(
+        outcome, resultOrReason, keys, values, causes, observedValues, choice, guardedKeys);
   }
 
   /** Returns what a write's first execution observed, which is stored with its prediction. */
@@ -149,12 +162,23 @@ public final class Execution {
   }
 
   public Execution withChoice(byte[] newChoice) {
-    return new Execution(outcome, resultOrReason, keys, values, causes, observed, newChoice);
+    return new Execution(
+        outcome, resultOrReason, keys, values, causes, observed, newChoice, guardedKeys);
   }
 
   /** Returns the {@code WriteExtension.CHOICE} that a write's first execution made, if any. */
   public byte @Nullable [] getChoice() {
     return choice;
+  }
+
+  public Execution withGuardedKeys(byte[] keyHashes) {
+    return new Execution(
+        outcome, resultOrReason, keys, values, causes, observed, choice, keyHashes);
+  }
+
+  /** Returns the {@code WriteExtension.GUARDED_KEYS} of a write's first execution, if any. */
+  public byte @Nullable [] getGuardedKeys() {
+    return guardedKeys;
   }
 
   /** Returns whether the outcome is applied or merged. */

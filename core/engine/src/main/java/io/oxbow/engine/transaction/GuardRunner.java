@@ -15,12 +15,16 @@ import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.schedule.Seal;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteExtension;
+import io.oxbow.engine.write.WriteFeature;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +34,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A write first runs with every restriction that is in force. If that changes its prediction,
  * the executor runs it again with each {@link Waiver}, and keeps a run that reproduces the
  * prediction. So a site's acknowledged write commits and is listed, and no write gains a restricted
- * record that its client was not told of.
+ * record that its client was not told of. If such a write changes the fields by which a restriction
+ * selects a record, the record {@linkplain RestrictionMatcher#retainRestriction retains} that
+ * restriction.
  */
 public final class GuardRunner {
   /** The restrictions that a run ignores. Each constant includes the previous ones. */
@@ -53,6 +59,11 @@ public final class GuardRunner {
   private final RowMapper rows;
   private final boolean isCommitGroup;
   private final Map<String, ExceptionCause> causesByKey = new LinkedHashMap<>();
+
+  /** The restrictions that selected a key in this run, and that the accepting node did not know. */
+  private final Map<String, List<Restriction>> lateRestrictionsByKey = new HashMap<>();
+
+  private byte @Nullable [] predictedKeyHashes;
   private final List<RecordKey> usedKeys = new ArrayList<>();
   private Catalog catalog = Catalog.EMPTY;
   private @Nullable Write write;
@@ -83,6 +94,8 @@ public final class GuardRunner {
     hasCheckedEffects = false;
     hasRun = false;
     causesByKey.clear();
+    lateRestrictionsByKey.clear();
+    predictedKeyHashes = null;
     usedKeys.clear();
   }
 
@@ -95,6 +108,17 @@ public final class GuardRunner {
   public void endLostCommit() {
     isLostCommit = false;
     lostResult = null;
+  }
+
+  public boolean isLostCommit() {
+    return isLostCommit;
+  }
+
+  /** Adds the keys that {@link #checkEffects} found in a prediction, if they must be stored. */
+  public Execution addPredictedKeys(Execution execution) {
+    return predictedKeyHashes == null || !execution.isSuccess()
+        ? execution
+        : execution.withGuardedKeys(predictedKeyHashes);
   }
 
   /** Returns whether {@code execution} agrees with the lost commit, or else with the prediction. */
@@ -137,12 +161,14 @@ public final class GuardRunner {
     hasCheckedEffects = true;
     RecordRules rules = null;
     long byteCount = 0;
+    boolean hasGuardedEffect = false;
     for (Guard guard : catalog.getGuards()) {
       for (int index = 0; index < execution.getEffectCount(); index++) {
         RecordKey key = execution.getEffectKey(index);
         if (!guard.coversKey(key)) {
           continue;
         }
+        hasGuardedEffect = true;
         byte[] previous = rows.read(key);
         byteCount += previous == null ? 0 : previous.length;
         if (byteCount > ExecutionLimits.MAX_RULE_BYTES) {
@@ -171,7 +197,49 @@ public final class GuardRunner {
         }
       }
     }
-    return execution;
+    if (!call.hasFeature(WriteFeature.LATE_RESTRICTIONS)) {
+      return execution;
+    }
+    if (hasGuardedEffect && call.getPredictedOutcome() == null && rights != null) {
+      predictedKeyHashes = hashUnnamedKeys(call, execution);
+    }
+    return lateRestrictionsByKey.isEmpty() ? execution : retainLateRestrictions(execution);
+  }
+
+  /** Returns the hashes of all guarded effects, or null if each of them can be inferred. */
+  private byte @Nullable [] hashUnnamedKeys(Write call, Execution execution) {
+    List<String> keys = new ArrayList<>();
+    boolean areInferred = true;
+    for (Guard guard : catalog.getGuards()) {
+      for (int index = 0; index < execution.getEffectCount(); index++) {
+        if (guard.coversKey(execution.getEffectKey(index))) {
+          String key = execution.getEffectKey(index).getKey();
+          keys.add(key);
+          areInferred =
+              areInferred
+                  && PredictedKeys.containsKey(
+                      catalog, call, execution.getResult(), guard.getPrefix(), key);
+        }
+      }
+    }
+    return areInferred ? null : PredictedKeys.encodeHashes(keys);
+  }
+
+  private Execution retainLateRestrictions(Execution execution) {
+    SequencedMap<RecordKey, byte @Nullable []> effects = execution.copyEffects();
+    for (int index = 0; index < execution.getEffectCount(); index++) {
+      RecordKey key = execution.getEffectKey(index);
+      byte[] record = execution.getEffectValue(index);
+      if (record == null || key.isInternal()) {
+        continue;
+      }
+      for (Restriction restriction : lateRestrictionsByKey.getOrDefault(key.getKey(), List.of())) {
+        record =
+            matcher.retainRestriction(catalog.getRestrictions(), restriction, key.getKey(), record);
+      }
+      effects.put(key, record);
+    }
+    return execution.withEffects(effects);
   }
 
   private boolean isSelected(Guard guard, RecordKey key, byte @Nullable [] row) {
@@ -225,18 +293,23 @@ public final class GuardRunner {
       long liftedCsn = restrictions.getLiftedCsn(restriction);
       if (isWaivedAfterGap) {
         if (liftedCsn == Restrictions.NOT_LIFTED) {
+          addLateRestriction(keyName, restriction);
           addCause(guard, keyName, restriction);
         }
       } else if (liftedCsn != Restrictions.NOT_LIFTED) {
         long acceptedCsn = getWrite().getAcceptedCsn();
-        if (hasPrediction(getWrite())
-            && restriction.placedCsn() <= acceptedCsn
-            && acceptedCsn < liftedCsn) {
+        if (hasPrediction(getWrite()) && acceptedCsn < restriction.placedCsn()) {
+          // The site may have replayed this write under the restriction, and predicted on that.
+          addLateRestriction(keyName, restriction);
+        } else if (hasPrediction(getWrite()) && acceptedCsn < liftedCsn) {
           applying.add(restriction);
         }
-      } else if (waiver == Waiver.NONE || restriction.placedCsn() <= readEffectiveCsn()) {
+      } else if (waiver == Waiver.NONE
+          || restriction.placedCsn() <= readEffectiveCsn()
+          || isUnpredictedEffect(guard, keyName)) {
         applying.add(restriction);
       } else {
+        addLateRestriction(keyName, restriction);
         addCause(guard, keyName, restriction);
       }
     }
@@ -244,16 +317,39 @@ public final class GuardRunner {
   }
 
   private boolean isWaivedRecord(Guard guard, String key) {
-    if (waiver != Waiver.PREDICTED_RECORDS) {
-      return false;
+    return waiver == Waiver.PREDICTED_RECORDS && isPredictedKey(guard, key);
+  }
+
+  /** Only a guard's call counts, since a procedure may test records that it does not change. */
+  private void addLateRestriction(String key, Restriction restriction) {
+    if (hasCheckedEffects) {
+      lateRestrictionsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(restriction);
+    }
+  }
+
+  /**
+   * Returns whether a guard checks a change that the write's successful prediction did not make.
+   */
+  private boolean isUnpredictedEffect(Guard guard, String key) {
+    return hasCheckedEffects
+        && getWrite().hasFeature(WriteFeature.LATE_RESTRICTIONS)
+        && getWrite().getPredictedOutcome() != Outcome.CONFLICT
+        && !isPredictedKey(guard, key);
+  }
+
+  private boolean isPredictedKey(Guard guard, String key) {
+    byte[] hashes = getWrite().findExtension(WriteExtension.GUARDED_KEYS);
+    if (hashes != null && !isLostCommit) {
+      return PredictedKeys.containsHash(hashes, key);
     }
     byte[] result = isLostCommit ? lostResult : getWrite().getPredictedResult();
     return (isLostCommit && result == null)
+        || (hashes != null && PredictedKeys.containsHash(hashes, key))
         || PredictedKeys.containsKey(catalog, getWrite(), result, guard.getPrefix(), key);
   }
 
   /** Returns whether a site has told the client an outcome of {@code write}. */
-  private static boolean hasPrediction(Write write) {
+  static boolean hasPrediction(Write write) {
     Outcome predicted = write.getPredictedOutcome();
     return predicted != null && predicted != Outcome.DEFERRED;
   }

@@ -4,16 +4,43 @@ import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.ProcedureRecord;
 import io.oxbow.engine.procedure.Footprint;
 import io.oxbow.engine.procedure.Procedure;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteExtension;
 import io.oxbow.runtime.MalformedDataException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Infers the records that a prediction changed, which a write does not store. */
+/**
+ * The guarded records that a prediction changed. Most calls name them in their arguments or their
+ * result. Any other call stores their hashes as {@link WriteExtension#GUARDED_KEYS}.
+ */
 final class PredictedKeys {
   private PredictedKeys() {}
+
+  static byte[] encodeHashes(List<String> keys) {
+    ByteBuffer hashes = ByteBuffer.allocate(keys.size() * Long.BYTES);
+    keys.forEach(key -> hashes.putLong(computeHash(key)));
+    return hashes.array();
+  }
+
+  /** {@code hashes} is untrusted, and may have any length. */
+  static boolean containsHash(byte[] hashes, String key) {
+    long expected = computeHash(key);
+    for (ByteBuffer input = ByteBuffer.wrap(hashes); input.remaining() >= Long.BYTES; ) {
+      if (input.getLong() == expected) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static long computeHash(String key) {
+    return RecordKey.of("", key).computeStableHash();
+  }
 
   /**
    * Returns whether the prediction of {@code write} was about {@code key}: {@code result} names

@@ -54,6 +54,9 @@ public final class RecordRules implements RecordReader {
   private final long maxCostSteps;
   private long byteCount;
 
+  /** The argument {@link RuleScope#CAN_REJECT} of the running audit. */
+  private boolean canReject;
+
   RecordRules(
       Catalog catalog,
       Write write,
@@ -92,6 +95,7 @@ public final class RecordRules implements RecordReader {
       RuleScope scope = record.procedure().getRule();
       if (scope != null
           && scope.guard() == null
+          && scope.audit() == null
           && (write.getProcedureVersion() == 0
               || scope.procedures().contains(write.getProcedure()))) {
         rules.add(record);
@@ -123,6 +127,18 @@ public final class RecordRules implements RecordReader {
       }
     }
     return Execution.createSuccess(execution.getOutcome(), execution.getResult(), effects);
+  }
+
+  /** Runs one audit for the record {@code key}, and adds its effects to {@link #getEffects}. */
+  Execution runAudit(ProcedureRecord audit, RecordKey key, boolean canRejectWrite) {
+    canReject = canRejectWrite;
+    Execution execution = runRule(audit, key);
+    addEffects(execution);
+    return execution;
+  }
+
+  SequencedMap<RecordKey, byte @Nullable []> getEffects() {
+    return effects;
   }
 
   /** Runs one rule for the record {@code key}, and does not apply its effects. */
@@ -194,6 +210,8 @@ public final class RecordRules implements RecordReader {
         case "is_inline" -> addArgument(name, write.isInline() ? TRUE : FALSE);
         case RuleScope.IS_REVERT ->
             addArgument(name, reader instanceof RevertReader ? TRUE : FALSE);
+        case RuleScope.CAN_REJECT -> addArgument(name, canReject ? TRUE : FALSE);
+        case RuleScope.OWNER -> addArgument(name, encodeOwningSite(key));
         case "predicted" -> addArgument(name, encodePrediction());
         default -> addArgument(name, readPrevious(key));
       }
@@ -227,6 +245,13 @@ public final class RecordRules implements RecordReader {
   private boolean hasObservations() {
     ProcedureRecord record = catalog.getProcedure(write);
     return record != null && record.procedure().hasObservations();
+  }
+
+  private byte @Nullable [] encodeOwningSite(RecordKey key) {
+    String owner = catalog.getOwners().findOwner(key.getPartition());
+    return owner == null
+        ? null
+        : Values.fromJava(catalog.getReplicaSetMembers(owner).getFirst().name());
   }
 
   private byte @Nullable [] encodePrediction() {

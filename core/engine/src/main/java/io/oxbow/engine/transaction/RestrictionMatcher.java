@@ -1,19 +1,29 @@
 package io.oxbow.engine.transaction;
 
+import io.oxbow.engine.catalog.Guard;
 import io.oxbow.engine.catalog.IndexRecord;
 import io.oxbow.engine.catalog.Restriction;
 import io.oxbow.engine.catalog.Restrictions;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.row.IndexEntries;
+import io.oxbow.engine.value.Encoding;
+import io.oxbow.engine.value.MapValues;
+import io.oxbow.engine.value.Values;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the restrictions that select a record. An instance belongs to one thread. */
 public final class RestrictionMatcher {
   private static final RecordKey EMPTY_KEY = RecordKey.of("", "");
+
+  /** Lists the ids of restrictions that select its record, whatever the other fields are. */
+  private static final String RETAINED_FIELD = "retained_restrictions";
+
+  private static final byte[] ENCODED_RETAINED_FIELD = Values.fromJava(RETAINED_FIELD);
 
   /** {@code entryPrefix} starts the index entry that a selected record has under an empty key. */
   private record ValueSelector(RecordKey entryPrefix, Restriction restriction) {}
@@ -53,21 +63,41 @@ public final class RestrictionMatcher {
     }
     List<Restriction> selecting = restrictions.listByKey(key);
     for (IndexGroup group : groupsByDefinition.values()) {
-      RecordKey entry =
-          key.startsWith(group.index().prefix())
-              ? evaluator.evaluateFields(group.index(), EMPTY_KEY, row)
-              : null;
-      if (entry == null) {
+      if (!key.startsWith(group.index().prefix())) {
         continue;
       }
+      RecordKey entry = evaluator.evaluateFields(group.index(), EMPTY_KEY, row);
+      List<?> retainedIds = listRetainedIds(row);
       for (ValueSelector selector : group.selectors()) {
-        if (entry.startsWith(selector.entryPrefix())) {
+        if ((entry != null && entry.startsWith(selector.entryPrefix()))
+            || retainedIds.contains(selector.restriction().id())) {
           selecting = new ArrayList<>(selecting);
           selecting.add(selector.restriction());
         }
       }
     }
     return selecting;
+  }
+
+  /**
+   * Returns the whole {@code record}, changed if necessary so that {@code restriction} selects it.
+   */
+  byte[] retainRestriction(
+      Restrictions restrictions, Restriction restriction, String key, byte[] record) {
+    if (listSelecting(restrictions, key, record).stream()
+        .anyMatch(each -> each.id().equals(restriction.id()))) {
+      return record;
+    }
+    List<Object> ids = new ArrayList<>(listRetainedIds(record));
+    ids.add(restriction.id());
+    Map<String, byte[]> fields = MapValues.splitMap(record);
+    fields.put(RETAINED_FIELD, Values.fromJava(ids));
+    return MapValues.joinMap(fields);
+  }
+
+  private static List<?> listRetainedIds(byte[] row) {
+    byte[] ids = Guard.findField(row, 0, ENCODED_RETAINED_FIELD, Encoding.LIST);
+    return ids == null ? List.of() : (List<?>) Objects.requireNonNull(Values.toJava(ids));
   }
 
   private void groupSelectors(Restrictions restrictions) {

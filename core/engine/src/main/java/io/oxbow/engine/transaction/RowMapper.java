@@ -98,6 +98,11 @@ public final class RowMapper implements RecordReader {
     return row;
   }
 
+  /** Reads no body, and returns no head. */
+  boolean hasRecord(RecordKey key) {
+    return readRow(key) != null;
+  }
+
   @Override
   public List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
     return reader.listKeys(start, end, limit);

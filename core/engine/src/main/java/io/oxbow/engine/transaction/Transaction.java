@@ -25,6 +25,7 @@ import io.oxbow.engine.value.CounterShift;
 import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.RecordHead;
 import io.oxbow.engine.write.WriteFeature;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -99,6 +100,9 @@ public final class Transaction implements RecordAccess {
   /** The partitions that headquarters may not write. */
   private PartitionSet ownedPartitions = PartitionSet.EMPTY;
 
+  /** Whether the execution may write {@link AuditRunner#PARTITION}, and no other partition. */
+  private boolean isAudit;
+
   /** The references that last passed each check. Most writes use one partition throughout. */
   private int writablePartition;
 
@@ -143,6 +147,7 @@ public final class Transaction implements RecordAccess {
     catalog = currentCatalog;
     ownedPartitions = catalog.getOwners().getAllPartitions();
     site = acceptingSite;
+    isAudit = false;
     baseReader = recordReader;
     unlistedPartitions.clear();
     restart(recordReader);
@@ -151,6 +156,11 @@ public final class Transaction implements RecordAccess {
   /** Lets this execution write partitions that have an owner. */
   public void overrideOwners() {
     ownedPartitions = PartitionSet.EMPTY;
+  }
+
+  /** Gives this execution, which has the rights of headquarters, those of an audit. */
+  void beginAudit() {
+    isAudit = true;
   }
 
   /** Starts another execution with the same rights. */
@@ -410,6 +420,10 @@ public final class Transaction implements RecordAccess {
       return;
     }
     frame.checkString(partition);
+    if (isAudit) {
+      checkAuditAccess(frame.getString(partition), isWrite);
+      return;
+    }
     boolean isValid =
         PartitionNames.isValid(
             frame.getBytes(), frame.getContentStart(partition), frame.getEnd(partition));
@@ -424,12 +438,23 @@ public final class Transaction implements RecordAccess {
     }
   }
 
+  private static void checkAuditAccess(String partition, boolean isWrite) {
+    byte[] name = partition.getBytes(StandardCharsets.UTF_8);
+    if (!partition.equals(AuditRunner.PARTITION)
+        && (isWrite || !PartitionNames.isValid(name, 0, name.length))) {
+      throw new AbortException(
+          Execution.FORBIDDEN,
+          "an audit may not %s partition '%.64s'".formatted(isWrite ? "write" : "read", partition));
+    }
+  }
+
   /** A site's rights name only partitions that exist, so only headquarters can mistype one. */
   private void checkAvailable(RecordKey key) {
     if (!reader.holdsPartition(key)) {
       throw new DeferredException();
     }
     if (site == null
+        && !isAudit
         && context.hasFeature(WriteFeature.KNOWN_PARTITIONS)
         && !hasPartition(key.getPartition())) {
       throw PartitionNames.createUnknownError("partition", key.getPartition());

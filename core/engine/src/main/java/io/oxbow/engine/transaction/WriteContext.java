@@ -29,7 +29,9 @@ import io.oxbow.runtime.MalformedDataException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -60,6 +62,9 @@ public final class WriteContext implements WriteAccess {
 
   /** Null until a record rule runs. */
   private @Nullable RuleObservations ruleObservations;
+
+  /** The encoded values that the next observations get, whatever the state is. */
+  private Iterator<byte[]> suppliedObservations = Collections.emptyIterator();
 
   private byte @Nullable [] newChoice;
   private boolean isObserved;
@@ -106,6 +111,11 @@ public final class WriteContext implements WriteAccess {
   /** Until the next reset, observations ignore the stored values, and add none. */
   public void observePresentState() {
     observesPresentState = true;
+  }
+
+  /** Replaces the values for the next observations. Those beyond them are evaluated. */
+  public void supplyObservations(List<byte[]> values) {
+    suppliedObservations = values.iterator();
   }
 
   public boolean isScheduledCall() {
@@ -208,7 +218,11 @@ public final class WriteContext implements WriteAccess {
   @Override
   public int observe(Frame frame, Expression value) {
     if (observesPresentState) {
-      return value.evaluate(frame);
+      if (!suppliedObservations.hasNext()) {
+        return value.evaluate(frame);
+      }
+      byte[] supplied = suppliedObservations.next();
+      return frame.appendEncoded(supplied, 0, supplied.length);
     }
     if (ruleObservations != null) {
       return observeInRule(frame, value, ruleObservations);

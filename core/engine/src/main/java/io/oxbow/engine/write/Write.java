@@ -117,6 +117,10 @@ public final class Write extends WriteLayout {
         };
     Write predicted =
         copyWith(execution.getObserved(), execution.getOutcome().getCode() + 1, payload);
+    byte[] guardedKeys = execution.getGuardedKeys();
+    if (guardedKeys != null) {
+      predicted = predicted.withExtension(WriteExtension.GUARDED_KEYS, guardedKeys);
+    }
     byte[] choice = execution.getChoice();
     return choice == null ? predicted : predicted.withExtension(WriteExtension.CHOICE, choice);
   }

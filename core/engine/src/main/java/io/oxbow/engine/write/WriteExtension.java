@@ -15,6 +15,8 @@ public enum WriteExtension {
   FIRST_ACCEPT_TIME(4),
   /** Random bytes from the accepting commit node. Unlike the arguments, no endpoint shows them. */
   SECRET(5),
+  /** The hashes of the guarded keys that the prediction changed, unless they can be inferred. */
+  GUARDED_KEYS(6),
   /** Empty. The write waited on its device, so no worker saw its prediction in time. */
   UNATTENDED(7);
 

@@ -50,7 +50,12 @@ public enum WriteFeature {
    */
   DEFAULT_BINDING_CONFLICTS(6),
   /** A node withholds a prediction with a choice until it has ruled out copies with another. */
-  CONFIRMED_CHOICES(6);
+  CONFIRMED_CHOICES(6),
+  /**
+   * A restriction is waived only for the records that the prediction changed, which the write may
+   * store as {@link WriteExtension#GUARDED_KEYS}. A record retains a restriction that was waived.
+   */
+  LATE_RESTRICTIONS(6);
 
   private final int firstVersion;
 

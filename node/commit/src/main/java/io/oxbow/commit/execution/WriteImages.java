@@ -17,8 +17,13 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** A replayed write, and each whole record that its execution changed, internal ones included. */
-public record WriteImages(Write write, Verdict verdict, List<RecordChange> changes) {
+/**
+ * A replayed write, and each whole record that its execution changed, internal ones included.
+ *
+ * @param records the whole records after the write; valid only during the call of the consumer
+ */
+public record WriteImages(
+    Write write, Verdict verdict, List<RecordChange> changes, RecordReader records) {
   /** Passes on the images of a command's writes whose CSN is {@code selected}, in CSN order. */
   public static void collectImages(
       StateView beforeCommand,
@@ -52,7 +57,9 @@ public record WriteImages(Write write, Verdict verdict, List<RecordChange> chang
                   new RecordChange(
                       change.key(), change.before(), SplitRecords.readRecord(rows, change.key())));
           if (isSelected) {
-            consumer.accept(new WriteImages(write.write, verdict, changes));
+            consumer.accept(
+                new WriteImages(
+                    write.write, verdict, changes, key -> SplitRecords.readRecord(rows, key)));
           }
         }
       }

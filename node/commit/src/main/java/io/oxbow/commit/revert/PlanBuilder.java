@@ -5,6 +5,7 @@ import io.oxbow.commit.execution.replay.CommandReplayer;
 import io.oxbow.commit.log.WriteLog;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.analysis.RevertPlanner;
+import io.oxbow.engine.builtin.BuiltInProcedure;
 import io.oxbow.engine.builtin.RevertProcedures;
 import io.oxbow.engine.builtin.RevertStep;
 import io.oxbow.engine.catalog.Catalog;
@@ -21,6 +22,7 @@ import io.oxbow.replication.state.StateView;
 import io.oxbow.storage.Disk;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,10 +45,18 @@ final class PlanBuilder {
   private final ArrayDeque<PlannedRevert> reverts = new ArrayDeque<>();
 
   private final Set<Long> emptyRangeStarts;
+
+  /** The chosen writes that stored the values which their records had, and so need no revert. */
+  private final Set<Long> unchangingCsns = new HashSet<>();
+
+  private final long afterCsn;
+  private long earlierThroughCsn = RunSession.NO_INTERVAL;
+  private boolean isRepetition;
   private long byteCount;
   private long remainingThroughCsn;
 
-  PlanBuilder(CommitState state, CsnSelection selection, long maxPlanBytes) {
+  PlanBuilder(CommitState state, CsnSelection selection, long afterCsn, long maxPlanBytes) {
+    this.afterCsn = afterCsn;
     this.state = state;
     this.selection = selection;
     this.maxPlanBytes = maxPlanBytes;
@@ -79,12 +89,27 @@ final class PlanBuilder {
     }
   }
 
+  /** Drops the writes that an earlier run with the same {@code after} had not chosen. */
+  void endWithEarlierRun() {
+    isRepetition = earlierThroughCsn != RunSession.NO_INTERVAL;
+    if (isRepetition) {
+      reverts.removeIf(revert -> revert.csn > earlierThroughCsn);
+      unchangingCsns.removeIf(csn -> csn > earlierThroughCsn);
+      remainingThroughCsn = Math.min(remainingThroughCsn, earlierThroughCsn);
+    }
+  }
+
   RevertPlan predictOutcomes(Caller caller, long nowMillis) {
     return state.readView(
         view -> {
           Catalog catalog = state.getApplied().catalog();
           WriteExecutor executor = WriteExecutor.createForCommitGroup();
           Overlay overlay = new Overlay(view, new HashMap<>());
+          long checkedCsn =
+              Math.min(view.getPosition().getCsn(), state.getWriteLog().getReadableCsn());
+          Set<Long> revertedCsns = new HashSet<>(unchangingCsns);
+          LaterChanges laterChanges =
+              new LaterChanges(state.getWriteLog(), view, revertedCsns::contains);
           for (PlannedRevert revert : reverts) {
             RevertStep step = revert.step;
             if (step != null) {
@@ -96,10 +121,22 @@ final class PlanBuilder {
                       Catalog.HEADQUARTERS,
                       nowMillis);
               revert.isAnnounced = step.records().readAwaitedRounds(overlay) != null;
-              recordPrediction(revert, executor.execute(catalog, write, overlay), overlay);
+              Execution execution = executor.execute(catalog, write, overlay);
+              if (!execution.isSuccess() || !laterChanges.rejectIfChanged(revert, revert.csn)) {
+                recordPrediction(revert, execution, overlay);
+              }
+              if (revert.isPending()) {
+                revertedCsns.add(revert.csn);
+              }
             }
           }
-          return new RevertPlan(List.copyOf(reverts), selection.getLastCsn(), remainingThroughCsn);
+          return new RevertPlan(
+              List.copyOf(reverts),
+              afterCsn,
+              isRepetition ? earlierThroughCsn : selection.getLastCsn(),
+              remainingThroughCsn,
+              checkedCsn,
+              isRepetition);
         });
   }
 
@@ -125,20 +162,46 @@ final class PlanBuilder {
     if (images.verdict().outcome() == Outcome.CONFLICT) {
       return;
     }
+    Write write = images.write();
+    earlierThroughCsn = Math.max(earlierThroughCsn, RunSession.findThroughCsn(write, afterCsn));
+    if (RevertProcedures.isPhase(write)) {
+      refuseRevertOfUnchosenWrite(csn, write);
+      return;
+    }
     try {
-      for (RevertStep step :
-          planner.planSteps(csn, images.write(), images.verdict().detail(), images.changes())) {
-        addRevert(new PlannedRevert(csn, images.write(), step));
+      List<RevertStep> steps =
+          planner.planSteps(
+              csn, write, images.verdict().detail(), images.changes(), images.records());
+      steps.forEach(step -> addRevert(new PlannedRevert(csn, write, step)));
+      if (steps.isEmpty() && images.changes().stream().anyMatch(each -> !each.key().isInternal())) {
+        unchangingCsns.add(csn);
+        emptyRangeStarts.remove(selection.findRangeStart(csn));
       }
     } catch (RevertPlanner.NotRevertibleException e) {
-      PlannedRevert refused = new PlannedRevert(csn, images.write(), null);
-      refused.recordRejection(
-          Objects.requireNonNull(
-              Execution.createConflict(
-                      RevertProcedures.NOT_REVERTIBLE, String.valueOf(e.getMessage()), Map.of())
-                  .getReason()));
-      addRevert(refused);
+      addRefusal(csn, write, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** If the reverted write is chosen too, the two together leave nothing to take back. */
+  private void refuseRevertOfUnchosenWrite(long csn, Write phase) {
+    long revertedCsn =
+        BuiltInProcedure.decodeArguments(phase).getField("csn").getLong(1, Long.MAX_VALUE);
+    if (phase.getProcedure().equals(RevertProcedures.APPLY)
+        && selection.findRangeStart(revertedCsn) == 0) {
+      addRefusal(
+          csn, phase, "it is the revert of CSN %d; repeat that write".formatted(revertedCsn));
+    } else if (phase.getProcedure().equals(RevertProcedures.APPLY)) {
+      emptyRangeStarts.remove(selection.findRangeStart(csn));
+    }
+  }
+
+  private void addRefusal(long csn, Write write, String message) {
+    PlannedRevert refused = new PlannedRevert(csn, write, null);
+    refused.recordRejection(
+        Objects.requireNonNull(
+            Execution.createConflict(RevertProcedures.NOT_REVERTIBLE, message, Map.of())
+                .getReason()));
+    addRevert(refused);
   }
 
   /** A full plan drops its oldest writes, since the newest must be reverted first. */

@@ -157,14 +157,24 @@ public final class RevertCommands {
     Origin origin = getOrigin(arguments);
     CsnSelection selection = parseSelection(arguments, latestCsn);
     if (selection.isEmpty()) {
-      return CompletableFuture.completedFuture(new RevertPlan(List.of(), latestCsn, 0));
+      return CompletableFuture.completedFuture(
+          new RevertPlan(
+              List.of(),
+              RunSession.NO_INTERVAL,
+              latestCsn,
+              0,
+              latestCsn,
+              /* isRepetition= */ false));
     }
+    long afterCsn =
+        arguments.containsKey("after") ? getNumber(arguments, "after", 0) : RunSession.NO_INTERVAL;
     Path backup = arguments.get("backup") instanceof String path ? Path.of(path) : null;
     long nowMillis = environment.getClock().getWallClockMillis();
     return CompletableFuture.supplyAsync(
         () -> {
           PlanBuilder builder =
-              new PlanBuilder(components.state(), selection, settings.maxRevertPlanBytes());
+              new PlanBuilder(
+                  components.state(), selection, afterCsn, settings.maxRevertPlanBytes());
           try (Disk scratch = new ScratchDisk(components.disk(), SCRATCH_DIRECTORY)) {
             components
                 .bases()
@@ -175,6 +185,9 @@ public final class RevertCommands {
           }
           if (arguments.containsKey("csns") && !arguments.containsKey("through")) {
             builder.checkEveryRangeHasAWrite();
+          }
+          if (!arguments.containsKey("through")) {
+            builder.endWithEarlierRun();
           }
           return builder.predictOutcomes(origin.caller(), nowMillis);
         },

@@ -9,10 +9,19 @@ import java.util.Map;
  * What a revert will do, and then what it has done.
  *
  * @param reverts newest first
+ * @param afterCsn the argument {@code after}, or {@link RunSession#NO_INTERVAL}
  * @param throughCsn no later write is chosen
  * @param remainingThroughCsn if not 0, the plan was full, and lacks the writes through this CSN
+ * @param checkedCsn the changes through this CSN have been checked by {@link LaterChanges}
+ * @param isRepetition whether {@code throughCsn} is that of an earlier run
  */
-record RevertPlan(List<PlannedRevert> reverts, long throughCsn, long remainingThroughCsn) {
+record RevertPlan(
+    List<PlannedRevert> reverts,
+    long afterCsn,
+    long throughCsn,
+    long remainingThroughCsn,
+    long checkedCsn,
+    boolean isRepetition) {
 
   Map<String, Object> describeFields() {
     Map<String, Long> counts = new LinkedHashMap<>();
@@ -25,6 +34,9 @@ record RevertPlan(List<PlannedRevert> reverts, long throughCsn, long remainingTh
     fields.put("through_csn", throughCsn);
     if (remainingThroughCsn != 0) {
       fields.put("remaining_through_csn", remainingThroughCsn);
+    }
+    if (isRepetition) {
+      fields.put("repeats_earlier_run", true);
     }
     fields.put("counts", counts);
     fields.put("writes", reverts.stream().map(PlannedRevert::describeFields).toList());

@@ -8,9 +8,12 @@ import io.oxbow.engine.builtin.RevertStep;
 import io.oxbow.engine.builtin.RevertStep.Phase;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.schedule.Seal;
 import io.oxbow.engine.write.Caller;
 import io.oxbow.engine.write.Write;
 import io.oxbow.engine.write.WriteRequest;
+import io.oxbow.replication.state.Effect;
+import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.Environment;
 import io.oxbow.service.Refusal;
@@ -26,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -46,6 +50,7 @@ final class RevertRun {
   private final Executor worker;
   private final WriteForwarder forwarder;
   private final List<PlannedRevert> reverts;
+  private final RevertPlan plan;
   private final Caller caller;
   private final String session;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
@@ -67,12 +72,25 @@ final class RevertRun {
     this.worker = worker;
     this.forwarder = forwarder;
     this.reverts = plan.reverts();
+    this.plan = plan;
     this.caller = caller;
-    session = "revert." + Long.toHexString(environment.getRandom().nextLong());
+    session = RunSession.formatName(plan, environment.getRandom().nextLong());
   }
 
   /** Reverts whose seals take longer than {@code waitMillis} end as waiting. */
   CompletableFuture<Void> start(long waitMillis) {
+    if (plan.afterCsn() == RunSession.NO_INTERVAL || plan.isRepetition()) {
+      announceReverts(waitMillis);
+    } else {
+      // A run that reverts nothing must also leave its session in the write log.
+      ByteWriter payload = new ByteWriter(256);
+      appendWrite(payload, WriteRequest.createCall(session, ++lastSequence, "noop", Map.of()));
+      submitBatch(new Batch(payload.toByteArray(), 1, _ -> announceReverts(waitMillis)));
+    }
+    return result;
+  }
+
+  private void announceReverts(long waitMillis) {
     List<PlannedRevert> announced =
         selectReverts(revert -> revert.isPending() && !revert.awaitedSets.isEmpty());
     submitWrites(
@@ -83,10 +101,10 @@ final class RevertRun {
           worker.execute(
               () -> {
                 Map<String, Long> rounds = readRequestedRounds(announced);
+                rejectChangedRecords();
                 environment.getMainLoop().execute(() -> applyReverts(rounds));
               });
         });
-    return result;
   }
 
   private Map<String, Long> readRequestedRounds(List<PlannedRevert> announced) {
@@ -101,6 +119,20 @@ final class RevertRun {
           }
           return rounds;
         });
+  }
+
+  /** Writes may have committed since the planning, and a seal ends with those of its site. */
+  private void rejectChangedRecords() {
+    var _ =
+        state.readView(
+            view -> {
+              LaterChanges changes = new LaterChanges(state.getWriteLog(), view, _ -> false);
+              return selectReverts(
+                  revert ->
+                      revert.isPending()
+                          && changes.rejectIfChanged(
+                              revert, Math.max(revert.csn, plan.checkedCsn())));
+            });
   }
 
   private void applyReverts(Map<String, Long> rounds) {
@@ -143,7 +175,11 @@ final class RevertRun {
         };
     Runnable readSeals =
         () -> {
+          int awaitedCount = rounds.size();
           removeEndedRounds(rounds);
+          if (rounds.size() < awaitedCount) {
+            rejectChangedRecords();
+          }
           environment.getMainLoop().execute(continueRun);
         };
     environment.getMainLoop().schedule(POLL_MILLIS, () -> worker.execute(readSeals));
@@ -159,7 +195,14 @@ final class RevertRun {
                     .removeIf(
                         entry ->
                             RevertRecords.isSealed(
-                                catalog, view::readValue, entry.getKey(), entry.getValue())));
+                                    catalog, view::readValue, entry.getKey(), entry.getValue())
+                                && isSealLogged(view, entry.getKey())));
+  }
+
+  /** Returns whether the write log has the writes that the seal of {@code replicaSet} covers. */
+  private boolean isSealLogged(StateView view, String replicaSet) {
+    Effect seal = view.get(Seal.createKey(replicaSet));
+    return seal == null || seal.version() <= state.getWriteLog().getReadableCsn();
   }
 
   private void submitWrites(Phase phase, List<PlannedRevert> remaining, Runnable onEnd) {
@@ -169,51 +212,59 @@ final class RevertRun {
     }
     ByteWriter payload = new ByteWriter(4096);
     long acknowledgedSequence = lastSequence;
-    long nowMillis = environment.getClock().getWallClockMillis();
     int count = 0;
     while (count < Math.min(MAX_BATCH_WRITES, remaining.size())
         && payload.getLength() < MAX_BATCH_BYTES) {
-      WriteRequest request =
+      appendWrite(
+          payload,
           getStep(remaining.get(count++))
               .createRequest(phase, session, ++lastSequence)
-              .withAcknowledgedSequence(acknowledgedSequence)
-              .withCsns(state.getApplied().csn(), 0);
-      payload.writeBytes(
-          Write.create(
-                  request,
-                  caller,
-                  Catalog.HEADQUARTERS,
-                  nowMillis,
-                  state.getApplied().catalog().getWriteFormatVersion())
-              .getEncoded());
+              .withAcknowledgedSequence(acknowledgedSequence));
     }
     List<PlannedRevert> next = remaining.subList(count, remaining.size());
     submitBatch(
-        new Batch(phase, remaining.subList(0, count), payload.toByteArray()),
-        environment.getClock().getMonotonicMillis() + BATCH_TIMEOUT_MILLIS,
-        () -> submitWrites(phase, next, onEnd));
+        new Batch(
+            payload.toByteArray(),
+            count,
+            results -> {
+              for (int index = 0; index < results.size(); index++) {
+                recordVerdict(phase, remaining.get(index), (WriteStatus) results.get(index));
+              }
+              submitWrites(phase, next, onEnd);
+            }));
   }
 
-  private record Batch(Phase phase, List<PlannedRevert> reverts, byte[] payload) {}
+  private void appendWrite(ByteWriter payload, WriteRequest request) {
+    payload.writeBytes(
+        Write.create(
+                request.withCsns(state.getApplied().csn(), 0),
+                caller,
+                Catalog.HEADQUARTERS,
+                environment.getClock().getWallClockMillis(),
+                state.getApplied().catalog().getWriteFormatVersion())
+            .getEncoded());
+  }
+
+  private record Batch(byte[] payload, int writeCount, Consumer<List<WriteResult>> onVerdicts) {}
+
+  private void submitBatch(Batch batch) {
+    submitBatch(batch, environment.getClock().getMonotonicMillis() + BATCH_TIMEOUT_MILLIS);
+  }
 
   /** A retry has the same ids, so that a late copy cannot run after the writes that follow. */
-  private void submitBatch(Batch batch, long retryDeadlineMillis, Runnable onEnd) {
+  private void submitBatch(Batch batch, long retryDeadlineMillis) {
     forwarder.submitBatch(
         batch.payload(),
-        batch.reverts().size(),
+        batch.writeCount(),
         results -> {
           WriteResult failure =
               results.stream().filter(Refusal.class::isInstance).findFirst().orElse(null);
           if (!(failure instanceof Refusal refusal)) {
-            for (int index = 0; index < results.size(); index++) {
-              recordVerdict(
-                  batch.phase(), batch.reverts().get(index), (WriteStatus) results.get(index));
-            }
-            onEnd.run();
+            batch.onVerdicts().accept(results);
           } else if (environment.getClock().getMonotonicMillis() < retryDeadlineMillis) {
             environment
                 .getMainLoop()
-                .schedule(POLL_MILLIS, () -> submitBatch(batch, retryDeadlineMillis, onEnd));
+                .schedule(POLL_MILLIS, () -> submitBatch(batch, retryDeadlineMillis));
           } else {
             result.completeExceptionally(
                 new RevertException(

@@ -41,7 +41,7 @@ public record ExceptionCriteria(
   }
 
   boolean matchesContent(ExceptionEntry entry) {
-    return (code == null || code.equals(entry.getCode()))
+    return (code == null || entry.hasCode(code))
         && (procedure == null || procedure.equals(entry.write().getProcedure()))
         && (principal == null || principal.equals(entry.write().getSessionKey().getPrincipal()))
         && (text == null || matchesText(entry, text.toLowerCase(Locale.ROOT)));

@@ -77,6 +77,12 @@ public record ExceptionEntry(
     return verdict.outcome() == Outcome.MERGED ? "alternative_taken" : "result_changed";
   }
 
+  /** Returns whether {@code code} is that of the entry, or of any of its causes. */
+  boolean hasCode(String code) {
+    return code.equals(getCode())
+        || causes.stream().anyMatch(cause -> code.equals(decodeFields(cause).get("code")));
+  }
+
   /** See {@link ExceptionIndex}. */
   public String computeId() {
     return ExceptionIndex.computeId(write, verdict.outcome());

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * lacks sites, the digest differs from the model's.
  */
 public final class RecordDigest {
+  /** It holds the catalog's ids of recalls. The model checks the verdicts that follow from it. */
+  private static final String RETAINED_FIELD = "retained_restrictions";
+
   /**
    * A history does not determine these: hashes of write ids, a node's clock, and a roaming client's
    * site.
@@ -26,7 +29,8 @@ public final class RecordDigest {
           "deferred_writes",
           "holding_id",
           "holder_principal",
-          "holder_site");
+          "holder_site",
+          RETAINED_FIELD);
 
   /** The fields that lead to a quarantine in a pallet, a title or a handover. */
   private static final Set<String> QUARANTINE_PATH_FIELDS =
@@ -116,6 +120,7 @@ public final class RecordDigest {
       return value;
     }
     Map<Object, @Nullable Object> fields = new HashMap<>(map);
+    fields.remove(RETAINED_FIELD);
     if (name.equals("quarantine")) {
       fields.keySet().retainAll(Set.of("reason"));
     }

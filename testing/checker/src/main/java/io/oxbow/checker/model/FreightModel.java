@@ -133,12 +133,17 @@ public final class FreightModel {
     if (titled == null) {
       return HandoverModel.rejectProvisional(partition, key, record);
     }
+    if (holders.isSiteRejection("attributes_changed")
+        && !arguments.getObject("attributes").map().equals(titled.map().get("attributes"))) {
+      return Fields.createRejection("attributes_changed", partition, key);
+    }
     Map<String, Object> changed = titled.copyMap();
     changed.put("attributes", arguments.getObject("attributes").copyMap());
     rejection = quarantines.findEscapeRejection(partition, key, titled, new Fields(changed));
     if (rejection != null) {
       return rejection;
     }
+    quarantines.retainRecalls(key, titled, new Fields(changed));
     handovers.deleteTitle(partition, key, record);
     state.putValue(partition, key, changed);
     return ModelResult.createApplied(Map.of());

@@ -10,11 +10,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Shipments, receipts and the titles of provisional pallets. */
 final class HandoverModel {
   private static final String PENDING_PREFIX = "pending_receipt/";
+  private static final String RECEIVED_PREFIX = "received_pallet/";
+  private static final int MAX_RECEIVED_ID_COUNT = 16;
   private static final String RECEIPT_FIELD = "provisional_receipt";
   private static final String TRANSIT_KEY = "config/transit_partitions";
   private static final int MAX_UNMATCHED_COUNT = 16;
@@ -59,10 +62,16 @@ final class HandoverModel {
         "parent_id",
         titled == null ? Objects.requireNonNull(receipt).getText("shipment_id") : null);
     shipment.put("pallet", titled == null ? null : titled.map());
+    List<Fields> otherTitles = titled == null ? handover.listTitles() : List.of();
     handover.shipments.add(shipment);
     ModelResult rejection = handover.settle();
     if (rejection == null) {
       rejection = quarantines.findRejection(partition, key, titled == null ? pallet : titled);
+    }
+    if (rejection == null && titled == null) {
+      rejection =
+          quarantines.findTitleRejection(
+              partition, key, otherTitles, listTitles(palletId).values());
     }
     if (rejection != null) {
       return rejection;
@@ -112,7 +121,15 @@ final class HandoverModel {
               : new Handover(receipt.getText("transit_partition"), palletId);
       previousHandover.receipts.remove(createEntry(partition, receipt.getText("shipment_id")));
     }
-    if (handover.receipts.contains(createEntry(arguments))) {
+    List<Object> receivedIds =
+        new ArrayList<>(getFields(partition, RECEIVED_PREFIX + palletId).getList("shipment_ids"));
+    boolean isRepeated =
+        previous == null
+            && receivedIds.contains(shipmentId)
+            && getFields(partition, MARKER_PREFIX + palletId).findText("to_partition") != null
+            && handover.listShipments(shipmentId, null).stream()
+                .noneMatch(each -> partition.equals(each.get("to_partition")));
+    if (isRepeated || handover.receipts.contains(createEntry(arguments))) {
       return handover.reject("already_received");
     }
     if (!hasTitle) {
@@ -126,6 +143,15 @@ final class HandoverModel {
         previousHandover.store();
       }
     }
+    receivedIds.remove(shipmentId);
+    if (previous != null && !hasTitle) {
+      receivedIds.remove(new Fields(previous).getObject(RECEIPT_FIELD).getText("shipment_id"));
+    }
+    if (receivedIds.size() == MAX_RECEIVED_ID_COUNT) {
+      receivedIds.removeFirst();
+    }
+    receivedIds.add(shipmentId);
+    state.putValue(partition, RECEIVED_PREFIX + palletId, Map.of("shipment_ids", receivedIds));
     Fields pallet =
         new Fields(
             createMap(
@@ -138,12 +164,35 @@ final class HandoverModel {
     Fields titled = findTitledPallet(partition, key, pallet);
     if (titled != null) {
       deleteTitle(partition, key, pallet);
+    } else if (previous == null && !handover.receipts.contains(createEntry(arguments))) {
+      // The receipt has corrected one whose pallet was shipped onward.
+      return ModelResult.createApplied(Map.of("pallet_id", palletId));
     } else {
       addTransitPartition(partition, handover.partition);
     }
     state.putValue(partition, key, (titled == null ? pallet : titled).copyMap());
     state.putValue(partition, MARKER_PREFIX + palletId, null);
     return ModelResult.createApplied(Map.of("pallet_id", palletId));
+  }
+
+  /** Returns the pallet of each title of {@code palletId}, by the partition that has the title. */
+  Map<String, Fields> listTitles(String palletId) {
+    Map<String, Fields> titles = new TreeMap<>();
+    String key = PALLET_PREFIX + palletId;
+    for (String partition : state.listPartitions()) {
+      Map<String, Object> value = state.getValue(partition, key);
+      titles.compute(
+          partition,
+          (_, _) -> value == null ? null : findTitledPallet(partition, key, new Fields(value)));
+      new Handover(partition, palletId)
+          .listTitles()
+          .forEach(title -> titles.putIfAbsent(partition, title));
+    }
+    return titles;
+  }
+
+  private Fields getFields(String partition, String key) {
+    return new Fields(Objects.requireNonNullElse(state.getValue(partition, key), Map.of()));
   }
 
   private static Map<String, Object> createPendingReceipt(
@@ -259,6 +308,13 @@ final class HandoverModel {
           .toList();
     }
 
+    List<Fields> listTitles() {
+      return shipments.stream()
+          .filter(each -> each.get("pallet") != null)
+          .map(each -> new Fields(each).getObject("pallet"))
+          .toList();
+    }
+
     /** Passes the titles on, and returns the rejection if too much remains unmatched. */
     @Nullable ModelResult settle() {
       for (Map<String, Object> each : shipments) {
@@ -266,8 +322,8 @@ final class HandoverModel {
         Map<String, Object> receipt =
             createEntry(shipment.getText("to_partition"), shipment.getText("shipment_id"));
         if (each.get("pallet") != null && receipts.remove(receipt)) {
-          shipments.remove(each);
           passTitle(shipment);
+          shipments.remove(each);
           return settle();
         }
       }
@@ -296,6 +352,16 @@ final class HandoverModel {
       for (Map<String, Object> onward : shipments) {
         if (destination.equals(onward.get("partition"))
             && shipment.getText("shipment_id").equals(onward.get("parent_id"))) {
+          onward.putAll(createMap("parent_id", null, "pallet", pallet));
+          return;
+        }
+      }
+      for (Map<String, Object> onward : shipments) {
+        if (destination.equals(onward.get("partition"))
+            && onward.get("parent_id") instanceof String mistypedId
+            && listShipments(mistypedId, null).stream()
+                .noneMatch(each -> destination.equals(each.get("to_partition")))) {
+          receipts.remove(createEntry(destination, mistypedId));
           onward.putAll(createMap("parent_id", null, "pallet", pallet));
           return;
         }

@@ -130,6 +130,11 @@ public final class ModelState {
     return partition.cachedDigest;
   }
 
+  /** Returns the partitions that writes have used, sorted. */
+  List<String> listPartitions() {
+    return partitions.keySet().stream().sorted().toList();
+  }
+
   /** Returns the changes of the latest write, in order. */
   public List<Change> getLastChanges() {
     return lastChanges;

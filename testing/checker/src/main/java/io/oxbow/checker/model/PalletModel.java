@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,18 @@ final class PalletModel {
     String key = PALLET_PREFIX + palletId;
     if (findPallet(partition, key) != null || hasMarker(partition, palletId)) {
       return createRejection("already_exists", partition, key);
+    }
+    Set<String> titlePartitions = handovers.listTitles(palletId).keySet();
+    // The prediction of a partition's owner stands, and a history does not name the owners.
+    if (!titlePartitions.isEmpty()
+        && (holders.isHeadquartersWrite() || holders.isSiteRejection("already_exists"))) {
+      String reported = holders.getReportedFields().findText("partition");
+      return createRejection(
+          "already_exists",
+          reported != null && titlePartitions.contains(reported)
+              ? reported
+              : titlePartitions.iterator().next(),
+          key);
     }
     Map<String, Object> fields = new HashMap<>(arguments.copyMap());
     fields.putAll(details);

@@ -5,9 +5,14 @@ import static io.oxbow.checker.model.PalletModel.PALLET_PREFIX;
 
 import io.oxbow.checker.history.HistoryEvent.Verdict;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +31,9 @@ final class QuarantineModel {
     final Fields arguments;
     final long placedCsn;
     long liftedCsn = NOT_LIFTED;
+
+    /** The pallets whose value a write changed before its site knew of the recall. */
+    final Set<String> retainingKeys = new HashSet<>();
 
     Recall(Fields arguments, long placedCsn) {
       this.arguments = arguments;
@@ -47,6 +55,7 @@ final class QuarantineModel {
                 throw new IllegalArgumentException("the model lacks the index of " + arguments);
           };
       return arguments.getList("keys").contains(key)
+          || retainingKeys.contains(key)
           || (value != null
               && key.startsWith(PALLET_PREFIX)
               && arguments.getList("equals").equals(List.of(value)));
@@ -138,6 +147,30 @@ final class QuarantineModel {
             "reason",
             pallet.getObject(FIELD).getText("reason"))
         : findRecallRejection(partition, key, pallet, _ -> true);
+  }
+
+  /**
+   * Returns why a pallet without its title may not be shipped, or null if it may.
+   *
+   * @param legTitles the titles in its handover record, which its site can read
+   * @param fleetTitles all of its titles, which reject only a write that no site has acknowledged
+   */
+  @Nullable ModelResult findTitleRejection(
+      String partition, String key, List<Fields> legTitles, Collection<Fields> fleetTitles) {
+    boolean mayLackPrediction = holders.isHeadquartersWrite() || holders.isSiteRejection(CODE);
+    return Stream.concat(legTitles.stream(), fleetTitles.stream().filter(_ -> mayLackPrediction))
+        .map(title -> findRejection(partition, key, title))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Keeps a pallet in the recalls that a committed change would have taken it out of. */
+  void retainRecalls(String key, Fields pallet, Fields changed) {
+    recalls.stream()
+        .filter(each -> each.placedCsn > knownCsn)
+        .filter(each -> each.selectsPallet(key, pallet) && !each.selectsPallet(key, changed))
+        .forEach(each -> each.retainingKeys.add(key));
   }
 
   /** Returns the rejection of a change that would take {@code pallet} out of a recall, or null. */

@@ -37,7 +37,8 @@ final class Inventory {
     this.shape = shape;
     this.partition = partition;
     this.isWarehouse = shape.isWarehouse();
-    this.palletPrefix = palletPrefix;
+    // A pallet's id is unique in the fleet, and the ranges of two partitions can overlap.
+    this.palletPrefix = palletPrefix + partition.charAt(0) + partition.replaceAll("\\D", "");
     this.palletCount = palletCount;
     this.skuCount = skuCount;
     this.palletOffset =

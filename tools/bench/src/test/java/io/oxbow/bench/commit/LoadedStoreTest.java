@@ -181,7 +181,7 @@ final class LoadedStoreTest {
                 write.operation().procedure(),
                 PalletDetails.expandArguments(write.operation()))
             .withVersion(1);
-    WriteExecutor executor = WriteExecutor.createForCommitGroup();
+    WriteExecutor executor = WriteExecutor.createForOnePartition();
     Write accepted =
         Write.create(request, new Caller("scanners", "id", Role.SCANNER, SITE), SITE, 0);
     Write predicted =

@@ -21,6 +21,7 @@ import picocli.CommandLine.Command;
       RetireSiteCommand.class,
       GroupCommands.CreateGroup.class,
       RevertCommand.class,
+      AuditPalletsCommand.class,
       GroupCommands.ReplaceMember.class,
       GroupCommands.FoundWitnesses.class,
       GroupCommands.SuspendProtection.class,

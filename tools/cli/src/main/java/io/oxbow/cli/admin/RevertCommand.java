@@ -100,6 +100,11 @@ final class RevertCommand implements Callable<Integer> {
 
   private JsonNode planAndApply(OxbowClient member, Map<String, Object> arguments) {
     JsonNode plan = member.runAdminCommand("plan-revert", arguments, EXECUTION_TIMEOUT);
+    if (plan.has("repeats_earlier_run")) {
+      output.printProgress(
+          "An earlier run with --after %d chose the writes through CSN %s. Later ones stay, unless you pass --through."
+              .formatted(afterCsn, plan.path("through_csn")));
+    }
     printWrites(plan, "ready", "conflict", "refused", "already_reverted");
     if (isDryRun) {
       return plan;

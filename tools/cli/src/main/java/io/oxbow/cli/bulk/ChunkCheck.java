@@ -91,7 +91,7 @@ record ChunkCheck(RecordImportPlan plan, RecordSource source, StoredRecordCache 
     CallValidator validator = plan.validator();
     List<RecordKey> readKeys = new ArrayList<>();
     Execution execution =
-        WriteExecutor.createForCommitGroup()
+        WriteExecutor.createForOnePartition()
             .execute(
                 validator.getCatalog(),
                 validator.createWrite(chunk.lineNumber(), plan.getProcedure(), arguments),

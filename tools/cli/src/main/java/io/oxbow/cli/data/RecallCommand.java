@@ -93,9 +93,10 @@ public final class RecallCommand {
         }
       }
       output.printProgress("Recall " + name + " is in force.");
-      output.printProgress(selection.describeMatches(client.getFleetReader()));
       RecallProgress recall = waitForSites(client, name, waitTimeout);
       output.printResult(recall.formatText(), recall.toJson());
+      // This reads every pallet, so it must not delay the list of the sites to telephone.
+      output.printProgress(selection.describeMatches(client));
     }
   }
 

@@ -2,14 +2,16 @@ package io.oxbow.cli.data;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.oxbow.api.FleetRecord;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.JsonInput;
 import io.oxbow.cli.TextTable;
 import io.oxbow.client.FleetQuery;
 import io.oxbow.client.FleetReader;
-import io.oxbow.client.IndexRange;
+import io.oxbow.client.OxbowClient;
+import io.oxbow.client.View;
 import io.oxbow.engine.builtin.RestrictionProcedures;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.IndexRecord;
 import io.oxbow.engine.value.Names;
 import io.oxbow.engine.value.Values;
 import java.io.IOException;
@@ -18,9 +20,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
@@ -123,20 +124,26 @@ final class RecallSelection {
   }
 
   /** Says which committed pallets are selected now, so that a mistyped value shows. */
-  String describeMatches(FleetReader reader) {
+  String describeMatches(OxbowClient client) {
+    FleetReader reader = client.getFleetReader();
     if (indexOptions != null) {
-      IndexRange range = IndexRange.ofValues(indexOptions.parseValues());
-      LongSummaryStatistics counts =
-          reader
-              .readRecords(FleetQuery.ofIndex(indexOptions.index, range))
-              .collect(Collectors.groupingBy(FleetRecord::partition, Collectors.counting()))
-              .values()
-              .stream()
-              .collect(Collectors.summarizingLong(Long::longValue));
-      return counts.getSum() == 0
-          ? "Warning: no partition has such a pallet now. Check --equals."
-          : "It selects %,d pallets in %d partitions now, and any that arrive later."
-              .formatted(counts.getSum(), counts.getCount());
+      String name = indexOptions.index;
+      byte[] definition =
+          client
+              .getRecord(Catalog.SYSTEM_PARTITION, IndexRecord.KEY_PREFIX + name, View.LATEST)
+              .map(record -> Values.fromJson(record.value().toString()))
+              .orElseThrow(() -> new CommandException("index '" + name + "' has been dropped"));
+      RecallMatches matches =
+          new RecallMatches(
+              IndexRecord.decode(definition, /* version= */ 0),
+              (List<?>)
+                  Objects.requireNonNull(Values.toJava(Values.fromJson(indexOptions.equalsJson))));
+      RecallMatches.KEY_PREFIXES.forEach(
+          prefix ->
+              reader
+                  .readRecords(FleetQuery.ofPrefix(prefix).withLatestView())
+                  .forEach(matches::addRecord));
+      return matches.formatText();
     }
     List<String> checkedIds = palletIds.stream().limit(MAX_CHECKED_ID_COUNT).toList();
     List<String> missingIds =

@@ -56,7 +56,7 @@ public final class PartitionLoader {
   private final RecordKey partitionPrefix;
   private final long maxBufferBytes;
   private final long expectedBufferBytes;
-  private final WriteExecutor executor = WriteExecutor.createForCommitGroup();
+  private final WriteExecutor executor = WriteExecutor.createForOnePartition();
   private final Map<String, byte[]> chunk = new HashMap<>();
   private final Map<RecordKey, Effect> internalEffects = new HashMap<>();
   private RowBuffer buffer;

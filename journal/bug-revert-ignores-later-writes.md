@@ -1,0 +1,16 @@
+# A revert ignores counts and later writes
+
+- **Found by** an independent tester (a model), on release 0.7.0.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| The revert of a pick after a count creates units | A pick changes no stock record, so nothing compared the count | An inverse's `observe` runs on the state before the write, and `pick_inverse` compares the count's id |
+| A revert and a late count correct one mistake twice | The count took the revert for a movement of goods | A revert stores `undo~SKU`, which a count and an import observe |
+| The revert of a move ignores later moves that ended at the same location | Only values were compared | `LaterChanges` searches the record's history, when the plan is built and again when a seal has ended |
+| A repeated `revert --after` takes back good writes | Each run chose up to the latest CSN | A run's session names its interval, and a repetition finds it in the replay |
+| A chosen revert is skipped with status 0 | It counted as bookkeeping | It is refused, unless the write that it reverted is chosen too |
+
+- **Not chosen: a new `count_id` for a revert.** Every concurrent receipt would be listed, and the revert of an older write would conflict.
+- **Limit.** The history is checked by the member, since an execution sees no versions. Two writes that restore a value within the milliseconds between that check and the revert's commit are missed.
+- **Cost.** A count or an imported stock record takes one more read. A count that overlaps any revert of its stock must be repeated. A run with `--after` commits one `noop`.
+- **Tests.** `RevertTest`, `RevertCommandTest`, `OwnedPartitionTest.revertConflictsWithMovesThatCommitWhileItWaits` and `PhysicalGoodsTest`.

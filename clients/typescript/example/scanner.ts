@@ -3,8 +3,10 @@
 import {
   Freight,
   IndexedDbStore,
+  OutboxInUseError,
   OxbowClient,
   PersistenceDeniedError,
+  RefusedError,
   UnavailableError,
   type LocalCopy,
   type Session,
@@ -12,16 +14,17 @@ import {
   type SubmittedWrite,
 } from "../src/index.js";
 import { NoticeStore } from "./notice-store.js";
+import { forgetToken, recallToken, rememberToken } from "./remembered-token.js";
 import { StatusBar, formatAge, setText } from "./status-bar.js";
 import { WriteList, type StockArguments } from "./write-list.js";
 
 const DEVICE_SETTINGS = ["nodes", "partition", "session"];
-/** The token lasts as long as the tab, so the next user of a shared device does not inherit it. */
-const TAB_SETTINGS = [...DEVICE_SETTINGS, "token"];
 
 /** A barcode has more digits, also one with leading zeros. */
 const MAX_PLAUSIBLE_QUANTITY_DIGITS = 4;
 const STATUS_INTERVAL_MILLIS = 1000;
+/** How long a sign-in waits for a node to check a new token. After that it continues offline. */
+const TOKEN_CHECK_MILLIS = 3000;
 const STOCK_PREFIX = "stock/";
 
 const signInForm = getElement("sign-in") as HTMLFormElement;
@@ -38,6 +41,8 @@ interface Scanner {
   freight: Freight;
   list: WriteList;
   statusBar: StatusBar;
+  /** Whether the page shows what the device has stored for the worker. */
+  showsStoredWrites: boolean;
 }
 
 navigator.serviceWorker?.register("/service-worker.js", { type: "module" }).catch(() => {
@@ -55,21 +60,38 @@ document.addEventListener(
   },
   { capture: true },
 );
-handleSubmit(signInForm, signIn);
-for (const name of TAB_SETTINGS) {
-  const input = getInput(name);
-  input.value = sessionStorage.getItem(name) ?? localStorage.getItem(name) ?? input.value;
+handleSubmit(signInForm, () =>
+  signIn().catch((error: unknown) => {
+    forgetToken();
+    throw error;
+  }),
+);
+for (const name of DEVICE_SETTINGS) {
+  getInput(name).value = localStorage.getItem(name) ?? getInput(name).value;
 }
+lockSessionName();
+getInput("token").value = recallToken() ?? "";
+getElement("error").textContent = sessionStorage.getItem("sign-out-reason");
+sessionStorage.removeItem("sign-out-reason");
 signInForm.hidden = false;
 if (signInForm.checkValidity()) {
   signInForm.requestSubmit();
 }
 
+/** A device has one outbox. Under a second name, the scans in the first would stay unsent and unseen. */
+function lockSessionName(): void {
+  const name = localStorage.getItem("session");
+  if (name !== null) {
+    Object.assign(getInput("session"), { value: name, readOnly: true });
+  }
+}
+
 async function signIn(): Promise<void> {
-  const client = new OxbowClient({
-    nodeUrls: getValue("nodes").split(/[\s,]+/),
-    bearerToken: getValue("token"),
-  });
+  // After a failed sign-in, the next person must not find the token in this tab.
+  const bearerToken = getValue("token");
+  getInput("token").value = "";
+  lockSessionName();
+  const client = new OxbowClient({ nodeUrls: getValue("nodes").split(/[\s,]+/), bearerToken });
   const freight = new Freight(getValue("partition"));
   const principal = await client.getPrincipal();
   if (principal === undefined) {
@@ -85,6 +107,9 @@ async function signIn(): Promise<void> {
       list.addNotice(write, "unknown", `outcome unknown, check the stock: ${problem.detail}`),
     onError: showError,
   });
+  await checkToken(client, session).catch((error: unknown) =>
+    session.close().then(() => Promise.reject(error)),
+  );
   const statusBar = new StatusBar(
     getElement("connection"),
     getElement("waiting"),
@@ -104,19 +129,16 @@ async function signIn(): Promise<void> {
       onError: (error) => {
         statusBar.hasFailed = true;
         showError(error);
+        if (isTokenRefusal(error)) {
+          signOut(session, `Sign in again: ${error.problem.detail}.`).catch(showError);
+        }
       },
     })
     .catch((error: unknown) => session.close().then(() => Promise.reject(error)));
-  const scanner: Scanner = { session, stock, freight, list, statusBar };
-  session.getPendingWrites().forEach((write) => trackWrite(scanner, write));
-  for (const entry of session.listPendingWrites()) {
-    if (entry.principal === principal && entry.acknowledged) {
-      list.showProgress(entry.write, "tentative", "at the site, not yet final");
-    }
-  }
-  await list.showStoredNotices();
+  const scanner: Scanner = { session, stock, freight, list, statusBar, showsStoredWrites: false };
   DEVICE_SETTINGS.forEach((name) => localStorage.setItem(name, getValue(name)));
-  TAB_SETTINGS.forEach((name) => sessionStorage.setItem(name, getValue(name)));
+  rememberToken(bearerToken);
+  await showStoredWrites(scanner);
   handleSubmit(scanForm, (action) =>
     action === "read" ? selectStock(scanner) : submitScan(scanner, action),
   );
@@ -128,17 +150,58 @@ async function signIn(): Promise<void> {
   getInput("sku").focus();
 }
 
+/** Rejects if the nodes refuse a token that this device has not seen verified. */
+async function checkToken(client: OxbowClient, session: Session): Promise<void> {
+  if (navigator.onLine && !(await session.hasVerifiedToken())) {
+    await Promise.race([
+      client
+        .getSessionState("sign-in")
+        .catch((error: unknown) => isTokenRefusal(error) && Promise.reject(error)),
+      new Promise((resolve) => setTimeout(resolve, TOKEN_CHECK_MILLIS)),
+    ]);
+  }
+}
+
+function isTokenRefusal(error: unknown): error is RefusedError {
+  return error instanceof RefusedError && error.problem.code === "unauthorized";
+}
+
+/** Anybody can type a token with a worker's name, so this waits until a node has verified it. */
+async function showStoredWrites(scanner: Scanner): Promise<void> {
+  const { session, list } = scanner;
+  if (!(await session.hasVerifiedToken()) || scanner.showsStoredWrites) {
+    return;
+  }
+  scanner.showsStoredWrites = true;
+  const ownWrites = session.getPendingWrites();
+  ownWrites.forEach((write) => trackWrite(scanner, write));
+  const ownBodies = new Set(ownWrites.map((write) => write.body));
+  for (const { write, acknowledged } of session.listPendingWrites()) {
+    if (acknowledged && ownBodies.has(write)) {
+      list.showProgress(write, "tentative", "at the site, not yet final");
+    }
+  }
+  await list.showStoredNotices();
+}
+
 /** The next worker's token then delivers the scans that are still on the device. */
-async function signOut(session: Session): Promise<void> {
+async function signOut(session: Session, reason = ""): Promise<void> {
   scanForm.hidden = true;
-  sessionStorage.clear();
+  forgetToken({ inAllTabs: true });
+  sessionStorage.setItem("sign-out-reason", reason);
   await session.signOut();
   location.reload();
 }
 
 function refreshPage(scanner: Scanner): void {
-  showBlockedWrites(scanner);
-  Promise.all([scanner.statusBar.showStatus(scanner.stock), showStock(scanner)]).catch(showError);
+  if (scanner.showsStoredWrites) {
+    showBlockedWrites(scanner);
+  }
+  Promise.all([
+    showStoredWrites(scanner),
+    scanner.statusBar.showStatus(scanner.stock),
+    showStock(scanner),
+  ]).catch(showError);
 }
 
 function selectStock(scanner: Scanner): Promise<void> {
@@ -266,6 +329,9 @@ function showError(error: Error): void {
   if (error instanceof PersistenceDeniedError) {
     getElement("warning").textContent =
       "This browser may delete unsent scans when its storage is low. Install this page as an app to prevent that.";
+  } else if (error instanceof OutboxInUseError) {
+    getElement("error").textContent =
+      "The scanner is open in another tab. Use that tab, or close it and sign in here.";
   } else if (!(error instanceof UnavailableError)) {
     getElement("error").textContent = error.message;
   }

@@ -54,6 +54,8 @@ export class WriteList {
     } else if (reply.status === "committed" && this.#hasNotice(write)) {
       const confirmation = `Result changed back\nFinally ${summarizeOutcome(write, reply)}`;
       await this.addNotice(write, "changed", description, confirmation);
+    } else if (reply.status === "tentative" && (reply.outcome === "conflict" || isPartial)) {
+      await this.addNotice(write, isPartial ? "partial" : "rejected", description);
     } else {
       this.showProgress(write, reply.status, description);
     }
@@ -85,7 +87,7 @@ export class WriteList {
   ): Promise<void> {
     const notice = createNotice(write, state, description, headline);
     await this.store.putNotice(notice);
-    this.#showNotice(notice);
+    this.#showNotice(notice).scrollIntoView({ block: "nearest" });
     if (navigator.userActivation?.hasBeenActive) {
       navigator.vibrate?.(VIBRATION_MILLIS);
     }
@@ -95,11 +97,12 @@ export class WriteList {
     return this.noticeList.querySelector(`#write-${sequence}:not(.blocked)`) !== null;
   }
 
-  #showNotice(notice: Notice): void {
+  #showNotice(notice: Notice): HTMLElement {
     const item = showItem(this.noticeList, notice);
     this.#addButton(item, "Dismiss", () =>
       this.store.deleteNotice(notice).then(() => item.remove()),
     );
+    return item;
   }
 
   #addButton(item: HTMLElement, label: string, onClick: () => Promise<void>): void {

@@ -9,11 +9,12 @@ const MIN_RETRY_MILLIS = 100;
 const MAX_RETRY_MILLIS = 30_000;
 
 type ListenerCall = (listener: SessionListener) => unknown;
+type ListenerEvent = { call: ListenerCall; queue?: WriteQueue };
 
 /** Calls the listener, one event at a time, in a loop of its own so that it never delays a write. */
 export class CallbackDispatcher {
   readonly #work = new Notifier();
-  readonly #events: ListenerCall[] = [];
+  #events: ListenerEvent[] = [];
   #latestError: Error | undefined;
 
   constructor(
@@ -22,9 +23,9 @@ export class CallbackDispatcher {
     private readonly signal: AbortSignal,
   ) {}
 
-  /** `event` is not repeated if it throws. */
-  queueEvent(event: ListenerCall): void {
-    this.#events.push(event);
+  /** `call` is not repeated if it throws. With `queue`, it waits for that principal's token. */
+  queueEvent(call: ListenerCall, queue?: WriteQueue): void {
+    this.#events.push({ call, queue });
     this.#work.notify();
   }
 
@@ -84,7 +85,7 @@ export class CallbackDispatcher {
     try {
       for (const write of listDeliverableWrites(queue)) {
         await this.#deliverEvents();
-        if (this.signal.aborted || queue !== this.outbox.currentQueue) {
+        if (queue !== (await this.outbox.fetchReadableQueue()) || this.signal.aborted) {
           break;
         }
         if (!write.delivered) {
@@ -119,13 +120,19 @@ export class CallbackDispatcher {
   async #deliverEvents(): Promise<void> {
     const error = this.#latestError;
     this.#latestError = undefined;
+    const waitingEvents: ListenerEvent[] = [];
     for (const event of this.#events.splice(0)) {
+      if (event.queue && event.queue !== (await this.outbox.fetchReadableQueue())) {
+        waitingEvents.push(event);
+        continue;
+      }
       try {
-        await (this.signal.aborted || event(this.listener));
+        await (this.signal.aborted || event.call(this.listener));
       } catch (thrown) {
         await this.#callOnError(thrown);
       }
     }
+    this.#events = waitingEvents.concat(this.#events);
     if (error) {
       await this.#callOnError(error);
     }

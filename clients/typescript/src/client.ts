@@ -343,7 +343,7 @@ export class OxbowClient {
     return this.#fetchReply(request.target, { ...request, isNotIdempotent: true });
   }
 
-  /** Returns the `sub` claim of the bearer token, or of the last one that had any. */
+  /** Returns the `sub` claim of the bearer token, which may be forged; see `hasVerifiedToken`. */
   getPrincipal(): Promise<string | undefined> {
     return this.#pool.credentials.refreshPrincipal();
   }
@@ -353,7 +353,9 @@ export class OxbowClient {
    * only disk that held another client's tentative write was lost.
    */
   async dropReadGuarantees(): Promise<void> {
-    await dropReadGuarantees(this.#pool, await this.getPrincipal());
+    const principal = await this.getPrincipal();
+    await dropReadGuarantees(this.#pool, principal);
+    await this.#pool.storeTokens(principal);
   }
 
   /** Returns the current principal's queue in the outbox `name`, if it has had a write. */

@@ -3,55 +3,102 @@ import { OxbowError } from "./errors.js";
 export type BearerTokenSource = string | (() => string | Promise<string>);
 
 export interface Credential {
+  /** It may be no token at all. */
   bearerToken: string;
-  /** Undefined until a token has named one. */
+  /** The `sub` claim, or undefined if the token is unreadable. */
   principal: string | undefined;
+  tokenHash: string;
 }
+
+const NO_CREDENTIAL: Credential = { bearerToken: "", principal: undefined, tokenHash: "" };
 
 /** Supplies the bearer token, and tracks whose it is. Nodes verify tokens; this class does not. */
 export class CredentialSource {
-  /** The `sub` claim of the last token that had one. */
-  principal: string | undefined;
-  /** Called when `principal` has changed. */
+  /** What the source last returned. */
+  latest = NO_CREDENTIAL;
+  /** Called when `latest` has changed, or a node has verified a token. */
   readonly changeListeners = new Set<() => void>();
-
-  /** What the source last returned, which may be no token at all. */
-  suppliedToken: string | undefined;
-
-  #subject: string | undefined;
+  /** Whether the principal of `latest` has signed out. */
+  #isSignedOut = false;
+  #parsed: [bearerToken: string, credential: Promise<Credential>] | undefined;
 
   constructor(private readonly source: BearerTokenSource) {}
 
+  get principal(): string | undefined {
+    return this.latest.principal;
+  }
+
+  /** Undefined until the source has returned, and while it fails after a sign-out. */
+  get suppliedToken(): string | undefined {
+    return this.latest === NO_CREDENTIAL ? undefined : this.latest.bearerToken;
+  }
+
+  markSignedOut(): void {
+    this.#isSignedOut = true;
+  }
+
   async readCredential(): Promise<Credential> {
-    const { source } = this;
-    const bearerToken = (typeof source === "string" ? source : await source()).trim();
-    this.suppliedToken = bearerToken;
-    this.#subject = findSubject(bearerToken);
+    const credential = await this.#callSource();
     // The error of `fetch` would print the token.
-    if (!/^[!-~]+$/.test(bearerToken)) {
+    if (!isPrintable(credential.bearerToken)) {
       throw new TypeError("bearerToken must be one line of printable ASCII");
     }
-    const principal = this.#subject ?? this.principal;
-    if (principal !== this.principal) {
-      this.principal = principal;
+    return credential;
+  }
+
+  /** Keeps the last token if the source fails during an outage, unless its principal has signed out. */
+  refreshCredential(): Promise<Credential> {
+    return this.#callSource().catch(() => this.latest);
+  }
+
+  async refreshPrincipal(): Promise<string | undefined> {
+    return (await this.refreshCredential()).principal;
+  }
+
+  async #callSource(): Promise<Credential> {
+    const { source } = this;
+    let bearerToken: string;
+    try {
+      bearerToken = ((typeof source === "string" ? source : await source()) ?? "").trim();
+    } catch (error) {
+      if (this.#isSignedOut) {
+        this.#parsed = undefined;
+        this.#setLatest(NO_CREDENTIAL);
+      }
+      throw error;
+    }
+    if (this.#parsed?.[0] !== bearerToken) {
+      this.#parsed = [bearerToken, parseCredential(bearerToken)];
+    }
+    const parsed = this.#parsed;
+    const credential = await parsed[1];
+    if (parsed === this.#parsed) {
+      this.#setLatest(credential);
+    }
+    return credential;
+  }
+
+  #setLatest(credential: Credential): void {
+    if (credential !== this.latest) {
+      this.latest = credential;
+      this.#isSignedOut = false;
       this.changeListeners.forEach((listener) => listener());
     }
-    return { bearerToken, principal };
   }
+}
 
-  /** Like `refreshPrincipal`, but returns undefined while the token names nobody. */
-  async readSubject(): Promise<string | undefined> {
-    await this.refreshPrincipal();
-    return this.#subject;
-  }
+async function parseCredential(bearerToken: string): Promise<Credential> {
+  // A page without a secure context has no `subtle`. It can only read, and needs no hash.
+  const digest = await crypto.subtle?.digest("SHA-256", new TextEncoder().encode(bearerToken));
+  return {
+    bearerToken,
+    principal: isPrintable(bearerToken) ? findSubject(bearerToken) : undefined,
+    tokenHash: encodeBase64Url(new Uint8Array(digest)),
+  };
+}
 
-  /** Keeps the last principal if the source fails, as a renewal does during an outage. */
-  refreshPrincipal(): Promise<string | undefined> {
-    return this.readCredential().then(
-      ({ principal }) => principal,
-      () => this.principal,
-    );
-  }
+function isPrintable(bearerToken: string): boolean {
+  return /^[!-~]+$/.test(bearerToken);
 }
 
 export function requirePrincipal(principal: string | undefined): string {
@@ -73,7 +120,8 @@ export function encodeBase64Url(bytes: Uint8Array): string {
 
 export function findSubject(bearerToken: string): string | undefined {
   try {
-    const claims = decodeBase64Url(bearerToken.split(".")[1] ?? "");
+    const parts = bearerToken.split(".");
+    const claims = decodeBase64Url(parts.length === 3 ? parts[1]! : "");
     const { sub } = JSON.parse(new TextDecoder().decode(claims)) as { sub?: unknown };
     return typeof sub === "string" ? sub : undefined;
   } catch {

@@ -1,5 +1,6 @@
 import { readAnswer, type Answer } from "./answer.js";
 import { Backoff, Notifier } from "./concurrency.js";
+import type { Credential } from "./credential.js";
 import { RefusedError, UnavailableError } from "./errors.js";
 import { createHeaders, type Authorization, type NodePool, type OpenAttempt } from "./node-pool.js";
 import type { Problem } from "./protocol.js";
@@ -49,6 +50,7 @@ export class Exchange {
   readonly #completions = new Notifier();
   readonly #backoff = new Backoff();
   readonly #firstIndex: number;
+  #credential!: Credential;
   #attemptCount = 0;
   /** Whether readiness probes were sent since the last attempt, and none has succeeded. */
   #isProbing = false;
@@ -88,14 +90,28 @@ export class Exchange {
   async fetchReply<Reply>(): Promise<Reply> {
     this.pool.probePreferredNodes();
     const authorization = await this.pool.authorizeRequest(this.request);
-    const { bearerToken, sessionTokens } = authorization;
+    const { principal, sessionTokens } = authorization;
     const fork = sessionTokens.unreportedFork;
     if (fork && VIEW_READ.test(this.request.target)) {
       sessionTokens.unreportedFork = undefined;
+      await this.pool.storeTokens(principal);
       throw new RefusedError(fork);
     }
-    const answer = await this.#fetchAnswer(bearerToken, await this.#mergeTokens(authorization));
+    const answer = await this.#fetchAnswer(authorization, await this.#mergeTokens(authorization));
     return (await this.#acceptAnswer(answer, authorization)) as Reply;
+  }
+
+  /** Asks a node about `credential`, which need not be the current one. Rejects if none accepts it. */
+  static async verifyToken(
+    pool: NodePool,
+    credential: Credential,
+    signal: AbortSignal,
+  ): Promise<void> {
+    const exchange = new Exchange(pool, { target: formatTarget(["status"]), signal });
+    const { problem } = await exchange.#fetchAnswer(credential, []);
+    if (problem) {
+      throw new RefusedError(problem);
+    }
   }
 
   /** Returns where the request may have been accepted without `fetchReply` saying so. */
@@ -108,12 +124,13 @@ export class Exchange {
   }
 
   /** While the tokens exceed a header, lets a node merge as many as fit one. */
-  async #mergeTokens({ bearerToken, sent: { tokens } }: Authorization): Promise<string[]> {
+  async #mergeTokens(authorization: Authorization): Promise<string[]> {
+    let { tokens } = authorization.sent;
     const { dropsReadGuarantees, signal } = this.request;
     const target = formatTarget(["status"], { drop_read_guarantees: dropsReadGuarantees });
     for (let part; (part = selectHeaderTokens(tokens)).length < tokens.length;) {
       const exchange = new Exchange(this.pool, { target, signal });
-      const { response, problem } = await exchange.#fetchAnswer(bearerToken, part);
+      const { response, problem } = await exchange.#fetchAnswer(authorization, part);
       const merged = response.headers.get(SESSION_TOKEN_HEADER);
       if (problem || !merged) {
         throw new UnavailableError(`no node merged the session tokens: ${problem?.detail}`);
@@ -123,8 +140,9 @@ export class Exchange {
     return tokens;
   }
 
-  async #fetchAnswer(bearerToken: string, tokens: string[]): Promise<Answer> {
-    await this.#runAttempts(createHeaders(bearerToken, tokens));
+  async #fetchAnswer(credential: Credential, tokens: string[]): Promise<Answer> {
+    this.#credential = credential;
+    await this.#runAttempts(createHeaders(credential.bearerToken, tokens));
     this.#hasEnded = true;
     this.#unanswered.push(...this.#openDestinations.values());
     const mayContinue = this.#answer && (this.request.body?.length ?? 0) <= MAX_LATE_BODY_LENGTH;
@@ -246,6 +264,7 @@ export class Exchange {
     const request = { target: formatTarget(["status"]) };
     const response = await this.pool.sendRequest(nodeIndex, request, { Authorization }, signal);
     const answer = await readAnswer(response, () => {});
+    this.pool.recordVerification(this.#credential, answer);
     if (isFailureStatus(response.status)) {
       return answer;
     }
@@ -272,6 +291,7 @@ export class Exchange {
     const startMillis = performance.now();
     const response = await this.pool.sendRequest(nodeIndex, request, headers, signal);
     const answer = await readAnswer(response, () => this.#recordProgress(nodeIndex));
+    this.pool.recordVerification(this.#credential, answer);
     this.#recordScope(destination, answer);
     const { problem } = answer;
     if (this.request.needsNodeState && problem?.code === "expired") {
@@ -355,6 +375,10 @@ export class Exchange {
       // A restore has lost commits that the token names. The caller learns of that once. If the drop
       // fails, the next request gets the same refusal and repeats it.
       await dropReadGuarantees(this.pool, principal).catch(() => {});
+    }
+    // An outbox stores the tokens of its own requests with their effects.
+    if (this.request.principal === undefined || (this.request.isBackground && !this.#hasEffect)) {
+      await this.pool.storeTokens(principal);
     }
     if (problem) {
       throw new RefusedError(problem);

@@ -159,10 +159,11 @@ export class LocalCopy {
         `limit is ${limit} and view is ${view}, expected at least 1, and tentative or committed`,
       );
     }
-    const principal = await this.pool.credentials.readSubject();
+    const credential = await this.pool.credentials.refreshCredential();
+    const { principal } = credential;
     this.#checkOpen();
     const { checkpoint } = this.state;
-    if (!checkpoint || checkpoint.principal !== principal) {
+    if (!checkpoint || checkpoint.principal !== principal || !this.pool.isVerified(credential)) {
       throw new UnavailableError(
         `no node has served the copy of prefix "${this.#prefix}" to the current principal yet`,
       );

@@ -1,9 +1,11 @@
+import type { Answer } from "./answer.js";
 import { Semaphore } from "./concurrency.js";
-import { CredentialSource, type BearerTokenSource } from "./credential.js";
+import { CredentialSource, type BearerTokenSource, type Credential } from "./credential.js";
 import { UnavailableError } from "./errors.js";
 import { FailoverTimeout } from "./failover-timeout.js";
 import type { NodeRequest } from "./request.js";
 import { SESSION_TOKEN_HEADER, SessionTokens, type TokenSnapshot } from "./session-tokens.js";
+import { VerifiedTokens, provesSignature } from "./verified-tokens.js";
 
 const PROBE_INTERVAL_MILLIS = 5000;
 const MAX_LATE_ATTEMPTS_PER_NODE = 2;
@@ -27,9 +29,7 @@ export interface ClientOptions {
 }
 
 /** The credentials and session tokens of one request. */
-export interface Authorization {
-  principal: string | undefined;
-  bearerToken: string;
+export interface Authorization extends Credential {
   sessionTokens: SessionTokens;
   sent: TokenSnapshot;
 }
@@ -63,7 +63,10 @@ export class NodePool {
   /** By index, the validation scope that each node last named, or undefined if it names none. */
   readonly validationScopes = new Map<number, string | undefined>();
   readonly sessionPermits = new Semaphore(MAX_CONCURRENT_SESSION_REQUESTS);
+  /** Each makes a principal's tokens durable in one open outbox, and never rejects. */
+  readonly tokenStores = new Set<(principal: string) => Promise<void>>();
   readonly #sessionTokens = new Map<string | undefined, SessionTokens>();
+  readonly #verifiedTokens = new Map<string, VerifiedTokens>();
   readonly #lateAttempts = new Set<OpenAttempt>();
   #currentIndex = 0;
   #nextProbeMillis = 0;
@@ -98,9 +101,44 @@ export class NodePool {
     return tokens;
   }
 
+  getVerifiedTokens(principal: string): VerifiedTokens {
+    const tokens = this.#verifiedTokens.get(principal) ?? new VerifiedTokens();
+    this.#verifiedTokens.set(principal, tokens);
+    return tokens;
+  }
+
+  /** Returns the principals that have used this pool. */
+  listPrincipals(): string[] {
+    return [...this.#verifiedTokens.keys()];
+  }
+
+  isVerified({ principal, tokenHash }: Credential): boolean {
+    return principal !== undefined && this.getVerifiedTokens(principal).hashes.includes(tokenHash);
+  }
+
+  /** Takes a node's answer to an authenticated request. */
+  recordVerification({ principal, tokenHash }: Credential, answer: Answer): void {
+    if (
+      principal !== undefined &&
+      provesSignature(answer) &&
+      this.getVerifiedTokens(principal).addHash(tokenHash)
+    ) {
+      void this.storeTokens(principal);
+      this.credentials.changeListeners.forEach((listener) => listener());
+    }
+  }
+
+  /** Syncs each open outbox that lacks the current tokens of `principal`. */
+  async storeTokens(principal: string | undefined): Promise<void> {
+    if (principal !== undefined) {
+      await Promise.all(Array.from(this.tokenStores, (storeTokens) => storeTokens(principal)));
+    }
+  }
+
   /** Rejects if the bearer token is not of `request.principal`. */
   async authorizeRequest(request: NodeRequest): Promise<Authorization> {
-    const { bearerToken, principal } = await this.credentials.readCredential();
+    const credential = await this.credentials.readCredential();
+    const { bearerToken, principal } = credential;
     if (principal !== (request.principal ?? principal)) {
       throw new UnavailableError(`bearerToken is of ${principal}, expected ${request.principal}`);
     }
@@ -111,7 +149,7 @@ export class NodePool {
     if (!request.dropsReadGuarantees) {
       await sessionTokens.pendingDrop?.catch(() => {});
     }
-    return { principal, bearerToken, sessionTokens, sent: sessionTokens.takeSnapshot() };
+    return { ...credential, sessionTokens, sent: sessionTokens.takeSnapshot() };
   }
 
   async sendRequest(

@@ -25,6 +25,12 @@ export interface QueueState {
   /** Writes whose conflict the application may have been told is final. */
   bindingConflicts?: Record<number, true>;
   sessionTokens: string[];
+  /** See `VerifiedTokens`. */
+  verifiedHashes?: readonly string[];
+  /** Writes whose bearer token no node has verified yet. Only that token may send them. */
+  unverifiedRanges?: [firstSequence: number, lastSequence: number, tokenHash: string][];
+  /** See `SessionTokens.unreportedFork`. */
+  unreportedFork?: Problem;
 }
 
 /** Writes with consecutive sequences, each of which is ordered after the preceding one. */

@@ -1,5 +1,5 @@
 import { Semaphore } from "./concurrency.js";
-import { requirePrincipal } from "./credential.js";
+import { requirePrincipal, type Credential } from "./credential.js";
 import { OxbowError, UnavailableError } from "./errors.js";
 import { formatJson, parseJson } from "./json.js";
 import type { NodePool } from "./node-pool.js";
@@ -33,10 +33,12 @@ export class Outbox {
   awaitsDelivery = (): boolean => false;
 
   /** Precedes each submission, so that no key signs what another token has submitted. */
-  prepareSubmission: ((bearerToken: string | undefined) => Promise<void>) | undefined;
+  prepareSubmission: ((credential: Credential) => Promise<void>) | undefined;
   /** The keys of all pending writes, in ascending order. */
   readonly #keys = new Set<number>();
   readonly #mutex = new Semaphore(1);
+  /** By principal, the JSON of the tokens in the store. */
+  #storedTokens = new Map<string, string>();
   #closed = false;
 
   private constructor(
@@ -76,6 +78,28 @@ export class Outbox {
     return principal === undefined ? undefined : this.queues.get(principal);
   }
 
+  /** Returns the current queue, if the token is verified or has submitted all of its pending writes. */
+  async fetchReadableQueue(): Promise<WriteQueue | undefined> {
+    await this.pool.credentials.refreshCredential();
+    const { latest } = this.pool.credentials;
+    const queue = this.currentQueue;
+    return this.pool.isVerified(latest) || queue?.hasOnlyWritesOf(latest.tokenHash)
+      ? queue
+      : undefined;
+  }
+
+  /** Makes the current tokens of `principal` durable, unless they are. */
+  async storeTokens(principal: string): Promise<void> {
+    const isStored = () =>
+      this.#storedTokens.get(principal) === formatJson(this.#getTokenState(principal));
+    if (!isStored()) {
+      await this.runExclusively(async () => {
+        this.#getQueue(principal).removeVerifiedRanges();
+        await (isStored() || this.commitChange());
+      });
+    }
+  }
+
   addCalls(calls: readonly ProcedureCall<unknown>[]): Promise<PendingWrite[]> {
     // The caller may change its objects, or the token, while the change waits for the mutex.
     const copies = calls.map(({ procedure, args, requires, ...options }) => {
@@ -90,18 +114,14 @@ export class Outbox {
         followsReads: options.writes_follow_reads,
       };
     });
-    const { credentials } = this.pool;
-    // Both values are from one call of the token's source.
-    const credential = credentials
-      .refreshPrincipal()
-      .then(() => [credentials.principal, credentials.suppliedToken] as const);
+    const submitter = this.pool.credentials.refreshCredential();
     return this.runExclusively(async () => {
       if (this.#keys.size + copies.length > MAX_PENDING_WRITES) {
         throw new OxbowError(`an outbox holds at most ${MAX_PENDING_WRITES} pending writes`);
       }
-      const [principal, bearerToken] = await credential;
-      const queue = this.#getQueue(requirePrincipal(principal));
-      await this.prepareSubmission?.(bearerToken);
+      const credential = await submitter;
+      const queue = this.#getQueue(requirePrincipal(credential.principal));
+      await this.prepareSubmission?.(credential);
       // Later tokens name the write itself, so no node covers them once its only copy is lost.
       const { tokens } = this.pool.getSessionTokens(queue.principal).takeSnapshot();
       const fitsHeader = selectHeaderTokens(tokens).length === tokens.length;
@@ -111,6 +131,7 @@ export class Outbox {
           text: followsReads ? joinObjects(readToken, text) : text,
           requires,
         })),
+        credential,
       );
     });
   }
@@ -138,12 +159,15 @@ export class Outbox {
     added: readonly PendingWrite[] = [],
     removed: readonly PendingWrite[] = [],
   ): Promise<void> {
+    const tokenStates = new Map(
+      Array.from(this.queues.keys(), (principal) => [principal, this.#getTokenState(principal)]),
+    );
     const state: OutboxState = {
       version: FORMAT_VERSION,
       nextKey: this.nextKey + added.length,
       queues: Array.from(this.queues, ([principal, queue]) => ({
         ...(principal === changed?.principal ? changed : queue.state),
-        sessionTokens: this.pool.getSessionTokens(principal).takeSnapshot().tokens,
+        ...tokenStates.get(principal),
       })),
     };
     const removedKeys = new Set(removed.map((write) => write.key));
@@ -157,6 +181,18 @@ export class Outbox {
     removedKeys.forEach((key) => this.#keys.delete(key));
     added.forEach((write) => this.#keys.add(write.key));
     this.nextKey = state.nextKey;
+    tokenStates.forEach((tokens, principal) =>
+      this.#storedTokens.set(principal, formatJson(tokens)),
+    );
+  }
+
+  #getTokenState(principal: string) {
+    const sessionTokens = this.pool.getSessionTokens(principal);
+    return {
+      sessionTokens: sessionTokens.takeSnapshot().tokens,
+      verifiedHashes: this.pool.getVerifiedTokens(principal).hashes,
+      unreportedFork: sessionTokens.unreportedFork,
+    };
   }
 
   #findOldestKey(excludedKeys: ReadonlySet<number>): number {
@@ -172,7 +208,7 @@ export class Outbox {
     let queue = this.queues.get(principal);
     if (!queue) {
       const chains = [createChainState(1)];
-      queue = new WriteQueue(this, {
+      queue = new WriteQueue(this, this.pool.getVerifiedTokens(principal), {
         principal,
         sessions: [],
         chains,
@@ -200,7 +236,10 @@ export class Outbox {
       );
     }
     this.nextKey = state.nextKey;
-    const queues = state.queues.map((queueState) => new WriteQueue(this, queueState));
+    const queues = state.queues.map(
+      (queueState) =>
+        new WriteQueue(this, this.pool.getVerifiedTokens(queueState.principal), queueState),
+    );
     for (const record of initialWrites) {
       const write = PendingWrite.parseRecord(record);
       if (queues.some((queue) => queue.restoreWrite(write))) {
@@ -210,7 +249,10 @@ export class Outbox {
     for (const queue of queues) {
       queue.checkCompleteness();
       this.queues.set(queue.principal, queue);
-      this.pool.getSessionTokens(queue.principal).addTokens(queue.state.sessionTokens);
+      const sessionTokens = this.pool.getSessionTokens(queue.principal);
+      sessionTokens.addTokens(queue.state.sessionTokens);
+      sessionTokens.unreportedFork ??= queue.state.unreportedFork;
+      queue.state.verifiedHashes?.forEach((hash) => queue.verifiedTokens.addHash(hash));
     }
     if (state !== stored) {
       // The principal is durable before any write is sent with its token.

@@ -60,6 +60,8 @@ export class PendingWrite {
   firstPrediction: Prediction | undefined;
   /** The wall clock at its submission, unless an earlier release stored it. It is stored. */
   submittedAtMillis: number | undefined;
+  /** The value of `performance.now()` at its submission, unless it is resumed. */
+  monotonicSubmissionMillis: number | undefined;
   prediction: WriteReply | undefined;
   /** The refusal because of which it is sent with `"on_refusal": "submit"`. */
   submittedRefusal: Problem | undefined;
@@ -113,9 +115,17 @@ export class PendingWrite {
     return fields.map(encodeURIComponent).join(" ") + this.text;
   }
 
-  /** Returns the time since the submission, if that is long and a copy may exist. */
+  /**
+   * Returns the time since the submission, if that is long and a copy may exist. The wall clock can be
+   * corrected, and the monotonic one stops while a device sleeps. A write that has its observations
+   * loses nothing by too large an age, so it gets the larger of the two.
+   */
   findResendAgeMillis(): number | undefined {
-    const ageMillis = Date.now() - (this.submittedAtMillis ?? Infinity);
+    let ageMillis = Date.now() - (this.submittedAtMillis ?? Infinity);
+    if (this.monotonicSubmissionMillis !== undefined) {
+      const elapsedMillis = Math.floor(performance.now() - this.monotonicSubmissionMillis);
+      ageMillis = this.acknowledged ? Math.max(ageMillis, elapsedMillis) : elapsedMillis;
+    }
     const mayHaveCopy = this.isResumed || this.acknowledged || this.mayBeHeld();
     return mayHaveCopy && ageMillis >= MIN_RESEND_AGE_MILLIS ? ageMillis : undefined;
   }

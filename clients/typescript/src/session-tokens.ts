@@ -25,7 +25,7 @@ export interface TokenSnapshot {
 
 /** The tokens that no later response has merged yet. Each request, stream and outbox can add one. */
 export class SessionTokens {
-  /** The `history_forked` that a local copy has met, and no call of the application has. */
+  /** The `history_forked` that a copy or an outbox has met, and no call of the application has. */
   unreportedFork: Problem | undefined;
 
   readonly #tokens = new Set<string>();

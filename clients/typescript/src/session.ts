@@ -5,6 +5,7 @@ import { CallbackDispatcher } from "./callback-dispatcher.js";
 import { ChainRunner } from "./chain-runner.js";
 import { Notifier, sleep } from "./concurrency.js";
 import { OxbowError, UnavailableError } from "./errors.js";
+import { Exchange } from "./exchange.js";
 import type { NodePool } from "./node-pool.js";
 import type { Outbox } from "./outbox.js";
 import type { SubmittedWrite } from "./pending-write.js";
@@ -36,6 +37,7 @@ export class Session {
   readonly #pool: NodePool;
   readonly #callbacks: CallbackDispatcher;
   readonly #signIns: SignIns | undefined;
+  #verification: Promise<unknown> | undefined;
   #closing: Promise<void> | undefined;
 
   constructor(
@@ -59,6 +61,12 @@ export class Session {
       this.#signIns = new SignIns(outbox, pool, signing, reportError, this.#lifetime.signal);
     }
     pool.credentials.changeListeners.add(this.#resumeWork);
+    pool.tokenStores.add(this.#storeTokens);
+    // The application may have read before it opened the outbox.
+    pool
+      .listPrincipals()
+      .filter((principal) => pool.getSessionTokens(principal).takeSnapshot().tokens.length > 0)
+      .forEach(this.#storeTokens);
     this.#resumeWork();
     void this.#watchPrincipal();
   }
@@ -103,12 +111,21 @@ export class Session {
   }
 
   /**
+   * Returns whether a node has verified the current token, now or in an earlier opening. Until then it
+   * may be forged, so show nothing that the application has stored for its principal.
+   */
+  async hasVerifiedToken(): Promise<boolean> {
+    return this.#pool.isVerified(await this.#pool.credentials.refreshCredential());
+  }
+
+  /**
    * Signs the current principal's pending writes, so that the next principal's token can deliver
    * them, and erases the signing key. Call it when a worker leaves. A change of the token has the
    * same effect within a second.
    */
   async signOut(): Promise<void> {
     this.#checkOpen();
+    this.#pool.credentials.markSignedOut();
     await this.#signIns?.signOut();
   }
 
@@ -164,6 +181,7 @@ export class Session {
   close(): Promise<void> {
     this.#lifetime.abort();
     this.#pool.credentials.changeListeners.delete(this.#resumeWork);
+    this.#pool.tokenStores.delete(this.#storeTokens);
     this.#updateRunners();
     return (this.#closing ??= this.#callbacks
       .removeDeliveredWrites()
@@ -194,6 +212,10 @@ export class Session {
       acknowledged: write.acknowledged || write.observations !== undefined || isDelivered(write),
     }));
   }
+
+  /** A failure costs only the guarantees across a restart, so it does not fail the read. */
+  readonly #storeTokens = (principal: string): Promise<void> =>
+    this.#outbox.storeTokens(principal).catch((error) => this.#callbacks.reportError(error));
 
   readonly #resumeWork = (): void => {
     this.#updateRunners();
@@ -233,6 +255,17 @@ export class Session {
         await this.#pool.credentials.refreshPrincipal();
       }
       await sleep(this.#lifetime.signal, PRINCIPAL_CHECK_INTERVAL_MILLIS);
+      this.#verifyCurrentToken();
+    }
+  }
+
+  /** Stored refusals wait for a verified token, and cause no request of their own. */
+  #verifyCurrentToken(): void {
+    const { latest } = this.#pool.credentials;
+    if (this.pendingCount > 0 && !this.#pool.isVerified(latest)) {
+      this.#verification ??= Exchange.verifyToken(this.#pool, latest, this.#lifetime.signal)
+        .catch(() => {})
+        .finally(() => (this.#verification = undefined));
     }
   }
 

@@ -1,12 +1,12 @@
-import { Notifier } from "./concurrency.js";
-import { findSubject } from "./credential.js";
+import { Notifier, sleep } from "./concurrency.js";
+import { findSubject, type Credential } from "./credential.js";
 import { RefusedError } from "./errors.js";
 import { Exchange } from "./exchange.js";
 import type { NodePool } from "./node-pool.js";
 import type { ChainState } from "./outbox-state.js";
 import type { Outbox } from "./outbox.js";
 import type { PendingWrite } from "./pending-write.js";
-import { computeTokenHash, generateKey, signPayload, type SigningKey } from "./signing-key.js";
+import { generateKey, signPayload, type SigningKey } from "./signing-key.js";
 import type { SignedBatch, SigningState } from "./signing-state.js";
 import { formatWrite } from "./write-format.js";
 import type { WriteQueue } from "./write-queue.js";
@@ -24,6 +24,8 @@ const MAX_BATCH_LENGTH = 16 << 10;
 /** A node's first signature loads its cryptography, which must not look like a silent node. */
 const SERVICE_TIME_MILLIS = 1000;
 
+/** A readiness probe that takes longer may have outlasted a gap in the network. */
+const PROBE_TIMEOUT_MILLIS = 3000;
 /** The rate for which a payload gets time, which is 128 kbit/s. */
 const CHARACTERS_PER_MILLI = 16;
 
@@ -43,15 +45,17 @@ interface DeliveryReply {
 export class SignIns {
   /** The token that the key, if there is one, is known to belong to. */
   #keyToken: string | undefined;
-  /** It gets no new key until its principal submits again. */
+  /** It gets no new key until its principal submits again, or the source has ceased to give it. */
   #signedOutToken: string | undefined;
   #nextCertificationMillis = 0;
   #lastSite: string | undefined;
   readonly #tokenChanges = new Notifier();
   /** Whether a round of deliveries has had its chance since the last sign-out. */
   #hasFinishedRound = false;
-  /** Whether a node was ready after the last round got no answer. */
-  #wasNodeReady = false;
+  /** Whether the last delivery got no answer, so that the site is probed during the next. */
+  #isProbing = false;
+  /** The value of `performance.now()` at this opening's signings. */
+  readonly #signingMillis = new WeakMap<SignedBatch, number>();
 
   constructor(
     private readonly outbox: Outbox,
@@ -60,9 +64,13 @@ export class SignIns {
     private readonly onError: (error: unknown) => void,
     private readonly signal: AbortSignal,
   ) {
-    outbox.prepareSubmission = (bearerToken) => {
+    if (state.key?.certificate) {
+      // An outbox of release 0.7.0 has no other record of a verified token.
+      pool.getVerifiedTokens(state.key.principal).addHash(state.key.tokenHash);
+    }
+    outbox.prepareSubmission = (credential) => {
       this.#signedOutToken = undefined;
-      return this.#checkToken(bearerToken);
+      return this.#checkToken(credential);
     };
     outbox.awaitsDelivery = () => this.#awaitsDelivery();
     void this.#repeatStep(() => this.#pollToken());
@@ -78,12 +86,9 @@ export class SignIns {
   }
 
   async hasCertifiedKey(): Promise<boolean> {
-    await this.pool.credentials.refreshPrincipal();
+    const { tokenHash } = await this.pool.credentials.refreshCredential();
     const { key } = this.state;
-    const bearerToken = this.pool.credentials.suppliedToken ?? "";
-    return (
-      key?.certificate !== undefined && key.tokenHash === (await computeTokenHash(bearerToken))
-    );
+    return key?.certificate !== undefined && key.tokenHash === tokenHash;
   }
 
   /** Returns the test of whether a write of `principal` has been delivered. */
@@ -116,13 +121,20 @@ export class SignIns {
   async #pollToken(): Promise<void> {
     await this.pool.credentials.refreshPrincipal();
     const isNew = await this.outbox.runExclusively(async () => {
-      const bearerToken = this.pool.credentials.suppliedToken;
-      await this.#checkToken(bearerToken);
+      const { latest, suppliedToken } = this.pool.credentials;
+      if (suppliedToken !== this.#signedOutToken) {
+        this.#signedOutToken = undefined;
+      }
+      if (suppliedToken === undefined) {
+        this.#keyToken = undefined;
+        return false;
+      }
+      await this.#checkToken(latest);
       const principal = this.#findPrincipal();
       if (principal === undefined || this.state.key) {
         return false;
       }
-      const key = await generateKey(principal, bearerToken!);
+      const key = await generateKey(principal, latest.tokenHash);
       await this.state.replaceState(key, this.#listPendingBatches());
       return true;
     });
@@ -136,10 +148,10 @@ export class SignIns {
     return this.#keyToken === this.#signedOutToken ? undefined : findSubject(this.#keyToken ?? "");
   }
 
-  async #checkToken(bearerToken: string | undefined): Promise<void> {
-    if (bearerToken !== undefined && bearerToken !== this.#keyToken) {
+  async #checkToken({ bearerToken, tokenHash }: Credential): Promise<void> {
+    if (bearerToken !== this.#keyToken) {
       const { key } = this.state;
-      if (key && key.tokenHash !== (await computeTokenHash(bearerToken))) {
+      if (key && key.tokenHash !== tokenHash) {
         await this.#retireKey();
       }
       this.#keyToken = bearerToken;
@@ -147,9 +159,13 @@ export class SignIns {
     }
   }
 
+  #findSite(): string | undefined {
+    return this.pool.validationScopes.get(this.pool.currentIndex)?.split(":")[0];
+  }
+
   async #certifyKey(): Promise<void> {
     const { key } = this.state;
-    const site = this.pool.validationScopes.get(this.pool.currentIndex)?.split(":")[0];
+    const site = this.#findSite();
     if (site && this.#lastSite && site !== this.#lastSite) {
       this.#nextCertificationMillis = 0;
     }
@@ -173,9 +189,15 @@ export class SignIns {
           const isLasting = error instanceof RefusedError && !error.problem.retry_safe;
           delayMillis = isLasting ? REFUSED_RETRY_MILLIS : 0;
         });
+      const certifyingSite = this.#findSite();
       await this.outbox.runExclusively(async () => {
         if (reply && this.state.key === key) {
-          const certified = { ...key, certificate: reply.certificate };
+          const { certificate } = reply;
+          const certificatesBySite = {
+            ...key.certificatesBySite,
+            ...(certifyingSite && { [certifyingSite]: certificate }),
+          };
+          const certified = { ...key, certificate, certificatesBySite };
           await this.state.replaceState(certified, this.#listPendingBatches());
           delayMillis = RENEWAL_MILLIS;
         }
@@ -194,7 +216,7 @@ export class SignIns {
     }
     const queue = this.outbox.queues.get(key.principal);
     let batches = this.#listPendingBatches();
-    this.#hasFinishedRound = this.#wasNodeReady = false;
+    this.#hasFinishedRound = this.#isProbing = false;
     try {
       if (queue?.writes.size && key.certificate) {
         await queue.releaseWrites();
@@ -217,6 +239,9 @@ export class SignIns {
     for (let sequence = chain.finishedSequence + 1; sequence <= chain.lastSequence; sequence++) {
       const write = queue.writes.get(sequence);
       if (write && !write.outcome) {
+        if (queue.findUnverifiedHash(sequence) !== undefined) {
+          break;
+        }
         const text = formatWrite(queue, chain, write);
         if ((groups.at(-1)?.length ?? Infinity) + text.length > MAX_BATCH_LENGTH) {
           groups.push({ writes: [], texts: [], length: 0 });
@@ -228,11 +253,14 @@ export class SignIns {
       }
     }
     const { tokens } = this.pool.getSessionTokens(key.principal).takeSnapshot();
+    const others = Object.entries(key.certificatesBySite ?? {}).filter(
+      ([, certificate]) => certificate !== key.certificate,
+    );
     return Promise.all(
       groups.map(async ({ writes, texts }) => {
         const payload = `{"session_token":${JSON.stringify(tokens.join(","))},"writes":[${texts.join(",")}]}`;
         const signature = await signPayload(key, payload);
-        return {
+        const batch = {
           principal: key.principal,
           chain: chain.firstSequence,
           firstSequence: writes[0]!.sequence,
@@ -240,7 +268,10 @@ export class SignIns {
           session: writes.at(-1)!.session,
           signedAtMillis: Date.now(),
           content: { certificate: key.certificate!, payload, signature },
+          otherCertificates: others.length > 0 ? Object.fromEntries(others) : undefined,
         };
+        this.#signingMillis.set(batch, performance.now());
+        return batch;
       }),
     );
   }
@@ -252,31 +283,25 @@ export class SignIns {
     let wasAnswered = false;
     const bearerToken = this.#keyToken;
     for (const batch of this.#listDeliverableBatches(principal)) {
-      const content = batch.content!;
       const chain = `${batch.chain} ${batch.principal}`;
       if (stoppedChains.has(chain)) {
         continue;
       }
-      const ageMillis = Math.max(0, Date.now() - batch.signedAtMillis);
-      const reply = await new Exchange(this.pool, {
-        target: "/v1/writes/signed",
-        body: JSON.stringify({ ...content, age_ms: ageMillis }),
-        principal,
-        serviceTimeMillis: SERVICE_TIME_MILLIS + content.payload.length / CHARACTERS_PER_MILLI,
-        signal: this.signal,
-      })
-        .fetchReply<DeliveryReply>()
-        .catch((error: unknown) =>
-          error instanceof RefusedError && !error.problem.retry_safe ? error : undefined,
-        );
+      const delivery = this.#sendBatch(batch, principal);
+      const wasSiteReady =
+        this.#isProbing && !this.#hasFinishedRound && (await this.#probeSite(delivery));
+      const reply = await delivery;
       if (bearerToken !== this.#keyToken) {
         return;
       }
+      this.#isProbing = !reply;
       if (!reply) {
-        return this.#probeSite();
+        // Behind a proxy that drops only these requests, the current principal's writes stop waiting.
+        this.#hasFinishedRound ||= wasSiteReady;
+        return;
       }
       wasAnswered = true;
-      this.#wasNodeReady = false;
+
       if (reply instanceof RefusedError || reply.code) {
         stoppedChains.add(chain);
       } else if (reply.durability === "replicated") {
@@ -287,16 +312,50 @@ export class SignIns {
     return wasAnswered ? ROUND_INTERVAL_MILLIS : undefined;
   }
 
-  /**
-   * Ends a round without an answer. If that happens at a site that is ready, as behind a proxy that
-   * drops only these requests, the current principal's writes stop waiting.
-   */
-  async #probeSite(): Promise<void> {
-    this.#hasFinishedRound ||= this.#wasNodeReady;
-    const answers = await Promise.all(
-      this.pool.origins.map((_, index) => this.pool.probeReadiness(index, SERVICE_TIME_MILLIS)),
-    );
-    this.#wasNodeReady = answers.includes(true);
+  /** Returns undefined if no node has given a lasting answer. */
+  async #sendBatch(
+    batch: SignedBatch,
+    principal: string | undefined,
+  ): Promise<DeliveryReply | RefusedError | undefined> {
+    const content = batch.content!;
+    const selectCertificate = () =>
+      batch.otherCertificates?.[this.#findSite() ?? ""] ?? content.certificate;
+    const certificate = selectCertificate();
+    const signingMillis = this.#signingMillis.get(batch);
+    const ageMillis =
+      signingMillis === undefined
+        ? Math.max(0, Date.now() - batch.signedAtMillis)
+        : Math.floor(performance.now() - signingMillis);
+    try {
+      return await new Exchange(this.pool, {
+        target: "/v1/writes/signed",
+        body: JSON.stringify({ ...content, certificate, age_ms: ageMillis }),
+        principal,
+        serviceTimeMillis: SERVICE_TIME_MILLIS + content.payload.length / CHARACTERS_PER_MILLI,
+        signal: this.signal,
+      }).fetchReply<DeliveryReply>();
+    } catch (error) {
+      if (!(error instanceof RefusedError) || error.problem.retry_safe) {
+        return undefined;
+      }
+      return certificate === selectCertificate() ? error : this.#sendBatch(batch, principal);
+    }
+  }
+
+  /** Returns whether some node was ready at every probe until `delivery` has settled. */
+  async #probeSite(delivery: Promise<unknown>): Promise<boolean> {
+    const controller = new AbortController();
+    void delivery.then(() => controller.abort());
+    while (!controller.signal.aborted) {
+      const answers = await Promise.all(
+        this.pool.origins.map((_, index) => this.pool.probeReadiness(index, PROBE_TIMEOUT_MILLIS)),
+      );
+      if (!answers.includes(true)) {
+        return false;
+      }
+      await sleep(controller.signal, POLL_INTERVAL_MILLIS);
+    }
+    return true;
   }
 
   /** Returns whether the current principal's writes must let earlier principals' go first. */

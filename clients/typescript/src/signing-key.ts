@@ -14,20 +14,18 @@ export interface SigningKey {
   publicKey: string;
   /** Absent until a node has certified the key. */
   certificate?: string;
+  /** The newest certificate of each site, which accepts no other site's. */
+  certificatesBySite?: Record<string, string>;
 }
 
-export async function generateKey(principal: string, bearerToken: string): Promise<SigningKey> {
+export async function generateKey(principal: string, tokenHash: string): Promise<SigningKey> {
   const pair = await crypto.subtle.generateKey(ALGORITHM, true, ["sign"]);
   return {
     principal,
-    tokenHash: await computeTokenHash(bearerToken),
+    tokenHash,
     privateKey: await encodeResult(crypto.subtle.exportKey("pkcs8", pair.privateKey)),
     publicKey: await encodeResult(crypto.subtle.exportKey("spki", pair.publicKey)),
   };
-}
-
-export function computeTokenHash(bearerToken: string): Promise<string> {
-  return encodeResult(crypto.subtle.digest("SHA-256", new TextEncoder().encode(bearerToken)));
 }
 
 export async function signPayload({ privateKey }: SigningKey, payload: string): Promise<string> {

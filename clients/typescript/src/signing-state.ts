@@ -16,6 +16,8 @@ export interface SignedBatch {
   signedAtMillis: number;
   /** Absent once two disks of a site hold the writes. */
   content?: { certificate: string; payload: string; signature: string };
+  /** By site, the certificates that replace the one in `content`. */
+  otherCertificates?: Record<string, string>;
 }
 
 /** The store's state. Its numbered strings are batches, of which later ones prevail. */
@@ -52,7 +54,11 @@ export class SigningState {
   /** Does nothing if `batch` has been replaced. */
   async storeDelivery(batch: SignedBatch): Promise<void> {
     if (this.#batches.get(formatId(batch)) === batch) {
-      await this.#commitChange(this.key, [{ ...batch, content: undefined }], false);
+      await this.#commitChange(
+        this.key,
+        [{ ...batch, content: undefined, otherCertificates: undefined }],
+        false,
+      );
     }
   }
 

@@ -1,4 +1,4 @@
-import { encodeBase64Url } from "./credential.js";
+import { encodeBase64Url, type Credential } from "./credential.js";
 import { OxbowError, RefusedError } from "./errors.js";
 import { formatJson } from "./json.js";
 import {
@@ -11,6 +11,7 @@ import {
 } from "./outbox-state.js";
 import { PendingWrite, joinObjects } from "./pending-write.js";
 import { MAX_WRITE_BYTES, type Problem } from "./protocol.js";
+import type { VerifiedTokens } from "./verified-tokens.js";
 
 /** For how many sequences a refusal is remembered, so that `requires` can name it. */
 const DEPENDENCY_WINDOW = 1024;
@@ -54,6 +55,7 @@ export class WriteQueue {
 
   constructor(
     private readonly outbox: QueueStorage,
+    readonly verifiedTokens: VerifiedTokens,
     public state: QueueState,
   ) {
     this.principal = state.principal;
@@ -86,6 +88,29 @@ export class WriteQueue {
           first <= toSequence && (all[index + 1]?.[0] ?? Infinity) > fromSequence,
       )
       .map(([, suffix]) => this.outbox.name + suffix);
+  }
+
+  /** Returns the hash of the token that submitted `sequence`, unless that is verified. */
+  findUnverifiedHash(sequence: number): string | undefined {
+    const hash = this.state.unverifiedRanges?.find(
+      ([first, last]) => first <= sequence && sequence <= last,
+    )?.[2];
+    return hash === undefined || this.verifiedTokens.hashes.includes(hash) ? undefined : hash;
+  }
+
+  hasOnlyWritesOf(tokenHash: string): boolean {
+    return [...this.writes.keys()].every(
+      (sequence) => this.findUnverifiedHash(sequence) === tokenHash,
+    );
+  }
+
+  /** The caller is inside `Outbox.runExclusively`. */
+  removeVerifiedRanges(state = this.state): void {
+    state.unverifiedRanges = state.unverifiedRanges?.filter(
+      ([first, last, hash]) =>
+        !this.verifiedTokens.hashes.includes(hash) &&
+        last > (findChain(state, first)?.finishedSequence ?? Infinity),
+    );
   }
 
   isBlocked({ block }: ChainState): boolean {
@@ -130,13 +155,16 @@ export class WriteQueue {
   }
 
   /** The caller is inside `Outbox.runExclusively`. */
-  async appendCalls(calls: readonly FormattedCall[]): Promise<PendingWrite[]> {
+  async appendCalls(
+    calls: readonly FormattedCall[],
+    credential: Credential,
+  ): Promise<PendingWrite[]> {
     if (calls.length === 0) {
       return [];
     }
     const next = structuredClone(this.state);
     const firstSequence = this.lastChain.lastSequence + 1;
-    const isBlocked = this.isBlocked(this.lastChain);
+    const isBlocked = this.isBlocked(this.lastChain) || this.#isLastChainUnverifiable(credential);
     if (isBlocked) {
       next.chains.push(createChainState(firstSequence));
     }
@@ -151,6 +179,19 @@ export class WriteQueue {
     const isSenderIdle = isBlocked || (this.writes.get(firstSequence - 1)?.acknowledged ?? true);
     if (isSenderIdle && added.length <= MAX_IMMEDIATE_WRITES) {
       chain.attemptedSequence = chain.lastSequence;
+    }
+    if (!this.verifiedTokens.hashes.includes(credential.tokenHash)) {
+      this.verifiedTokens.submitters.set(credential.tokenHash, credential);
+      const last = next.unverifiedRanges?.at(-1);
+      if (last?.[2] === credential.tokenHash && last[1] + 1 === firstSequence && !isBlocked) {
+        last[1] = chain.lastSequence;
+      } else {
+        (next.unverifiedRanges ??= []).push([
+          firstSequence,
+          chain.lastSequence,
+          credential.tokenHash,
+        ]);
+      }
     }
     refuseOversizedWrites(next, added);
     refuseDependents(next, added);
@@ -232,6 +273,17 @@ export class WriteQueue {
     }, removed);
   }
 
+  /** New writes must not wait behind those of an unverified token that is no longer here. */
+  #isLastChainUnverifiable({ tokenHash }: Credential): boolean {
+    return (this.state.unverifiedRanges ?? []).some(
+      ([, last, hash]) =>
+        last > this.lastChain.finishedSequence &&
+        hash !== tokenHash &&
+        !this.verifiedTokens.hashes.includes(hash) &&
+        !this.verifiedTokens.submitters.has(hash),
+    );
+  }
+
   #isPending(chain: ChainState, sequence: number): boolean {
     const refusal = this.state.refusals[sequence];
     return sequence > chain.finishedSequence && (!refusal || refusal.problem !== undefined);
@@ -255,6 +307,7 @@ export class WriteQueue {
       joinObjects(formatJson({ session, sequence, requires }), call.text),
     );
     write.submittedAtMillis = Date.now();
+    write.monotonicSubmissionMillis = performance.now();
     return write;
   }
 
@@ -274,6 +327,7 @@ export class WriteQueue {
     added: readonly PendingWrite[],
     removed: readonly PendingWrite[] = [],
   ): Promise<void> {
+    this.removeVerifiedRanges(next);
     await this.outbox.commitChange(next, added, removed);
     this.state = next;
     removed.forEach((write) => this.writes.delete(write.sequence));

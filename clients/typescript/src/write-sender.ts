@@ -1,7 +1,7 @@
 import { BatchBudget } from "./batch-budget.js";
 import type { CallbackDispatcher } from "./callback-dispatcher.js";
 import { Backoff, sleep } from "./concurrency.js";
-import { RefusedError, UnavailableError } from "./errors.js";
+import { RefusedError, UnavailableError, hasErrorCode } from "./errors.js";
 import { Exchange } from "./exchange.js";
 import type { NodePool } from "./node-pool.js";
 import { joinObjects, type PendingWrite } from "./pending-write.js";
@@ -44,8 +44,10 @@ export class WriteSender {
         await this.window.sendable.wait(this.signal, DELIVERY_POLL_MILLIS);
         continue;
       }
-      const batch = this.window.takeBatch(this.#budget.maxLength);
-      const [firstWrite] = batch.keys();
+      const credential = this.pool.credentials.latest;
+      const foreignWrite = this.window.findForeignWrite(credential.tokenHash);
+      const batch = this.window.takeBatch(this.#budget.maxLength, credential.tokenHash);
+      const [firstWrite = foreignWrite] = batch.keys();
       if (!firstWrite) {
         this.#budget.recordIdle();
         this.window.omittedFields.clear();
@@ -53,7 +55,9 @@ export class WriteSender {
         continue;
       }
       try {
-        await this.#sendBatch([...batch.keys()], [...batch.values()]);
+        await (foreignWrite
+          ? this.#verifySubmitter(foreignWrite)
+          : this.#sendBatch([...batch.keys()], [...batch.values()], credential.bearerToken));
         backoff = new Backoff();
       } catch (error) {
         this.window.resendFrom(firstWrite.sequence);
@@ -67,7 +71,41 @@ export class WriteSender {
     }
   }
 
-  async #sendBatch(batch: PendingWrite[], texts: string[]): Promise<void> {
+  /** Asks a node about the earlier token that submitted `write`, which may be forged. */
+  async #verifySubmitter(write: PendingWrite): Promise<void> {
+    const { queue } = this.window;
+    this.window.markWritesDelayed();
+    const submitter = queue.verifiedTokens.submitters.get(
+      queue.findUnverifiedHash(write.sequence)!,
+    );
+    if (!submitter) {
+      const detail = "the write waits for the token that submitted it, which no node has verified";
+      return this.#blockWrite(write, {
+        status: 401,
+        code: "unauthorized",
+        detail,
+        retry_safe: false,
+      });
+    }
+    try {
+      await Exchange.verifyToken(this.pool, submitter, this.signal);
+    } catch (error) {
+      if (this.pool.isVerified(submitter)) {
+        return;
+      }
+      if (!hasErrorCode(error, "unauthorized")) {
+        throw error;
+      }
+      await (write.mayBeHeld()
+        ? this.#blockWrite(write, error.problem)
+        : this.window.refuseWrite(write, "refused", error.problem));
+    }
+  }
+
+  async #sendBatch(batch: PendingWrite[], texts: string[], bearerToken: string): Promise<void> {
+    const isUnverified = batch.some(
+      (write) => this.window.queue.findUnverifiedHash(write.sequence) !== undefined,
+    );
     await this.window.recordAttempt(batch.at(-1)!);
     // Only the client knows that no other copy exists, without which a node binds no conflict.
     const text = batch
@@ -81,6 +119,8 @@ export class WriteSender {
       formatLaterBody: () => `{"writes":[${texts.join(",")}]}`,
       namesValidationScope: true,
       principal: this.window.queue.principal,
+      bearerToken: isUnverified ? bearerToken : undefined,
+      isBackground: true,
       firstNodeIndex: this.#confirmingNodes.at(-1),
       serviceTimeMillis: this.#budget.getTransferMillis(text.length),
       signal: this.signal,

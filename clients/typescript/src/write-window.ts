@@ -118,14 +118,24 @@ export class WriteWindow {
     return chain !== undefined && this.queue.isBlocked(chain);
   }
 
+  /** Returns the next write to send, if an unverified token other than `tokenHash` submitted it. */
+  findForeignWrite(tokenHash: string): PendingWrite | undefined {
+    const write = this.listOpenWrites(this.#nextSequenceToSend).next().value;
+    return write && this.#isForeign(write, tokenHash) ? write : undefined;
+  }
+
+  #isForeign({ sequence }: PendingWrite, tokenHash: string): boolean {
+    return (this.queue.findUnverifiedHash(sequence) ?? tokenHash) !== tokenHash;
+  }
+
   /** Returns the next writes to send, with their JSON. Only the first may exceed `maxLength`. */
-  takeBatch(maxLength: number): Map<PendingWrite, string> {
+  takeBatch(maxLength: number, tokenHash: string): Map<PendingWrite, string> {
     const batch = new Map<PendingWrite, string>();
     let batchLength = 0;
     for (const write of this.listOpenWrites(this.#nextSequenceToSend)) {
       const text = this.#formatWrite(write);
       batchLength += text.length;
-      if (batchLength > maxLength && batch.size > 0) {
+      if ((batchLength > maxLength && batch.size > 0) || this.#isForeign(write, tokenHash)) {
         break;
       }
       this.#nextSequenceToSend = write.sequence + 1;
@@ -270,7 +280,7 @@ export class WriteWindow {
     this.notifyLoops();
   }
 
-  async #refuseWrite(write: PendingWrite, kind: Refusal["kind"], problem: Problem): Promise<void> {
+  async refuseWrite(write: PendingWrite, kind: Refusal["kind"], problem: Problem): Promise<void> {
     await this.queue.addRefusal(write, { kind, problem });
     this.notifyLoops();
   }
@@ -361,14 +371,14 @@ export class WriteWindow {
       return "resend";
     }
     if (problem === this.#findNoopRefusal(write)) {
-      await this.#refuseWrite(write, "replaced", problem);
+      await this.refuseWrite(write, "replaced", problem);
     } else if (problem.code === "sequence_reused") {
       if (write.sentAsNoop) {
         this.setOutcome(write, { kind: "verdict", verdict: write.verdict! });
       } else if (this.#findNoopRefusal(write)) {
         return "unconfirmed_refusal";
       } else {
-        await this.#refuseWrite(write, "replaced", problem);
+        await this.refuseWrite(write, "replaced", problem);
       }
     } else if (problem.code === "sequence_gap") {
       this.resendFrom(problem.field === "sequence" ? (problem.expected_sequence ?? 0) : 0);
@@ -396,7 +406,7 @@ export class WriteWindow {
       }
       const wasDelayed = write.isResumed || write.sequence <= this.#delayedSequence;
       if (!wasDelayed || !this.submitDespiteRefusal(write, problem, destination)) {
-        await this.#refuseWrite(write, "refused", problem);
+        await this.refuseWrite(write, "refused", problem);
       }
     }
     return "resend";
@@ -422,8 +432,9 @@ export class WriteWindow {
     const previous = write.prediction;
     write.prediction = prediction;
     if (previous && !haveSameOutcome(previous, prediction)) {
-      this.callbacks.queueEvent((listener) =>
-        listener.onPredictionChanged?.(write.body, prediction),
+      this.callbacks.queueEvent(
+        (listener) => listener.onPredictionChanged?.(write.body, prediction),
+        this.queue,
       );
     }
   }

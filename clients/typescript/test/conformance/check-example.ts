@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import type { Page } from "playwright-core";
-import { startBrowserCheck } from "./chromium.js";
+import { launchChromium, startBrowserCheck } from "./chromium.js";
 
 const SKU = "<b>A100</b>";
 const BARCODE = "0123456789".repeat(5).slice(0, 46);
@@ -40,7 +40,9 @@ await secondTab.screenshot({ path: join(directory, "outage.png"), fullPage: true
 await browser.setOffline(false);
 await pressButton(secondTab, "Show stock", "7");
 await waitForText(secondTab, "#stock", `${SKU}: 7 available (tentative)`);
-const otherScanner = await browser.newPage();
+const otherDevice = await launchChromium(join(directory, "other-profile"));
+otherDevice.setDefaultTimeout(120_000);
+const otherScanner = await otherDevice.newPage();
 await connectScanner(otherScanner, token, "scanner-2");
 await pressButton(otherScanner, "Show stock", "1");
 await waitForText(otherScanner, "#stock", `${SKU}: 7 available (tentative)`);
@@ -52,7 +54,7 @@ for (const target of [secondTab, otherScanner]) {
   await target.locator("#stock", { hasText: /: 7 available$/ }).waitFor();
 }
 await checkImplausibleQuantity(otherScanner);
-await otherScanner.close();
+await otherDevice.close();
 assert.equal(await secondTab.locator("b").count(), 0);
 await checkOneWritePerScan(secondTab);
 await checkNoticesStay(secondTab);
@@ -159,7 +161,9 @@ async function connectScanner(
   await target.goto(pageUrl);
   await target.getByLabel("Node URLs").fill(nodeUrls);
   await target.getByLabel("Token").fill(bearerToken);
-  await target.getByLabel("Session").fill(session);
+  if (await target.getByLabel("Session").isEditable()) {
+    await target.getByLabel("Session").fill(session);
+  }
   await target.getByRole("button", { name: "Sign in", exact: true }).click();
 }
 

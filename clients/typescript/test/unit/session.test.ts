@@ -124,7 +124,9 @@ test("a write costs one sync before its acknowledgement", async (context) => {
   const site = new MockSite(context);
   site.cutUplink();
   const store = new MemoryStore();
-  const { session } = await site.openSession({ store });
+  const { client, session } = await site.openSession({ store });
+  // A token's first verification costs a sync of its own.
+  await client.getSessionState("other");
   store.commitCount = 0;
   await (
     await session.submitWrite(CALL)

@@ -5,13 +5,19 @@ import io.oxbow.client.core.BearerCredential;
 import io.oxbow.client.core.MalformedTokenException;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the principal of the application's current token. Thread-safe. */
 final class BearerTokens implements Supplier<BearerCredential> {
+  private static final BearerCredential NONE = new BearerCredential(null, "");
+
   private final Supplier<String> tokens;
-  private BearerCredential latest = new BearerCredential(null, "");
+  private BearerCredential latest = NONE;
+
+  /** Whether the principal of {@link #latest} has signed out. */
+  private boolean isSignedOut;
 
   BearerTokens(Supplier<String> tokens) {
     this.tokens = tokens;
@@ -19,11 +25,18 @@ final class BearerTokens implements Supplier<BearerCredential> {
 
   @Override
   public synchronized BearerCredential get() {
-    String token = tokens.get().trim();
+    String token;
+    try {
+      token = Objects.requireNonNullElse(tokens.get(), "").trim();
+    } catch (RuntimeException e) {
+      latest = isSignedOut ? NONE : latest;
+      throw e;
+    }
     if (!token.equals(latest.bearerToken())) {
+      isSignedOut = false;
       // The HTTP client's own error could print the token.
       if (!token.chars().allMatch(character -> character > ' ' && character < 0x7f)) {
-        latest = new BearerCredential(null, "");
+        latest = NONE;
         throw new MalformedTokenException();
       }
       latest = new BearerCredential(findSubject(token), token);
@@ -31,13 +44,17 @@ final class BearerTokens implements Supplier<BearerCredential> {
     return latest;
   }
 
-  /** Returns null for an unreadable token, and the last principal while the supplier fails. */
-  synchronized @Nullable String findPrincipal() {
+  /** Returns the last token while the supplier fails, unless its principal has signed out. */
+  synchronized BearerCredential getCurrentOrLast() {
     try {
-      return get().principal();
+      return get();
     } catch (RuntimeException e) {
-      return latest.principal();
+      return latest;
     }
+  }
+
+  synchronized void markSignedOut() {
+    isSignedOut = true;
   }
 
   private static @Nullable String findSubject(String token) {

@@ -101,7 +101,8 @@ final class OutboxMigration {
         last.sessionTokens(),
         writes,
         List.of(),
-        new OutboxRecord.History(Map.of(1L, last.session()), refusedSequences));
+        new OutboxRecord.History(Map.of(1L, last.session()), refusedSequences),
+        null);
   }
 
   /** A saved session token names the session's principal, once a node has acknowledged a write. */

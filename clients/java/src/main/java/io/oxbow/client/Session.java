@@ -6,6 +6,7 @@ import io.oxbow.api.Problem;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReference;
 import io.oxbow.api.WriteReply;
+import io.oxbow.client.core.BearerCredential;
 import io.oxbow.client.core.BlockedDependencyException;
 import io.oxbow.client.core.Failure;
 import io.oxbow.client.core.NodePool;
@@ -123,12 +124,21 @@ public final class Session implements Closeable {
   }
 
   /**
+   * Returns whether a node has verified the current token, now or in an earlier opening. Until then
+   * it may be forged, so show nothing that the application has stored for its principal.
+   */
+  public boolean hasVerifiedToken() {
+    return findVerifiedPrincipal() != null;
+  }
+
+  /**
    * Signs the current principal's pending writes, so that the next principal's token can deliver
    * them, and erases the signing key. Call it when a worker leaves. A change of the token has the
    * same effect within a second.
    */
   public void signOut() throws IOException {
     synchronized (lock) {
+      tokens.markSignedOut();
       core.signOut();
     }
   }
@@ -204,7 +214,8 @@ public final class Session implements Closeable {
     UUID id = UUID.nameUUIDFromBytes((partition + '\0' + prefix).getBytes(UTF_8));
     Path file = outbox.getSiblingPath(".copy-" + id);
     LocalCopy copy =
-        new LocalCopy(this, pool, lock, tokens::findPrincipal, file, partition, prefix, listener);
+        new LocalCopy(
+            this, pool, lock, this::findVerifiedPrincipal, file, partition, prefix, listener);
     synchronized (lock) {
       if (!isClosed) {
         copies.add(copy);
@@ -213,6 +224,11 @@ public final class Session implements Closeable {
     }
     copy.close();
     throw new IllegalStateException("the session of " + outbox + " is closed");
+  }
+
+  private @Nullable String findVerifiedPrincipal() {
+    BearerCredential credential = tokens.getCurrentOrLast();
+    return pool.isVerified(credential) ? credential.principal() : null;
   }
 
   /** The caller holds {@code lock}. */

@@ -113,8 +113,10 @@ final class BatchSender {
       return;
     }
     try {
-      Batch batch = takeBatch();
-      if (!batch.writes().isEmpty()) {
+      Batch batch = takeBatch(credential);
+      if (!batch.writes().isEmpty() && !maySend(batch.getFirst(), credential)) {
+        verifySubmitter(batch.getFirst());
+      } else if (!batch.writes().isEmpty()) {
         queue.storeAttempt(batch.getLastSequence());
         sendBatch(batch, credential);
       }
@@ -123,11 +125,14 @@ final class BatchSender {
     }
   }
 
-  /** Returns all writes that are still to be sent, and takes them to be at any node. */
+  /**
+   * Returns the writes that are still to be sent, up to the first of an unverified token, and takes
+   * them to be at any node.
+   */
   List<OutgoingWrite> releaseWrites() throws IOException {
     List<ChainedWrite> writes = new ArrayList<>();
     for (ChainedWrite write = chain.findFirstUnresolved();
-        write != null;
+        write != null && (write.isResolved || queue.findUnverifiedHash(write.sequence) == null);
         write = chain.findWriteAfter(write.sequence)) {
       if (isSendable(write)) {
         writes.add(write);
@@ -142,6 +147,57 @@ final class BatchSender {
     return released;
   }
 
+  private boolean maySend(ChainedWrite write, BearerCredential credential) {
+    String hash = queue.findUnverifiedHash(write.sequence);
+    return hash == null || hash.equals(SigningKey.computeTokenHash(credential.bearerToken()));
+  }
+
+  /** Asks a node about the earlier token that submitted {@code write}, which may be forged. */
+  private void verifySubmitter(ChainedWrite write) throws IOException {
+    chain.markWritesDelayed();
+    BearerCredential submitter =
+        queue.verifiedTokens.submitters.get(queue.findUnverifiedHash(write.sequence));
+    if (submitter == null) {
+      String detail = "the write waits for the token that submitted it, which no node has verified";
+      ErrorCode code = ErrorCode.UNAUTHORIZED;
+      blockWrite(
+          write, new Problem(code.getHttpStatus(), code.getCode(), detail, null, false, null));
+      chain.follower.followWrites();
+      return;
+    }
+    state = State.SENDING;
+    nextStep =
+        pool.sendRequest(
+            new Request.GetStatus(false),
+            submitter,
+            pool.getCurrentIndex(),
+            result -> {
+              state = State.IDLE;
+              try {
+                handleVerification(write, result);
+              } catch (IOException e) {
+                retryLater(Failure.ofCause(e));
+              }
+              sendNextBatch();
+            });
+  }
+
+  private void handleVerification(ChainedWrite write, Result<Object> result) throws IOException {
+    if (queue.findUnverifiedHash(write.sequence) == null
+        || chain.findUnresolvedWrite(write.sequence) == null) {
+      return;
+    }
+    if (!result.hasCode(ErrorCode.UNAUTHORIZED)) {
+      retryLater(Objects.requireNonNull(result.failure()));
+    } else if (write.mayBeHeld()) {
+      blockWrite(write, Objects.requireNonNull(result.findProblem()));
+      chain.follower.followWrites();
+    } else {
+      queue.dropWrite(
+          write.stored, Objects.requireNonNull(result.findProblem()), /* isSkipped= */ true);
+    }
+  }
+
   /** Drops {@code write} if no node may ever get it. */
   private boolean isSendable(ChainedWrite write) throws IOException {
     return !write.isResolved && !dropIfTooLarge(write) && !dropIfDependencyRefused(write);
@@ -153,10 +209,10 @@ final class BatchSender {
         chain.getOldestSequence() - 1,
         write.findAttemptKind(),
         write.submittedRefusal != null,
-        write.findResendAgeMillis(pool.scheduler.getWallClockMillis()));
+        write.findResendAgeMillis(pool.scheduler));
   }
 
-  private Batch takeBatch() throws IOException {
+  private Batch takeBatch(BearerCredential credential) throws IOException {
     List<ChainedWrite> writes = new ArrayList<>(1);
     long bytes = 0;
     for (ChainedWrite write = chain.findWriteAfter(nextSequence - 1);
@@ -166,7 +222,8 @@ final class BatchSender {
         continue;
       }
       int writeBytes = write.stored.body().length();
-      if (!writes.isEmpty() && bytes + writeBytes > budget.getLimitBytes()) {
+      if (!writes.isEmpty()
+          && (bytes + writeBytes > budget.getLimitBytes() || !maySend(write, credential))) {
         break;
       }
       writes.add(write);

@@ -6,6 +6,7 @@ import io.oxbow.api.Protocol;
 import io.oxbow.api.WriteReply;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The volatile state of a write in a {@link WriteChain}. */
@@ -47,6 +48,9 @@ final class ChainedWrite {
   /** Whether the write was read from the outbox, so that a copy of that may have sent it. */
   final boolean isResumed;
 
+  /** The monotonic time of its submission, unless it {@link #isResumed}. */
+  long submittedAtNanos;
+
   private Set<Attempt> unanswered = Set.of();
 
   ChainedWrite(StoredWrite stored, boolean isResumed, boolean wasAttempted) {
@@ -84,9 +88,17 @@ final class ChainedWrite {
     return rejectsOnConflict && !isResumed && !mayBeHeld() ? BindingConflicts.FIRST_ATTEMPT : null;
   }
 
-  /** Returns the time since the submission if that is long and a copy may exist, and else 0. */
-  long findResendAgeMillis(long nowMillis) {
-    long ageMillis = nowMillis - stored.submittedAtMillis();
+  /**
+   * Returns the time since the submission if that is long and a copy may exist, and else 0. The
+   * wall clock can be corrected, and the monotonic one stops while a device sleeps. A write that
+   * has its observations loses nothing by too large an age, so it gets the larger of the two.
+   */
+  long findResendAgeMillis(Scheduler clocks) {
+    long ageMillis = clocks.getWallClockMillis() - stored.submittedAtMillis();
+    if (!isResumed) {
+      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(clocks.getNanos() - submittedAtNanos);
+      ageMillis = wasEverAcknowledged() ? Math.max(ageMillis, elapsedMillis) : elapsedMillis;
+    }
     return (isResumed || mayBeHeld())
             && stored.submittedAtMillis() != 0
             && ageMillis >= Protocol.MIN_RESEND_AGE_MILLIS

@@ -104,8 +104,7 @@ public final class CopyFollower {
     }
     String principal = credential.principal();
     if (principal == null) {
-      retryLater(
-          new Failure("the bearer token is not a JSON Web Token with a sub claim", null, null));
+      retryLater(new Failure(BearerCredential.UNREADABLE_MESSAGE, null, null));
       return;
     }
     isIdle = principal.equals(currentPrincipal);
@@ -119,6 +118,7 @@ public final class CopyFollower {
             credential,
             pool.getCurrentIndex(),
             result -> {
+              pool.storeTokens(principal);
               if (result.value() == null) {
                 retryLater(Objects.requireNonNull(result.failure()));
               } else {

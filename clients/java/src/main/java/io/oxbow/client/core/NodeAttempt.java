@@ -91,6 +91,7 @@ final class NodeAttempt<T> {
   }
 
   private void acceptStatus(Response<Object> response) {
+    pool.recordVerification(credential, response);
     Problem problem = response.problem();
     if (response.kind() == Response.Kind.NOT_SENT || response.kind() == Response.Kind.UNANSWERED) {
       acceptResponse(Response.ofFailure(Response.Kind.NOT_SENT, response.description()));
@@ -121,6 +122,9 @@ final class NodeAttempt<T> {
   }
 
   private void acceptResponse(Response<T> response) {
+    if (!(request instanceof Request.CheckReady)) {
+      pool.recordVerification(credential, response);
+    }
     Problem problem = response.problem();
     // A node of release 0.2.0 has no scope, and refuses the parameter.
     if (response.validationScope() != null

@@ -3,10 +3,12 @@ package io.oxbow.client.core;
 import io.oxbow.api.Problem;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -35,7 +37,11 @@ public final class NodePool {
   final FailoverTimeout failoverTimeout;
   final long requestTimeoutNanos;
 
+  /** The open outboxes, which store each principal's tokens. */
+  final List<SessionCore> sessions = new ArrayList<>();
+
   private final Supplier<BearerCredential> credentials;
+  private final Map<String, VerifiedTokens> verifiedTokensByPrincipal = new ConcurrentHashMap<>();
   private final Map<@Nullable String, SessionTokens> tokensByPrincipal = new HashMap<>();
   private final Queue<RequestAttempts<?>> waitingExchanges = new ArrayDeque<>();
   private final int[] lateAttemptCounts;
@@ -43,7 +49,6 @@ public final class NodePool {
   /** The validation scope that each node last named, or null for a node that names none. */
   private final Map<Integer, @Nullable String> scopes = new HashMap<>();
 
-  private @Nullable String lastPrincipal;
   private int runningCount;
   private int currentIndex;
   private long nextProbeNanos;
@@ -65,9 +70,20 @@ public final class NodePool {
     this.nextProbeNanos = scheduler.getNanos();
   }
 
-  /** Sends {@code request} with failover and the session tokens, and calls back once. */
+  /**
+   * Sends {@code request} with failover and the session tokens, and calls back once. The open
+   * outboxes have stored the reply's token by then.
+   */
   public <T> Cancellable sendRequest(Request<T> request, Consumer<Result<T>> onResult) {
-    return sendRequest(request, fetchCredential(), currentIndex, onResult);
+    BearerCredential credential = fetchCredential();
+    return sendRequest(
+        request,
+        credential,
+        currentIndex,
+        result -> {
+          storeTokens(credential.principal());
+          onResult.accept(result);
+        });
   }
 
   /** Returns the current principal's session tokens. */
@@ -77,9 +93,13 @@ public final class NodePool {
 
   /** Returns once the refusal with which a local copy has ended the current read guarantees. */
   public @Nullable Problem takeUnreportedFork() {
-    SessionTokens tokens = getTokens(fetchCredential().principal());
+    String principal = fetchCredential().principal();
+    SessionTokens tokens = getTokens(principal);
     Problem problem = tokens.unreportedFork;
-    tokens.unreportedFork = null;
+    if (problem != null) {
+      tokens.unreportedFork = null;
+      storeTokens(principal);
+    }
     return problem;
   }
 
@@ -88,19 +108,16 @@ public final class NodePool {
     getTokens(fetchCredential().principal()).addToken(token);
   }
 
-  /** Returns the current token. An unreadable one gets the last readable one's principal. */
+  /** Returns the current token, without a principal if it is unreadable. */
   public BearerCredential fetchCredential() {
-    BearerCredential credential = credentials.get();
-    if (credential.principal() == null) {
-      return new BearerCredential(lastPrincipal, credential.bearerToken());
-    }
-    lastPrincipal = credential.principal();
-    return credential;
+    return credentials.get();
   }
 
-  /** Returns the current token, without a principal if it is unreadable. */
-  BearerCredential fetchSuppliedCredential() {
-    return credentials.get();
+  /** Returns whether a node has verified the signature of {@code credential}. Thread-safe. */
+  public boolean isVerified(BearerCredential credential) {
+    String principal = credential.principal();
+    return principal != null
+        && getVerifiedTokens(principal).containsToken(credential.bearerToken());
   }
 
   public int getCurrentIndex() {
@@ -140,12 +157,44 @@ public final class NodePool {
     return tokensByPrincipal.computeIfAbsent(principal, key -> new SessionTokens());
   }
 
+  VerifiedTokens getVerifiedTokens(String principal) {
+    return verifiedTokensByPrincipal.computeIfAbsent(principal, key -> new VerifiedTokens());
+  }
+
+  /** Takes a node's response to an authenticated request. */
+  void recordVerification(BearerCredential credential, Response<?> response) {
+    String principal = credential.principal();
+    if (principal != null
+        && VerifiedTokens.provesSignature(response)
+        && getVerifiedTokens(principal).addToken(credential.bearerToken())) {
+      storeTokens(principal);
+    }
+  }
+
+  /** Syncs each open outbox that lacks the current tokens of {@code principal}. */
+  void storeTokens(@Nullable String principal) {
+    if (principal != null) {
+      sessions.forEach(session -> session.storeTokens(principal));
+    }
+  }
+
+  /** Returns the principals that have used this pool. */
+  List<String> listPrincipals() {
+    return List.copyOf(verifiedTokensByPrincipal.keySet());
+  }
+
   boolean hasAskedForScope(int nodeIndex) {
     return scopes.containsKey(nodeIndex);
   }
 
   @Nullable String findScope(int nodeIndex) {
     return scopes.get(nodeIndex);
+  }
+
+  /** Returns the part of the node's last validation scope that names its site. */
+  @Nullable String findSite(int nodeIndex) {
+    String scope = scopes.get(nodeIndex);
+    return scope == null ? null : scope.substring(0, scope.indexOf(':') + 1);
   }
 
   void setScope(int nodeIndex, @Nullable String scope) {

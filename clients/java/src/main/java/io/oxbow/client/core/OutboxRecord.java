@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param writes added or replaced
  * @param finishedSequences removed
  * @param history present if the record restates the whole queue
+ * @param tokenState present if it has changed
  */
 public record OutboxRecord(
     String name,
@@ -23,7 +24,8 @@ public record OutboxRecord(
     List<String> sessionTokens,
     List<StoredWrite> writes,
     List<Long> finishedSequences,
-    @Nullable History history) {
+    @Nullable History history,
+    @Nullable TokenState tokenState) {
   /**
    * What dependencies and look-ups need to know of finished writes.
    *

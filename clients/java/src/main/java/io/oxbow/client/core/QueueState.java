@@ -25,6 +25,7 @@ final class QueueState {
   private ChainPosition nextLink = ChainPosition.startChain(1);
   private long attemptedSequence;
   private List<String> sessionTokens = List.of();
+  private TokenState tokenState = TokenState.EMPTY;
   private long loggedBytes;
   private long liveBytes;
 
@@ -33,6 +34,9 @@ final class QueueState {
     nextLink = record.nextLink();
     attemptedSequence = record.attemptedSequence();
     sessionTokens = record.sessionTokens();
+    if (record.tokenState() != null) {
+      tokenState = record.tokenState();
+    }
     loggedBytes += OVERHEAD_BYTES;
     if (record.history() != null) {
       sessions.putAll(record.history().sessions());
@@ -55,7 +59,8 @@ final class QueueState {
         sessionTokens,
         List.copyOf(writes.values()),
         List.of(),
-        new OutboxRecord.History(new TreeMap<>(sessions), List.copyOf(refusedSequences)));
+        new OutboxRecord.History(new TreeMap<>(sessions), List.copyOf(refusedSequences)),
+        tokenState);
   }
 
   /** Returns about how many bytes of the log a compaction would free. */
@@ -85,6 +90,10 @@ final class QueueState {
 
   List<String> getSessionTokens() {
     return sessionTokens;
+  }
+
+  TokenState getTokenState() {
+    return tokenState;
   }
 
   Collection<StoredWrite> getWrites() {

@@ -347,7 +347,9 @@ final class RequestAttempts<T> implements Cancellable {
             attempt.isFirst() && unanswered.isEmpty(),
             backoffNanos > MIN_BACKOFF_NANOS);
     boolean isForked = problem != null && Refusals.isTokenForked(problem);
-    if (isForked && !(request instanceof Request.GetCopyPage)) {
+    boolean isBackground =
+        request instanceof Request.GetCopyPage || request instanceof Request.SubmitWrites;
+    if (isForked && !isBackground) {
       tokens.unreportedFork = null;
     } else if (isForked && tokens.isCurrent(sentTokens)) {
       tokens.unreportedFork = problem;

@@ -38,6 +38,7 @@ public final class SessionCore {
   private final LongSupplier random;
   private final Map<String, WriteQueue> queues = new LinkedHashMap<>();
   private @Nullable SignIns signIns;
+  private @Nullable Cancellable verification;
   private boolean areVerdictsFollowed = true;
   private boolean isClosed;
 
@@ -74,6 +75,9 @@ public final class SessionCore {
     states.forEach(
         (principal, state) -> core.queues.put(principal, new WriteQueue(core, principal, state)));
     core.queues.values().forEach(WriteQueue::resumeWrites);
+    pool.sessions.add(core);
+    // The application may have read before it opened the outbox.
+    core.scheduleTask(0, () -> pool.listPrincipals().forEach(core::storeTokens));
     return core;
   }
 
@@ -89,7 +93,7 @@ public final class SessionCore {
     if (signIns != null) {
       signIns.prepareSubmission(credential);
     }
-    return queue.submitWrites(calls);
+    return queue.submitWrites(calls, credential);
   }
 
   /** From now on signs the pending writes at a sign-out, and delivers those of other principals. */
@@ -142,14 +146,33 @@ public final class SessionCore {
     BearerCredential credential = pool.fetchCredential();
     int count = 0;
     for (WriteQueue queue : queues.values()) {
-      count += queue.acceptsCredential(credential) ? queue.state.getWrites().size() : 0;
+      count +=
+          credential.principal() == null || queue.acceptsCredential(credential)
+              ? queue.state.getWrites().size()
+              : 0;
     }
     return count;
   }
 
-  /** Returns whether the current token is that of {@code principal}, who has a queue. */
+  /**
+   * Returns whether the current token may get the outcomes of {@code principal}, who has a queue.
+   * It asks a node to verify a token that only names that principal.
+   */
   public boolean isSignedIn(String principal) {
-    return Objects.requireNonNull(queues.get(principal)).findCredential() != null;
+    WriteQueue queue = Objects.requireNonNull(queues.get(principal));
+    BearerCredential credential = queue.findCredential();
+    if (credential == null || queue.isReadableWith(credential)) {
+      return credential != null;
+    }
+    if (verification == null) {
+      verification =
+          pool.sendRequest(
+              new Request.GetStatus(false),
+              credential,
+              pool.getCurrentIndex(),
+              result -> verification = null);
+    }
+    return false;
   }
 
   /** Returns the writes of all principals. */
@@ -180,12 +203,26 @@ public final class SessionCore {
       return;
     }
     isClosed = true;
+    pool.sessions.remove(this);
+    if (verification != null) {
+      verification.cancel();
+    }
     if (signIns != null) {
       signIns.stop();
     }
     queues.values().forEach(WriteQueue::stop);
     for (WriteQueue queue : queues.values()) {
       queue.removeConfirmedWrites();
+    }
+  }
+
+  /** A failure costs only the guarantees across a restart, so it does not fail the read. */
+  void storeTokens(String principal) {
+    try {
+      getOrCreateQueue(principal).storeTokens();
+      compactIfSparse();
+    } catch (IOException e) {
+      observer.onError(Failure.ofCause(e));
     }
   }
 
@@ -291,8 +328,12 @@ public final class SessionCore {
     checkOpen();
     String principal = credential.principal();
     if (principal == null) {
-      throw new IllegalStateException("the bearer token is not a JSON Web Token with a sub claim");
+      throw new IllegalStateException(BearerCredential.UNREADABLE_MESSAGE);
     }
+    return getOrCreateQueue(principal);
+  }
+
+  private WriteQueue getOrCreateQueue(String principal) {
     return queues.computeIfAbsent(principal, key -> new WriteQueue(this, key, new QueueState()));
   }
 

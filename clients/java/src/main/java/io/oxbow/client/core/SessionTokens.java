@@ -21,7 +21,10 @@ final class SessionTokens {
   /** The tokens sent with one request. */
   record Snapshot(List<String> tokens, long resetCount) {}
 
-  /** The {@code history_forked} that a local copy has met, and no call of the application has. */
+  /**
+   * The {@code history_forked} that a copy or an outbox has met, and no call of the application
+   * has.
+   */
   @Nullable Problem unreportedFork;
 
   private Snapshot current = new Snapshot(List.of(), 0);

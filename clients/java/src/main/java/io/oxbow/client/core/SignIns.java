@@ -35,7 +35,9 @@ final class SignIns {
   /** The token that the key, if there is one, is known to belong to. */
   private @Nullable String keyToken;
 
-  /** It gets no new key until its principal submits again. */
+  /**
+   * It gets no new key until its principal submits again, or the supplier has ceased to give it.
+   */
   private @Nullable String signedOutToken;
 
   private boolean isGenerating;
@@ -48,6 +50,11 @@ final class SignIns {
     this.pool = core.pool;
     this.worker = worker;
     state = new SigningState(log);
+    SigningKey key = state.findKey();
+    if (key != null && key.certificate() != null) {
+      // An outbox of release 0.7.0 has no other record of a verified token.
+      pool.getVerifiedTokens(key.principal()).addHash(key.tokenHash());
+    }
     delivery = new SignedDelivery(core, state);
     nextCertificationNanos = pool.scheduler.getNanos();
     core.scheduleTask(0, this::pollToken);
@@ -98,6 +105,9 @@ final class SignIns {
   private void pollToken() {
     core.scheduleTask(WriteQueue.POLL_INTERVAL_NANOS, this::pollToken);
     BearerCredential credential = findCredential();
+    if (credential == null || !credential.bearerToken().equals(signedOutToken)) {
+      signedOutToken = null;
+    }
     if (credential == null) {
       return;
     }
@@ -116,7 +126,7 @@ final class SignIns {
   /** A renewal that fails during an outage is no sign-out. The sender reports it. */
   private @Nullable BearerCredential findCredential() {
     try {
-      return pool.fetchSuppliedCredential();
+      return pool.fetchCredential();
     } catch (MalformedTokenException e) {
       return new BearerCredential(null, "");
     } catch (RuntimeException e) {
@@ -159,8 +169,8 @@ final class SignIns {
 
   private void certifyKey(BearerCredential credential) {
     SigningKey key = state.findKey();
-    String scope = pool.findScope(pool.getCurrentIndex());
-    String site = scope == null ? lastSite : scope.substring(0, scope.indexOf(':') + 1);
+    String currentSite = pool.findSite(pool.getCurrentIndex());
+    String site = currentSite == null ? lastSite : currentSite;
     long nowNanos = pool.scheduler.getNanos();
     if (lastSite != null && !lastSite.equals(site)) {
       nextCertificationNanos = nowNanos;
@@ -186,7 +196,8 @@ final class SignIns {
         nowNanos + (problem == null || problem.retrySafe() ? RETRY_NANOS : REFUSED_RETRY_NANOS);
     CertificateReply reply = result.value();
     if (reply != null && reply.certificate() != null) {
-      state.replaceState(key.withCertificate(reply), listPendingBatches());
+      state.replaceState(
+          key.withCertificate(reply, pool.findSite(result.nodeIndex())), listPendingBatches());
       nextCertificationNanos = nowNanos + RENEWAL_NANOS;
     }
   }
@@ -232,6 +243,8 @@ final class SignIns {
       String text = payload.append("]}").toString();
       String certificate = Objects.requireNonNull(key.certificate()).certificate();
       StoredWrite last = writes.get(end - 1).write();
+      String signature = key.signPayload(text);
+      delivery.recordSigning(signature);
       batches.add(
           new SignedBatch(
               key.principal(),
@@ -240,7 +253,8 @@ final class SignIns {
               last.sequence(),
               last.session(),
               pool.scheduler.getWallClockMillis(),
-              new SignedWrites(certificate, text, key.signPayload(text), 0)));
+              new SignedWrites(certificate, text, signature, 0),
+              key.findOtherCertificates()));
     }
   }
 

@@ -1,6 +1,8 @@
 package io.oxbow.client.core;
 
 import io.oxbow.api.SignedWrites;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param session the server-side session of the last
  * @param content null once two disks of a site hold the writes
+ * @param otherCertificates by site, those that replace the certificate in {@code content}
  */
 public record SignedBatch(
     String principal,
@@ -16,9 +19,15 @@ public record SignedBatch(
     long lastSequence,
     String session,
     long signedAtMillis,
-    @Nullable SignedWrites content) {
+    @Nullable SignedWrites content,
+    @Nullable Map<String, String> otherCertificates) {
+  String selectCertificate(@Nullable String site) {
+    String other = site == null || otherCertificates == null ? null : otherCertificates.get(site);
+    return other == null ? Objects.requireNonNull(content).certificate() : other;
+  }
+
   SignedBatch toDelivered() {
     return new SignedBatch(
-        principal, chain, firstSequence, lastSequence, session, signedAtMillis, null);
+        principal, chain, firstSequence, lastSequence, session, signedAtMillis, null, null);
   }
 }

@@ -7,7 +7,9 @@ import io.oxbow.api.WriteReply;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SignedDelivery {
   private static final long ROUND_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** A readiness probe that takes longer may have outlasted a gap in the network. */
+  private static final long MAX_PROBE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** The time allowed for each character of a payload, which is that of 128 kbit/s. */
   private static final long NANOS_PER_CHARACTER = 62_500;
@@ -32,8 +37,18 @@ final class SignedDelivery {
   /** Whether a round has had its chance since the last sign-out. */
   private boolean hasFinishedRound;
 
-  /** Whether a node was ready after the last round got no answer. */
-  private boolean wasNodeReady;
+  /** By signature, the monotonic time of this opening's signings. */
+  private final Map<String, Long> signingNanos = new HashMap<>();
+
+  /** Whether the last request got no answer, so that the site is probed during the next. */
+  private boolean isProbing;
+
+  private @Nullable Cancellable probe;
+  private long probeStartNanos;
+
+  // What the probes during the current request have shown.
+  private boolean wasSiteReady;
+  private boolean wasSiteUnreachable;
 
   SignedDelivery(SessionCore core, SigningState state) {
     this.core = core;
@@ -42,8 +57,15 @@ final class SignedDelivery {
     nextRoundNanos = pool.scheduler.getNanos();
   }
 
-  /** Starts a round if one is due. */
+  void recordSigning(String signature) {
+    signingNanos.put(signature, pool.scheduler.getNanos());
+  }
+
+  /** Starts a round if one is due. It is called every second. */
   void deliverBatches(BearerCredential credential) {
+    if (request != null && isProbing && !hasFinishedRound) {
+      probeSite(credential);
+    }
     if (request != null || pool.scheduler.getNanos() - nextRoundNanos < 0) {
       return;
     }
@@ -69,12 +91,13 @@ final class SignedDelivery {
   void restartDelivery() {
     stop();
     hasFinishedRound = false;
-    wasNodeReady = false;
+    isProbing = false;
     nextRoundNanos = pool.scheduler.getNanos();
   }
 
   void stop() {
     round.clear();
+    cancelProbe();
     if (request != null) {
       request.cancel();
       request = null;
@@ -87,51 +110,76 @@ final class SignedDelivery {
       return;
     }
     SignedWrites content = Objects.requireNonNull(batch.content());
-    long ageMillis = Math.max(0, pool.scheduler.getWallClockMillis() - batch.signedAtMillis());
+    String certificate = batch.selectCertificate(pool.findSite(pool.getCurrentIndex()));
+    wasSiteReady = false;
+    wasSiteUnreachable = false;
     request =
         pool.sendRequest(
             new Request.DeliverWrites(
                 new SignedWrites(
-                    content.certificate(), content.payload(), content.signature(), ageMillis),
+                    certificate,
+                    content.payload(),
+                    content.signature(),
+                    getAgeMillis(batch, content)),
                 content.payload().length() * NANOS_PER_CHARACTER),
             credential,
             pool.getCurrentIndex(),
             result -> {
               request = null;
+              cancelProbe();
               Problem problem = result.findProblem();
-              if (result.value() == null && (problem == null || problem.retrySafe())) {
-                probeSite(credential);
+              isProbing = result.value() == null && (problem == null || problem.retrySafe());
+              if (isProbing) {
+                // Behind a proxy that drops only these requests, the current principal's writes
+                // stop waiting.
+                hasFinishedRound |= wasSiteReady && !wasSiteUnreachable;
+                round.clear();
+                return;
+              }
+              if (problem != null
+                  && !certificate.equals(
+                      batch.selectCertificate(pool.findSite(result.nodeIndex())))) {
+                round.addFirst(batch);
               } else {
                 handleAnswer(batch, result.value());
-                hasFinishedRound |= round.isEmpty();
-                sendNextBatch(credential);
               }
+              hasFinishedRound |= round.isEmpty();
+              sendNextBatch(credential);
             });
   }
 
-  /**
-   * Ends a round without an answer. If that happens at a site that is ready, as behind a proxy that
-   * drops only these requests, the current principal's writes stop waiting.
-   */
+  private long getAgeMillis(SignedBatch batch, SignedWrites content) {
+    Long startNanos = signingNanos.get(content.signature());
+    return startNanos == null
+        ? Math.max(0, pool.scheduler.getWallClockMillis() - batch.signedAtMillis())
+        : TimeUnit.NANOSECONDS.toMillis(pool.scheduler.getNanos() - startNanos);
+  }
+
   private void probeSite(BearerCredential credential) {
-    round.clear();
-    hasFinishedRound |= wasNodeReady;
-    request =
-        pool.sendRequest(
-            new Request.CheckReady(),
-            credential,
-            pool.getCurrentIndex(),
-            result -> {
-              request = null;
-              wasNodeReady = result.value() != null;
-              if (wasNodeReady && !hasFinishedRound) {
-                deliverBatches(credential);
-              }
-            });
+    if (probe == null) {
+      probeStartNanos = pool.scheduler.getNanos();
+      probe =
+          pool.sendRequest(
+              new Request.CheckReady(),
+              credential,
+              pool.getCurrentIndex(),
+              result -> {
+                cancelProbe();
+                wasSiteReady |= result.value() != null;
+                wasSiteUnreachable |= result.value() == null || result.wasRetried();
+              });
+    }
+  }
+
+  private void cancelProbe() {
+    if (probe != null) {
+      wasSiteUnreachable |= pool.scheduler.getNanos() - probeStartNanos > MAX_PROBE_NANOS;
+      probe.cancel();
+      probe = null;
+    }
   }
 
   private void handleAnswer(SignedBatch batch, @Nullable DeliveryReply reply) {
-    wasNodeReady = false;
     nextRoundNanos = pool.scheduler.getNanos() + ROUND_INTERVAL_NANOS;
     if (reply == null || reply.code() != null) {
       round.removeIf(
@@ -139,6 +187,7 @@ final class SignedDelivery {
     } else if (reply.durability() == WriteReply.Durability.REPLICATED) {
       try {
         state.storeDelivery(batch);
+        signingNanos.remove(Objects.requireNonNull(batch.content()).signature());
       } catch (IOException e) {
         core.observer.onError(Failure.ofCause(e));
       }

@@ -12,6 +12,8 @@ import java.security.Signature;
 import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +23,15 @@ import org.jspecify.annotations.Nullable;
  * @param tokenHash the SHA-256 of that token. A client cannot verify a token, so any other may be
  *     forged, whichever principal it names
  * @param certificate null until a node has certified the key
+ * @param certificatesBySite the newest of each site, which accepts no other site's
  */
 public record SigningKey(
     String principal,
     String tokenHash,
     String privateKey,
     String publicKey,
-    @Nullable CertificateReply certificate) {
+    @Nullable CertificateReply certificate,
+    @Nullable Map<String, String> certificatesBySite) {
   static SigningKey generate(String principal, String bearerToken) {
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
@@ -38,6 +42,7 @@ public record SigningKey(
           computeTokenHash(bearerToken),
           encodeBytes(pair.getPrivate().getEncoded()),
           encodeBytes(pair.getPublic().getEncoded()),
+          null,
           null);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the platform cannot generate a P-256 key", e);
@@ -52,8 +57,25 @@ public record SigningKey(
     }
   }
 
-  SigningKey withCertificate(CertificateReply reply) {
-    return new SigningKey(principal, tokenHash, privateKey, publicKey, reply);
+  SigningKey withCertificate(CertificateReply reply, @Nullable String site) {
+    Map<String, String> certificates = copyCertificates();
+    if (site != null) {
+      certificates.put(site, reply.certificate());
+    }
+    return new SigningKey(principal, tokenHash, privateKey, publicKey, reply, certificates);
+  }
+
+  /** Returns the certificates of the sites that did not issue {@link #certificate}, or null. */
+  @Nullable Map<String, String> findOtherCertificates() {
+    Map<String, String> others = copyCertificates();
+    if (certificate != null) {
+      others.values().remove(certificate.certificate());
+    }
+    return others.isEmpty() ? null : others;
+  }
+
+  private Map<String, String> copyCertificates() {
+    return certificatesBySite == null ? new TreeMap<>() : new TreeMap<>(certificatesBySite);
   }
 
   String signPayload(String payload) {

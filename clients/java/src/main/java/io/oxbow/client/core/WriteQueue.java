@@ -4,6 +4,7 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReference;
+import io.oxbow.client.core.TokenState.UnverifiedRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,7 @@ final class WriteQueue {
   final SessionCore core;
   final QueueState state;
   final SessionTokens tokens;
+  final VerifiedTokens verifiedTokens;
 
   private final String principal;
   private final Map<Long, WriteChain> chains = new TreeMap<>();
@@ -39,11 +41,16 @@ final class WriteQueue {
     this.principal = principal;
     this.state = state;
     this.tokens = core.pool.getTokens(principal);
+    this.verifiedTokens = core.pool.getVerifiedTokens(principal);
     this.heldSequence = state.getAttemptedSequence();
   }
 
   void resumeWrites() {
     state.getSessionTokens().forEach(tokens::addToken);
+    state.getTokenState().verifiedHashes().forEach(verifiedTokens::addHash);
+    if (tokens.unreportedFork == null) {
+      tokens.unreportedFork = state.getTokenState().unreportedFork();
+    }
     for (StoredWrite write : state.getWrites()) {
       if (write.refusal() == null) {
         getChain(write.link())
@@ -56,7 +63,9 @@ final class WriteQueue {
     chains.values().forEach(chain -> core.scheduleTask(0, chain.sender::sendNextBatch));
   }
 
-  List<StoredWrite> submitWrites(List<WriteBody> calls) throws IOException {
+  List<StoredWrite> submitWrites(List<WriteBody> calls, BearerCredential credential)
+      throws IOException {
+    closeUnverifiableChain(credential);
     long firstSequence = state.getNextSequence();
     ChainPosition link = state.getNextLink();
     List<StoredWrite> writes = new ArrayList<>(calls.size());
@@ -68,11 +77,20 @@ final class WriteQueue {
     WriteChain chain = getChain(link);
     // A lone write that is sent at once then needs no second record.
     long sentSequence = writes.size() == 1 && chain.sender.isIdle() ? firstSequence : 0;
-    storeChange(firstSequence + writes.size(), link, sentSequence, writes, List.of());
-    writes.forEach(
-        write ->
-            chain.addWrite(
-                new ChainedWrite(write, /* isResumed= */ false, /* wasAttempted= */ false)));
+    long nextSequence = firstSequence + writes.size();
+    TokenState tokenState = getCurrentTokenState();
+    if (!writes.isEmpty() && !verifiedTokens.containsToken(credential.bearerToken())) {
+      String hash = SigningKey.computeTokenHash(credential.bearerToken());
+      verifiedTokens.submitters.put(hash, credential);
+      tokenState = tokenState.addRange(new UnverifiedRange(firstSequence, nextSequence - 1, hash));
+    }
+    storeChange(nextSequence, link, sentSequence, writes, List.of(), tokenState);
+    for (StoredWrite write : writes) {
+      ChainedWrite chained =
+          new ChainedWrite(write, /* isResumed= */ false, /* wasAttempted= */ false);
+      chained.submittedAtNanos = core.pool.scheduler.getNanos();
+      chain.addWrite(chained);
+    }
     chain.sender.sendNextBatch();
     return writes;
   }
@@ -96,14 +114,44 @@ final class WriteQueue {
   }
 
   boolean acceptsCredential(BearerCredential credential) {
-    // No node accepts an unreadable token, and its refusal tells the application why.
-    return credential.principal() == null || credential.principal().equals(principal);
+    return principal.equals(credential.principal());
+  }
+
+  /** Returns whether {@code credential} is verified, or has submitted every pending write. */
+  boolean isReadableWith(BearerCredential credential) {
+    if (verifiedTokens.containsToken(credential.bearerToken())) {
+      return true;
+    }
+    String hash = SigningKey.computeTokenHash(credential.bearerToken());
+    return state.getWrites().stream()
+        .allMatch(write -> hash.equals(findUnverifiedHash(write.sequence())));
+  }
+
+  /** Returns the hash of the token that submitted {@code sequence}, unless that is verified. */
+  @Nullable String findUnverifiedHash(long sequence) {
+    for (UnverifiedRange range : state.getTokenState().unverifiedRanges()) {
+      if (range.firstSequence() <= sequence && sequence <= range.lastSequence()) {
+        return verifiedTokens.getHashes().contains(range.tokenHash()) ? null : range.tokenHash();
+      }
+    }
+    return null;
+  }
+
+  /** Makes the principal's current tokens durable, unless they are. */
+  void storeTokens() throws IOException {
+    if (!tokens.getSnapshot().tokens().equals(state.getSessionTokens())
+        || !getCurrentTokenState().equals(state.getTokenState())) {
+      storeChange(state.getNextSequence(), state.getNextLink(), 0, List.of(), List.of());
+    }
   }
 
   /** Returns the token to send, or null while the client has none for this principal. */
   @Nullable BearerCredential findCredential() {
     try {
       BearerCredential credential = core.pool.fetchCredential();
+      if (credential.principal() == null && !credential.bearerToken().isEmpty()) {
+        core.observer.onError(new Failure(BearerCredential.UNREADABLE_MESSAGE, null, null));
+      }
       return acceptsCredential(credential) ? credential : null;
     } catch (RuntimeException e) {
       core.observer.onError(Failure.ofCause(e));
@@ -185,9 +233,7 @@ final class WriteQueue {
   /** Makes new writes independent of {@code blocked}, in a session without a link. */
   void closeChain(StoredWrite blocked) throws IOException {
     if (blocked.link().chain() == state.getNextLink().chain()) {
-      long nextSequence = state.getNextSequence();
-      storeChange(nextSequence, ChainPosition.startChain(nextSequence), 0, List.of(), List.of());
-      session = null;
+      startChain();
     }
   }
 
@@ -273,6 +319,32 @@ final class WriteQueue {
     }
   }
 
+  /** Keeps new writes from waiting behind those of an unverified token that is no longer here. */
+  private void closeUnverifiableChain(BearerCredential credential) throws IOException {
+    for (UnverifiedRange range : getCurrentTokenState().unverifiedRanges()) {
+      if (!verifiedTokens.submitters.containsKey(range.tokenHash())
+          && !range.tokenHash().equals(SigningKey.computeTokenHash(credential.bearerToken()))
+          && range.firstSequence() >= state.getNextLink().chain()) {
+        startChain();
+      }
+    }
+  }
+
+  private void startChain() throws IOException {
+    long nextSequence = state.getNextSequence();
+    storeChange(nextSequence, ChainPosition.startChain(nextSequence), 0, List.of(), List.of());
+    session = null;
+  }
+
+  private TokenState getCurrentTokenState() {
+    List<UnverifiedRange> ranges = new ArrayList<>(state.getTokenState().unverifiedRanges());
+    ranges.removeIf(
+        range ->
+            verifiedTokens.getHashes().contains(range.tokenHash())
+                || !state.hasWriteBetween(range.firstSequence(), range.lastSequence()));
+    return new TokenState(verifiedTokens.getHashes(), ranges, tokens.unreportedFork);
+  }
+
   private String getOrCreateSession() {
     if (session == null) {
       session = core.createSessionName();
@@ -337,6 +409,18 @@ final class WriteQueue {
       List<StoredWrite> writes,
       List<Long> finishedSequences)
       throws IOException {
+    storeChange(
+        nextSequence, nextLink, sentSequence, writes, finishedSequences, getCurrentTokenState());
+  }
+
+  private void storeChange(
+      long nextSequence,
+      ChainPosition nextLink,
+      long sentSequence,
+      List<StoredWrite> writes,
+      List<Long> finishedSequences,
+      TokenState tokenState)
+      throws IOException {
     long attemptedSequence = Math.max(heldSequence, sentSequence);
     for (WriteChain chain : chains.values()) {
       attemptedSequence = Math.max(attemptedSequence, chain.sender.getInFlightSequence());
@@ -351,7 +435,8 @@ final class WriteQueue {
             tokens.getSnapshot().tokens(),
             List.copyOf(writes),
             finishedSequences,
-            null);
+            null,
+            tokenState.equals(state.getTokenState()) ? null : tokenState);
     if (nextSequence > state.getNextSequence()) {
       core.appendSubmission(record);
     } else {

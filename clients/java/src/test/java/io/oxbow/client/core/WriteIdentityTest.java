@@ -238,7 +238,7 @@ class WriteIdentityTest {
           List.of("ana", "scanner", sequence), WriteBody.of("scanner", sequence, "noop", null));
     }
     device.outbox.appendRecord(
-        new OutboxRecord("scanner", "ana", 3, link, 2, List.of(), writes, List.of(), null));
+        new OutboxRecord("scanner", "ana", 3, link, 2, List.of(), writes, List.of(), null, null));
     device.restartWith(device.outbox);
     site.runMillis(5000);
     assertThat(device.events).isEmpty();

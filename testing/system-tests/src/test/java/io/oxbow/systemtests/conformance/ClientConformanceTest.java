@@ -54,6 +54,9 @@ class ClientConformanceTest extends ClientScenarios {
   class Shifts extends ShiftScenarios {}
 
   @Nested
+  class Tokens extends TokenScenarios {}
+
+  @Nested
   class Networks extends NetworkScenarios {}
 
   @BeforeAll
@@ -291,14 +294,12 @@ class ClientConformanceTest extends ClientScenarios {
   void examplePageWorksOfflineAndThroughAChangeOfShift() throws Exception {
     ProcedureCall receipt = new Freight("region-01").receiveStock("offline-A100", 8);
     waitUntilSiteHas(cluster.createAdminClient().sendWrite(receipt, Duration.ofMinutes(1)).csn());
-    runBrowserCheck(
-        "check-offline-example.js",
-        String.join(
-            "\n",
-            cluster.issueToken("ana", SITE),
-            cluster.issueToken("bo", SITE),
-            cluster.getAdminToken(),
-            cluster.getNodes("hq").getFirst().url().toString()));
+    runShiftCheck("check-offline-example.js");
+  }
+
+  @Test
+  void examplePageSeparatesWorkersAndTabs() throws Exception {
+    runShiftCheck("check-shared-device.js");
   }
 
   @Test
@@ -342,6 +343,17 @@ class ClientConformanceTest extends ClientScenarios {
       }
       cluster.clearLinkFaults(ClientFixture.OTHER_SITE);
     }
+  }
+
+  private static void runShiftCheck(String script) throws Exception {
+    runBrowserCheck(
+        script,
+        String.join(
+            "\n",
+            cluster.issueToken("ana", SITE),
+            cluster.issueToken("bo", SITE),
+            cluster.getAdminToken(),
+            cluster.getNodes("hq").getFirst().url().toString()));
   }
 
   private static void runBrowserCheck(String script) throws Exception {

@@ -13,6 +13,7 @@ import io.oxbow.cluster.ClusterNode;
 import io.oxbow.cluster.LocalCluster;
 import io.oxbow.fleet.Polling;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -45,6 +46,24 @@ abstract class ClientScenarios {
     return driver
         .runCommand(fixture.createOpenCommand(target, session, DEFAULT_FAILOVER_TIMEOUT))
         .asInt();
+  }
+
+  /** Opens the session with the URLs of a proxy that has stopped. */
+  static void openSessionOffline(ClientDriver driver, String token, String session)
+      throws IOException {
+    Map<String, Object> open;
+    try (FaultyProxy network = new FaultyProxy(cluster.getNodes(SITE), (_, _, _) -> null)) {
+      open = createOpenCommand(network, token, session);
+    }
+    driver.runCommand(open);
+  }
+
+  static Map<String, Object> createOpenCommand(FaultyProxy network, String token, String session) {
+    Map<String, Object> command =
+        new HashMap<>(
+            ClientDriver.createOpenCommand(List.of(), token, session, DEFAULT_FAILOVER_TIMEOUT));
+    command.put("node_urls", network.getUrls());
+    return command;
   }
 
   static JsonNode acknowledgeWrite(ClientDriver driver, Map<String, ?> call) {

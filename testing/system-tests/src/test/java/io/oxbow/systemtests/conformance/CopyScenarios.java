@@ -1,5 +1,6 @@
 package io.oxbow.systemtests.conformance;
 
+import static io.oxbow.systemtests.conformance.ClientDriver.DEFAULT_FAILOVER_TIMEOUT;
 import static io.oxbow.systemtests.conformance.ClientDriver.createReadCommand;
 import static io.oxbow.systemtests.conformance.ClientDriver.createWriteCommand;
 import static io.oxbow.systemtests.conformance.ClientFixture.FIRST_NODE;
@@ -28,11 +29,14 @@ abstract class CopyScenarios extends ClientScenarios {
   void copyDropsRejectedAndDeletedRecordsAfterARestartAtAnotherNode() {
     OxbowClient headquarters = cluster.createAdminClient();
     Freight freight = new Freight(REGION);
+    String token = cluster.issueToken("scanner", SITE);
     runForEachClient(
         (driver, name) -> {
           headquarters.sendWrite(freight.receiveStock(name, 5), VERDICT_WAIT);
           headquarters.sendWrite(freight.reserveStock(name, name + "-a", 1, 1), VERDICT_WAIT);
-          openSession(driver, FIRST_NODE, name);
+          driver.runCommand(
+              ClientDriver.createOpenCommand(
+                  cluster.getNodes(FIRST_NODE), token, name, DEFAULT_FAILOVER_TIMEOUT));
           readAvailable(driver, REGION, name, "latest");
           openCopy(driver, REGION, "reservation/" + name);
         });
@@ -61,7 +65,9 @@ abstract class CopyScenarios extends ClientScenarios {
     runForEachClient(
         (driver, name) -> {
           String prefix = "reservation/" + name;
-          openSession(driver, SECOND_NODE, name);
+          driver.runCommand(
+              ClientDriver.createOpenCommand(
+                  cluster.getNodes(SECOND_NODE), token, name, DEFAULT_FAILOVER_TIMEOUT));
           driver.runCommand(createReadCommand("open-copy", REGION, prefix, "tentative"));
           assertThat(listSuffixes(driver, prefix, "tentative")).containsExactly("-a", "-b");
           assertThat(listSuffixes(driver, prefix, "committed")).containsExactly("-a");

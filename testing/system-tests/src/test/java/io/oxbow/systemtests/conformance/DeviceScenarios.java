@@ -16,7 +16,6 @@ import io.oxbow.client.ExceptionFilter;
 import io.oxbow.client.Freight;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
-import io.oxbow.cluster.ClusterNode;
 import io.oxbow.fleet.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -139,13 +138,10 @@ abstract class DeviceScenarios extends ClientScenarios {
   void queuedCallsRunAnOpenVersionOrAreListed() throws IOException {
     registerVersion("kept", "{}", false);
     registerVersion("closed", "{}", false);
+    String token = cluster.issueToken("scanner", SITE);
     runForEachClient(
         (driver, name) -> {
-          List<ClusterNode> nodes = cluster.getNodes(SITE);
-          // No node accepts this token, so the calls stay in the outbox.
-          String token = cluster.issueToken("scanner", SITE) + "x";
-          driver.runCommand(
-              ClientDriver.createOpenCommand(nodes, token, name, DEFAULT_FAILOVER_TIMEOUT));
+          openSessionOffline(driver, token, name);
           List<?> calls =
               List.of(
                   createCall("closed", Map.of()),
@@ -161,7 +157,9 @@ abstract class DeviceScenarios extends ClientScenarios {
 
     runForEachClient(
         (driver, name) -> {
-          openSession(driver, SITE, name);
+          driver.runCommand(
+              ClientDriver.createOpenCommand(
+                  cluster.getNodes(SITE), token, name, DEFAULT_FAILOVER_TIMEOUT));
           assertThat(drainEvents(driver))
               .containsExactly(
                   "1 rejected", "2 committed", "3 rejected", "4 rejected", "5 committed");

@@ -1,14 +1,17 @@
 package io.oxbow.systemtests.conformance;
 
 import static io.oxbow.systemtests.conformance.ClientDriver.DEFAULT_FAILOVER_TIMEOUT;
+import static io.oxbow.systemtests.conformance.ClientDriver.TIMEOUT;
 import static io.oxbow.systemtests.conformance.ClientDriver.createReadCommand;
 import static io.oxbow.systemtests.conformance.ClientDriver.createWriteCommand;
 import static io.oxbow.systemtests.conformance.ClientFixture.SITE;
 import static io.oxbow.systemtests.conformance.ClientFixture.createCall;
 import static io.oxbow.systemtests.conformance.ClientFixture.createPut;
 import static io.oxbow.systemtests.conformance.ClientFixture.createReceipt;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.fleet.Polling;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.HashMap;
@@ -53,6 +56,39 @@ abstract class NetworkScenarios extends ClientScenarios {
           assertThat(readAvailable(driver, name, "latest")).isEqualTo(1);
           assertThat(driver.runCommand("errors")).isEmpty();
         });
+  }
+
+  @Test
+  void writeThatAnOlderNodeCannotReadIsKeptAndBlocksNoNewOne() {
+    FaultyProxy.Answer refusal =
+        new FaultyProxy.Answer(
+            200,
+            "application/json",
+            """
+            {"results": [{"error": {"status": 400, "code": "invalid", "field": "observations",
+             "detail": "observations has format version 2, expected 1 to 1", "retry_safe": false}}]}
+            """);
+    cluster.cut(SITE);
+    runForEachClient(
+        (driver, name) -> {
+          openSession(driver, SITE, name);
+          acknowledgeWrite(driver, createReceipt(name, 5));
+          openThroughProxy(
+              driver,
+              name,
+              (_, _, body) ->
+                  new String(body, UTF_8).contains("\"observations\"") ? refusal : null);
+          assertThat(
+                  Polling.waitUntil(
+                      TIMEOUT, () -> runListCommand(driver, "list").contains("scanner 1 invalid")))
+              .isTrue();
+          acknowledgeWrite(driver, createReceipt(name, 1));
+        });
+    cluster.heal(SITE);
+    runForEachClient(
+        (driver, _) ->
+            assertThat(drainEvents(driver))
+                .containsExactlyInAnyOrder("1 committed", "2 committed"));
   }
 
   @Test

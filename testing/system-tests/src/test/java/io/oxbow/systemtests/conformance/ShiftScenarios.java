@@ -2,6 +2,7 @@ package io.oxbow.systemtests.conformance;
 
 import static io.oxbow.systemtests.conformance.ClientDriver.TIMEOUT;
 import static io.oxbow.systemtests.conformance.ClientDriver.createWriteCommand;
+import static io.oxbow.systemtests.conformance.ClientFixture.OTHER_SITE;
 import static io.oxbow.systemtests.conformance.ClientFixture.SITE;
 import static io.oxbow.systemtests.conformance.ClientFixture.createCall;
 import static io.oxbow.systemtests.conformance.ClientFixture.createReceipt;
@@ -10,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.client.ExceptionFilter;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
+import io.oxbow.engine.write.Role;
 import io.oxbow.fleet.Polling;
 import java.io.IOException;
 import java.time.Duration;
@@ -90,6 +92,29 @@ abstract class ShiftScenarios extends ClientScenarios {
           driver.runCommand(createWriteCommand("submit", List.of(createCall("move_pallet", move))));
           driver.runCommand(createOpenCommand(token, name));
           assertThat(drainEvents(driver)).containsExactly("1 committed");
+        });
+  }
+
+  @Test
+  void writesAreDeliveredAtTheirSiteAfterAVisitToAnother() {
+    runForEachClient(
+        (driver, name) -> {
+          String token =
+              cluster.getKeys().issueToken("ana", Role.SCANNER, List.of(SITE, OTHER_SITE));
+          driver.runCommand(createOpenCommand(token, name));
+          driver.runCommand("await-key");
+          try (FaultyProxy network =
+              new FaultyProxy(cluster.getNodes(OTHER_SITE), (_, _, _) -> null)) {
+            driver.runCommand(createOpenCommand(network, token, name));
+            // Without a write, only the certificate is downloaded.
+            assertThat(Polling.waitUntil(TIMEOUT, () -> network.getDownloadedBytes() > 0)).isTrue();
+            driver.runCommand(
+                createWriteCommand("commit", List.of(createReceipt(OTHER_SITE, name, 1))));
+          }
+          driver.runCommand(createWriteCommand("submit", List.of(createReceipt(name, 5))));
+          driver.runCommand("sign-out");
+          deliverAsNextWorker(driver, name);
+          assertThat(readAvailable(driver, name, "latest")).isEqualTo(6);
         });
   }
 

@@ -285,7 +285,10 @@ export class Exchange {
       target:
         this.request.target +
         (scope ? `?${VALIDATION_SCOPE_PARAMETER}=${encodeURIComponent(scope)}` : ""),
-      body: isFirst || !formatLaterBody ? this.request.body : formatLaterBody(),
+      body:
+        (isFirst && !this.#wasRetried) || !formatLaterBody
+          ? this.request.body
+          : formatLaterBody(isFirst),
     };
     this.#openDestinations.set(nodeIndex, destination);
     const startMillis = performance.now();
@@ -320,6 +323,9 @@ export class Exchange {
     const newScope = getScope(response);
     // A node of release 0.2.0 has no scope, and refuses the parameter.
     if (newScope || (scope && response.ok) || problem?.field === VALIDATION_SCOPE_PARAMETER) {
+      if ((this.pool.validationScopes.get(nodeIndex) ?? newScope) !== newScope) {
+        this.pool.unsupportedFields.clear();
+      }
       this.pool.validationScopes.set(nodeIndex, newScope);
     }
     // A browser silently repeats a request whose connection breaks, also after a journey.

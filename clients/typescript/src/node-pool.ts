@@ -62,6 +62,8 @@ export class NodePool {
   readonly switchListeners = new Set<() => void>();
   /** By index, the validation scope that each node last named, or undefined if it names none. */
   readonly validationScopes = new Map<number, string | undefined>();
+  /** The optional fields of a write that a node has refused since any node's scope last changed. */
+  readonly unsupportedFields = new Set<string>();
   readonly sessionPermits = new Semaphore(MAX_CONCURRENT_SESSION_REQUESTS);
   /** Each makes a principal's tokens durable in one open outbox, and never rejects. */
   readonly tokenStores = new Set<(principal: string) => Promise<void>>();

@@ -63,6 +63,8 @@ export class PendingWrite {
   /** The value of `performance.now()` at its submission, unless it is resumed. */
   monotonicSubmissionMillis: number | undefined;
   prediction: WriteReply | undefined;
+  /** Whether its prediction held for an only copy, and another copy may exist. */
+  withholdsPredictions = false;
   /** The refusal because of which it is sent with `"on_refusal": "submit"`. */
   submittedRefusal: Problem | undefined;
   /** Whether its last refusal was of such an attempt. */
@@ -173,19 +175,20 @@ export class PendingWrite {
     );
   }
 
-  /** Returns whether a node has acknowledged it, or another site than `destination` may have. */
-  hasOtherAcceptor(destination: Destination | undefined): boolean {
-    const scope = destination?.scope;
-    return (
-      this.acknowledged ||
-      this.observations !== undefined ||
-      (scope !== undefined && this.unanswered.some((other) => !isSameSite(other.scope!, scope)))
-    );
+  /** Returns whether a node has acknowledged it, in this opening or an earlier one. */
+  wasEverAcknowledged(): boolean {
+    return this.acknowledged || this.observations !== undefined;
   }
 
-  /** Returns whether it asks for a binding conflict, and no copy of it can exist yet. */
-  mayBindConflict(): boolean {
-    return this.body.on_predicted_conflict === "reject" && !this.isResumed && !this.mayBeHeld();
+  /** Returns whether an unanswered attempt went to another site than `destination`. */
+  wasSentToAnotherSite(destination: Destination | undefined): boolean {
+    const scope = destination?.scope;
+    return scope !== undefined && this.unanswered.some((other) => !isSameSite(other.scope!, scope));
+  }
+
+  /** Returns whether no copy of it can exist yet. */
+  isFirstAttempt(): boolean {
+    return !this.isResumed && !this.mayBeHeld();
   }
 
   /** The first outcome counts. */

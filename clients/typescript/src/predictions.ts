@@ -1,9 +1,26 @@
 // Compares a verdict with the acknowledgement that the application got. A node compares it with the
 // prediction of the copy that committed, which after a failover can be another one.
+import { decodeBase64Url } from "./credential.js";
 import { formatJson } from "./json.js";
 import type { Prediction, WriteBody, WriteReply } from "./protocol.js";
 
 const WITHHELD = formatJson({ withheld: true });
+/** The format version of the observations of a write that has made a choice. */
+const CHOICE_FORMAT = 2;
+
+export function hasChoice({ status, observations }: WriteReply): boolean {
+  return (
+    status === "tentative" &&
+    !!observations &&
+    decodeBase64Url(observations.slice(0, 2))[0] === CHOICE_FORMAT
+  );
+}
+
+/** Returns `reply`, with `deferred` in place of its prediction. */
+export function deferPrediction(reply: WriteReply): WriteReply {
+  const { reason: _reason, result: _result, ...fields } = reply;
+  return { ...fields, outcome: "deferred", conflict_scope: "fleet" };
+}
 
 /** Returns the prediction that the application gets with `reply`, if any. */
 export function findPrediction(

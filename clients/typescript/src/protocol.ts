@@ -11,7 +11,10 @@ export interface ProcedureCall<Result = Json> {
   version?: number;
   /** Earlier sequences. If one is rejected or refused, this one fails with `dependency_rejected`. */
   requires?: number[];
-  /** `"reject"` makes a predicted conflict final. */
+  /**
+   * By default a predicted conflict is final. `"submit"` lets the write commit all the same, and
+   * `"reject"` makes it final also in a fleet that is not finalized at release 0.8.0.
+   */
   on_predicted_conflict?: "submit" | "reject";
   /** `2` keeps the write unacknowledged until two of the site's disks can hold it. */
   min_copies?: 1 | 2;

@@ -3,8 +3,11 @@ export interface NodeRequest {
   /** The encoded path and query. */
   target: string;
   body?: string;
-  /** Returns the body of an attempt that is sent while another may have been accepted. */
-  formatLaterBody?: () => string;
+  /**
+   * Returns the body of an attempt that follows a failed round, or with `isFirst` false, of one that
+   * is sent while another may have been accepted.
+   */
+  formatLaterBody?: (isFirst: boolean) => string;
   /** Whether the request must not be sent again while an attempt may have been accepted. */
   isNotIdempotent?: boolean;
   /** Whether a POST changes nothing. */

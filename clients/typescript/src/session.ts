@@ -239,7 +239,12 @@ export class Session {
     }
     for (const { firstSequence, lastSequence } of newChains) {
       if (firstSequence <= lastSequence) {
-        const window = new WriteWindow(queue!, firstSequence, this.#callbacks);
+        const window = new WriteWindow(
+          queue!,
+          firstSequence,
+          this.#callbacks,
+          this.#pool.unsupportedFields,
+        );
         const runner = new ChainRunner(window, this.#pool, this.#callbacks);
         this.#runners.add(runner);
         runner.startLoops();

@@ -5,8 +5,8 @@ import type { WriteId } from "./protocol.js";
 import type { WriteQueue } from "./write-queue.js";
 
 const MAX_SKIPPED_IDS = 1024;
-/** A write's outcome does not depend on these, so it is sent without one that a node refuses. */
-export const OPTIONAL_FIELDS = ["resend_age_ms"];
+/** A write is sent without one of these if a node refuses it, unless its outcome depends on it. */
+export const OPTIONAL_FIELDS = ["resend_age_ms", "attempt", "on_predicted_conflict"];
 
 /** Returns `text`, which is the write's JSON by default, with the ordering fields of one send. */
 export function formatWrite(
@@ -14,7 +14,7 @@ export function formatWrite(
   chain: ChainState,
   write: PendingWrite,
   text = write.text,
-  omittedFields: Iterable<string> = [],
+  omittedFields?: ReadonlySet<string>,
 ): string {
   const getId = (sequence: number): WriteId => ({
     session: queue.findSession(sequence)!,
@@ -37,7 +37,7 @@ export function formatWrite(
   }
   const isImplied =
     previous?.session === write.session && skip.length === 0 && sequence > finishedSequence;
-  const fields: Record<string, unknown> = {
+  const fields = {
     first: previous ? undefined : true,
     previous: isImplied ? undefined : previous,
     skip: skip.length > 0 ? skip : undefined,
@@ -45,10 +45,8 @@ export function formatWrite(
     attempt: queue.hasBindingConflict(write) ? "after_conflict" : undefined,
     on_refusal: write.submittedRefusal && "submit",
     observations: write.observations,
-    resend_age_ms: write.findResendAgeMillis(),
+    resend_age_ms: omittedFields?.has("resend_age_ms") ? undefined : write.findResendAgeMillis(),
   };
-  for (const field of omittedFields) {
-    delete fields[field];
-  }
+
   return joinObjects(formatJson(fields), text);
 }

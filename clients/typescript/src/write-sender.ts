@@ -4,7 +4,7 @@ import { Backoff, sleep } from "./concurrency.js";
 import { RefusedError, UnavailableError, hasErrorCode } from "./errors.js";
 import { Exchange } from "./exchange.js";
 import type { NodePool } from "./node-pool.js";
-import { joinObjects, type PendingWrite } from "./pending-write.js";
+import type { PendingWrite } from "./pending-write.js";
 import type { BatchResult, Problem } from "./protocol.js";
 import { VALIDATION_SCOPE_PARAMETER, type Destination } from "./request.js";
 import { SESSION_TOKEN_HEADER } from "./session-tokens.js";
@@ -50,7 +50,7 @@ export class WriteSender {
       const [firstWrite = foreignWrite] = batch.keys();
       if (!firstWrite) {
         this.#budget.recordIdle();
-        this.window.omittedFields.clear();
+
         await this.window.sendable.wait(this.signal);
         continue;
       }
@@ -61,7 +61,7 @@ export class WriteSender {
         backoff = new Backoff();
       } catch (error) {
         this.window.resendFrom(firstWrite.sequence);
-        this.window.omittedFields.clear();
+
         this.window.markWritesDelayed();
         if (!this.signal.aborted) {
           this.callbacks.reportError(error);
@@ -107,16 +107,17 @@ export class WriteSender {
       (write) => this.window.queue.findUnverifiedHash(write.sequence) !== undefined,
     );
     await this.window.recordAttempt(batch.at(-1)!);
-    // Only the client knows that no other copy exists, without which a node binds no conflict.
-    const text = batch
-      .map((write, index) =>
-        write.mayBindConflict() ? joinObjects('{"attempt":"first"}', texts[index]!) : texts[index],
-      )
-      .join(",");
+    const formatBody = (isFirst: boolean, isDelayed: boolean) => {
+      const attempts = batch.map((write, index) =>
+        this.window.formatAttempt(write, texts[index]!, isFirst, isDelayed),
+      );
+      return `{"writes":[${attempts.join(",")}]}`;
+    };
+    const text = formatBody(true, false);
     const exchange = new Exchange(this.pool, {
       target: "/v1/writes/batch",
-      body: `{"writes":[${text}]}`,
-      formatLaterBody: () => `{"writes":[${texts.join(",")}]}`,
+      body: text,
+      formatLaterBody: (isFirst) => formatBody(isFirst, true),
       namesValidationScope: true,
       principal: this.window.queue.principal,
       bearerToken: isUnverified ? bearerToken : undefined,
@@ -184,7 +185,7 @@ export class WriteSender {
   #blockWrite(write: PendingWrite, problem: Problem): Promise<void> {
     this.#confirmingNodes = [];
     this.#blockedUntilMillis = performance.now() + BLOCKED_RESEND_MILLIS;
-    this.window.omittedFields.clear();
+
     return this.window.blockChain(write, problem);
   }
 

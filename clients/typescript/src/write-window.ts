@@ -3,8 +3,8 @@ import { Notifier } from "./concurrency.js";
 import { RefusedError } from "./errors.js";
 import { formatJson } from "./json.js";
 import { findChain, type ChainState, type Refusal } from "./outbox-state.js";
-import type { Outcome, PendingWrite } from "./pending-write.js";
-import { findPrediction, haveSameOutcome } from "./predictions.js";
+import { joinObjects, type Outcome, type PendingWrite } from "./pending-write.js";
+import { deferPrediction, findPrediction, hasChoice, haveSameOutcome } from "./predictions.js";
 import type { BatchResult, Problem, WriteReply } from "./protocol.js";
 import type { Destination } from "./request.js";
 import { OPTIONAL_FIELDS, formatWrite } from "./write-format.js";
@@ -54,8 +54,10 @@ export class WriteWindow {
   readonly sendable = new Notifier();
   /** Notified when a write was added or acknowledged, or got its outcome. */
   readonly changes = new Notifier();
-  /** The optional fields that a node has refused since the sender was last idle or backing off. */
-  readonly omittedFields = new Set<string>();
+  /** The optional fields that the last batch lacks. */
+  #omittedFields: ReadonlySet<string> = new Set();
+  /** The writes that the last batch sends as first attempts. */
+  #firstAttempts = new Set<PendingWrite>();
   #nextSequenceToSend: number;
   /** Every earlier write has its outcome. */
   #oldestOpenSequence: number;
@@ -68,6 +70,7 @@ export class WriteWindow {
     readonly queue: WriteQueue,
     private readonly firstSequence: number,
     private readonly callbacks: CallbackDispatcher,
+    private readonly unsupportedFields: Set<string>,
   ) {
     this.#nextSequenceToSend = this.#oldestOpenSequence = this.chain!.finishedSequence + 1;
   }
@@ -132,6 +135,8 @@ export class WriteWindow {
   takeBatch(maxLength: number, tokenHash: string): Map<PendingWrite, string> {
     const batch = new Map<PendingWrite, string>();
     let batchLength = 0;
+    this.#omittedFields = new Set(this.unsupportedFields);
+    this.#firstAttempts = new Set();
     for (const write of this.listOpenWrites(this.#nextSequenceToSend)) {
       const text = this.#formatWrite(write);
       batchLength += text.length;
@@ -139,11 +144,38 @@ export class WriteWindow {
         break;
       }
       this.#nextSequenceToSend = write.sequence + 1;
+      // Every release takes the attempt of a write that asks for a binding conflict.
+      const takesAttempt =
+        !this.#omittedFields.has("attempt") || write.body.on_predicted_conflict === "reject";
+      if (write.isFirstAttempt() && takesAttempt) {
+        this.#firstAttempts.add(write);
+      }
       if (batch.set(write, text).size === MAX_BATCH_WRITES) {
         break;
       }
     }
     return batch;
+  }
+
+  /**
+   * Adds the fields of one attempt to `text`, the JSON of a write of the last batch. Only the client
+   * knows that no other copy exists, and that the worker no longer awaits the answer.
+   */
+  formatAttempt(write: PendingWrite, text: string, isFirst: boolean, isDelayed: boolean): string {
+    const isListed =
+      (isDelayed || this.#wasDelayed(write)) &&
+      write.body.on_predicted_conflict === undefined &&
+      !write.wasEverAcknowledged() &&
+      !this.#omittedFields.has("on_predicted_conflict");
+    const fields = {
+      attempt: isFirst && this.#firstAttempts.has(write) ? "first" : undefined,
+      on_predicted_conflict: isListed ? "list" : undefined,
+    };
+    return joinObjects(formatJson(fields), text);
+  }
+
+  #wasDelayed(write: PendingWrite): boolean {
+    return write.isResumed || write.sequence <= this.#delayedSequence;
   }
 
   /** Must complete before `write` is sent, so that a restart knows that a node may hold it. */
@@ -167,7 +199,8 @@ export class WriteWindow {
       !write.wasSubmissionRefused &&
       isAboutContent(problem) &&
       problem.code !== "too_large" &&
-      !write.hasOtherAcceptor(destination);
+      (!write.acknowledged || write.observations !== undefined) &&
+      !write.wasSentToAnotherSite(destination);
     write.submittedRefusal = isSubmitted ? problem : undefined;
     return isSubmitted;
   }
@@ -183,13 +216,19 @@ export class WriteWindow {
     results: BatchResult[],
     { answeringDestination, isOnlyCopy }: BatchDelivery,
   ): Promise<BatchFailure | undefined> {
-    const conflicts = batch.filter(
-      (write, index) =>
-        isOnlyCopy && write.mayBindConflict() && isPredictedConflict(results[index]!),
-    );
+    const conflicts: PendingWrite[] = [];
     for (const [index, result] of results.entries()) {
-      batch[index]!.possiblyAccepted ||=
-        !("error" in result) || result.error.code === "outcome_unknown";
+      const write = batch[index]!;
+      write.possiblyAccepted ||= !("error" in result) || result.error.code === "outcome_unknown";
+      if (!("error" in result) && this.#firstAttempts.has(write)) {
+        const isBinding =
+          isPredictedConflict(result) && write.body.on_predicted_conflict !== "submit";
+        // The node may have taken its copy for the only one.
+        write.withholdsPredictions ||= !isOnlyCopy && (isBinding || hasChoice(result));
+        if (isOnlyCopy && isBinding) {
+          conflicts.push(write);
+        }
+      }
     }
     await this.#keepAcknowledgements(batch, results);
     if (conflicts.length > 0) {
@@ -313,9 +352,16 @@ export class WriteWindow {
     const changed: PendingWrite[] = [];
     for (const [index, result] of results.entries()) {
       const write = batch[index]!;
-      if (!("error" in result) && result.observations && !write.observations) {
+      if (
+        !("error" in result) &&
+        result.observations &&
+        !write.observations &&
+        !(write.withholdsPredictions && hasChoice(result))
+      ) {
         write.observations = result.observations;
-        write.firstPrediction = findPrediction(write.body, result);
+        write.firstPrediction = write.withholdsPredictions
+          ? undefined
+          : findPrediction(write.body, result);
         changed.push(write);
       }
     }
@@ -334,7 +380,7 @@ export class WriteWindow {
     const text = write.sentAsNoop
       ? formatJson({ session, sequence, procedure: "noop", args: {} })
       : write.text;
-    return formatWrite(this.queue, this.chain!, write, text, this.omittedFields);
+    return formatWrite(this.queue, this.chain!, write, text, this.#omittedFields);
   }
 
   /**
@@ -363,7 +409,7 @@ export class WriteWindow {
   ): Promise<BatchFailure["action"]> {
     if (problem.code === "scope_changed") {
       // The pool has taken the new scope from the response.
-      this.omittedFields.clear();
+
       return "resend";
     }
     if (problem.code === "predecessor_refused") {
@@ -389,23 +435,30 @@ export class WriteWindow {
       return canFillGap ? "resend" : "retry";
     } else if (!isAboutContent(problem)) {
       return "retry";
+    } else if (
+      problem.code === "invalid" &&
+      OPTIONAL_FIELDS.includes(problem.field!) &&
+      !(problem.field! in write.body) &&
+      !this.#omittedFields.has(problem.field!)
+    ) {
+      this.unsupportedFields.add(problem.field!);
     } else if (isUnsupportedField(problem) && !write.setsUnknownOption(problem.field!)) {
-      if (!OPTIONAL_FIELDS.includes(problem.field!) || this.omittedFields.has(problem.field!)) {
-        return "unsupported";
-      }
-      this.omittedFields.add(problem.field!);
+      return "unsupported";
     } else {
       write.recordRefusal(problem, destination);
-      // A site that was excluded from an upgrade lacks the procedures that were registered since.
+      // A site that was excluded from an upgrade lacks the procedures that were registered since. A
+      // site lists a forbidden write only as a first attempt, and another site may still take it.
       if (
-        write.hasOtherAcceptor(undefined) ||
+        write.wasEverAcknowledged() ||
+        (write.wasSubmissionRefused &&
+          problem.code === "forbidden" &&
+          !this.#firstAttempts.has(write)) ||
         (isOlderNode && problem.code === "unknown_procedure") ||
         (write.mayBeHeld() && !followsFromBytes(problem))
       ) {
         return "unconfirmed_refusal";
       }
-      const wasDelayed = write.isResumed || write.sequence <= this.#delayedSequence;
-      if (!wasDelayed || !this.submitDespiteRefusal(write, problem, destination)) {
+      if (!this.#wasDelayed(write) || !this.submitDespiteRefusal(write, problem, destination)) {
         await this.refuseWrite(write, "refused", problem);
       }
     }
@@ -414,19 +467,21 @@ export class WriteWindow {
 
   /** The application takes such a write's conflict as final, but another copy may still commit. */
   #withholdUnboundConflict(write: PendingWrite, reply: WriteReply): WriteReply {
-    if (
-      write.body.on_predicted_conflict !== "reject" ||
-      !isPredictedConflict(reply) ||
-      this.queue.hasBindingConflict(write)
-    ) {
-      return reply;
-    }
-    const { reason: _, ...fields } = reply;
-    return { ...fields, outcome: "deferred", conflict_scope: "fleet" };
+    const isUnbound =
+      write.body.on_predicted_conflict === "reject" &&
+      isPredictedConflict(reply) &&
+      !this.queue.hasBindingConflict(write);
+    return isUnbound || (write.withholdsPredictions && reply.status === "tentative")
+      ? deferPrediction(reply)
+      : reply;
   }
 
   #updatePrediction(write: PendingWrite, prediction: WriteReply): void {
-    if (this.queue.hasBindingConflict(write) && !isPredictedConflict(prediction)) {
+    if (
+      write.body.on_predicted_conflict === "reject" &&
+      this.queue.hasBindingConflict(write) &&
+      !isPredictedConflict(prediction)
+    ) {
       return;
     }
     const previous = write.prediction;

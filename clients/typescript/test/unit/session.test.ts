@@ -182,7 +182,10 @@ test("a pending write keeps the text of its numbers across a restart", async (co
   await site.openSession({ store });
   await waitUntil(() => site.batches.length === 2);
   assert.ok(site.batches[0]!.body!.includes(text));
-  assert.equal(site.batches[1]!.body, site.batches[0]!.body);
+  const [first, second] = site.batches.map(({ body }) =>
+    body!.slice(body!.indexOf('"first":true')),
+  );
+  assert.equal(second, first);
 });
 
 test("a token from beyond a restore's fork point fails the reads that carried it", async (context) => {

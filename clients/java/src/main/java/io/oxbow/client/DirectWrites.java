@@ -53,21 +53,39 @@ final class DirectWrites {
   /** {@code isNewId} says that no earlier call has sent the write. */
   WriteReply sendWrite(JsonNode body, boolean isNewId, Duration verdictWait) {
     String attempt = body.path(BindingConflicts.ATTEMPT_FIELD).asText();
-    if (!body.path("on_predicted_conflict").asText().equals(BindingConflicts.REJECT)
-        || attempt.equals(BindingConflicts.AFTER_CONFLICT)) {
-      return Objects.requireNonNull(fetchResult(createCall(body, verdictWait), body).value());
+    String policy = body.path("on_predicted_conflict").textValue();
+    boolean isRejecting = BindingConflicts.REJECT.equals(policy);
+    if (attempt.equals(BindingConflicts.AFTER_CONFLICT)) {
+      return fetchReply(body, verdictWait);
     }
-    boolean isFirst = isNewId || attempt.equals(BindingConflicts.FIRST_ATTEMPT);
-    Request<WriteReply> request = createCall(body, verdictWait);
-    if (isFirst) {
-      ObjectNode first = body.deepCopy();
-      first.put(BindingConflicts.ATTEMPT_FIELD, BindingConflicts.FIRST_ATTEMPT);
-      ObjectNode later = first.deepCopy().without(BindingConflicts.ATTEMPT_FIELD);
-      request = new BindingWrite(createCall(first, verdictWait), createCall(later, verdictWait));
+    if (!isNewId && !attempt.equals(BindingConflicts.FIRST_ATTEMPT)) {
+      WriteReply reply = fetchReply(body, verdictWait);
+      return isRejecting ? BindingConflicts.deferConflict(reply) : reply;
     }
-    Result<WriteReply> result = fetchResult(request, body);
+    ObjectNode first = body.deepCopy();
+    first.put(BindingConflicts.ATTEMPT_FIELD, BindingConflicts.FIRST_ATTEMPT);
+    ObjectNode later = first.deepCopy().without(BindingConflicts.ATTEMPT_FIELD);
+    Result<WriteReply> result;
+    try {
+      result =
+          fetchResult(
+              new BindingWrite(createCall(first, verdictWait), createCall(later, verdictWait)),
+              body);
+    } catch (RefusedException e) {
+      // Before release 0.8.0, a node takes the field only with "reject".
+      if (isRejecting || !BindingConflicts.ATTEMPT_FIELD.equals(e.getProblem().field())) {
+        throw e;
+      }
+      return fetchReply(later, verdictWait);
+    }
     WriteReply reply = Objects.requireNonNull(result.value());
-    return isFirst && result.isOnlyCopy() ? reply : BindingConflicts.deferConflict(reply);
+    return !result.isOnlyCopy() && BindingConflicts.needsOnlyCopy(reply, policy)
+        ? BindingConflicts.deferPrediction(reply)
+        : reply;
+  }
+
+  private WriteReply fetchReply(JsonNode body, Duration verdictWait) {
+    return Objects.requireNonNull(fetchResult(createCall(body, verdictWait), body).value());
   }
 
   BatchReply sendBatch(List<WriteBody> bodies, Duration verdictWait) {

@@ -5,9 +5,9 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
 import io.oxbow.api.Protocol;
 import io.oxbow.api.WriteReply;
+import io.oxbow.client.core.OutgoingWrite.Listing;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -51,13 +51,15 @@ final class BatchSender {
   private final NodePool pool;
   private final BatchBudget budget = new BatchBudget();
 
-  /** The optional fields that a node has refused since this sender was last idle or backing off. */
-  private final Set<String> omittedFields = new HashSet<>();
-
   private State state = State.IDLE;
   private Cancellable nextStep = Cancellable.NONE;
   private long nextSequence;
   private long inFlightSequence;
+
+  /** The last batch as it was sent, and the optional fields that it lacked. */
+  private List<OutgoingWrite> sentWrites = List.of();
+
+  private Set<String> omittedFields = Set.of();
   private long backoffNanos = MIN_BACKOFF_NANOS;
 
   /** The highest {@link #nextSequence} at a backoff since the last batch without an error. */
@@ -103,7 +105,7 @@ final class BatchSender {
     }
     if (chain.findWriteAfter(nextSequence - 1) == null) {
       budget.recordIdle();
-      omittedFields.clear();
+
       return;
     }
     BearerCredential credential = queue.findCredential();
@@ -142,7 +144,8 @@ final class BatchSender {
     for (ChainedWrite write : writes) {
       write.markOutcomeUnknown();
       queue.markHeld(write.sequence);
-      released.add(toOutgoing(write));
+      // A node lists the conflicts of signed writes by itself.
+      released.add(toOutgoing(write, Listing.NEVER));
     }
     return released;
   }
@@ -203,13 +206,14 @@ final class BatchSender {
     return !write.isResolved && !dropIfTooLarge(write) && !dropIfDependencyRefused(write);
   }
 
-  private OutgoingWrite toOutgoing(ChainedWrite write) {
+  private OutgoingWrite toOutgoing(ChainedWrite write, Listing listing) {
     return new OutgoingWrite(
         write.stored,
         chain.getOldestSequence() - 1,
         write.findAttemptKind(),
         write.submittedRefusal != null,
-        write.findResendAgeMillis(pool.scheduler));
+        write.findResendAgeMillis(pool.scheduler),
+        listing);
   }
 
   private Batch takeBatch(BearerCredential credential) throws IOException {
@@ -262,13 +266,14 @@ final class BatchSender {
 
   private void sendBatch(Batch batch, BearerCredential credential) {
     List<OutgoingWrite> writes = new ArrayList<>(batch.writes().size());
+    omittedFields = Set.copyOf(pool.unsupportedFields);
     for (ChainedWrite write : batch.writes()) {
-      OutgoingWrite outgoing = toOutgoing(write);
-      for (String field : omittedFields) {
-        outgoing = outgoing.omitField(field);
-      }
-      writes.add(outgoing);
+      boolean isListable = write.conflictPolicy == null && !write.wasEverAcknowledged();
+      OutgoingWrite outgoing = toOutgoing(write, isListable ? Listing.IF_DELAYED : Listing.NEVER);
+      writes.add(
+          (chain.wasDelayed(write) ? outgoing.toDelayed() : outgoing).omitFields(omittedFields));
     }
+    sentWrites = writes;
     int unansweredNode =
         batch.getFirst().refusalCount == 0 ? -1 : batch.getFirst().findUnansweredNode();
     state = State.SENDING;
@@ -340,6 +345,9 @@ final class BatchSender {
 
   private void handleReply(Batch batch, List<BatchReply.Result> results, Result<BatchReply> result)
       throws IOException {
+    if (!result.isOnlyCopy()) {
+      withholdPredictions(batch, results);
+    }
     keepAcknowledgements(batch, results);
     int firstErrorIndex = -1;
     for (int index = 0; index < batch.writes().size(); index++) {
@@ -355,7 +363,8 @@ final class BatchSender {
         WriteReply reply = Objects.requireNonNull(results.get(index).write());
         if (BindingConflicts.isPredictedConflict(reply)
             && result.isOnlyCopy()
-            && BindingConflicts.FIRST_ATTEMPT.equals(write.findAttemptKind())) {
+            && sentWrites.get(index).isFirstAttempt()
+            && !BindingConflicts.SUBMIT.equals(write.conflictPolicy)) {
           queue.storeBindingConflict(write);
         }
         chain.applyAcknowledgement(write, reply);
@@ -382,6 +391,18 @@ final class BatchSender {
     }
   }
 
+  /** The node may have taken its copy of each first attempt for the only one. */
+  private void withholdPredictions(Batch batch, List<BatchReply.Result> results) {
+    for (int index = 0; index < batch.writes().size(); index++) {
+      ChainedWrite write = batch.writes().get(index);
+      WriteReply reply = results.get(index).write();
+      write.withholdsPredictions |=
+          reply != null
+              && sentWrites.get(index).isFirstAttempt()
+              && BindingConflicts.needsOnlyCopy(reply, write.conflictPolicy);
+    }
+  }
+
   /** Precedes the acknowledgements, since the application may act on them and stop. */
   private void keepAcknowledgements(Batch batch, List<BatchReply.Result> results) {
     List<StoredWrite> changed = new ArrayList<>();
@@ -391,7 +412,8 @@ final class BatchSender {
       if (write != null
           && reply != null
           && reply.observations() != null
-          && write.stored.observations() == null) {
+          && write.stored.observations() == null
+          && !(write.withholdsPredictions && BindingConflicts.hasChoice(reply))) {
         write.stored =
             write.stored.withAcknowledgement(
                 reply.observations(), Predictions.findPrediction(write, reply));
@@ -428,7 +450,12 @@ final class BatchSender {
 
   private void handleProblem(ChainedWrite write, Problem problem, Result<BatchReply> result)
       throws IOException {
-    if (Refusals.isAboutWrite(problem)
+    String field = String.valueOf(problem.field());
+    if (problem.hasCode(ErrorCode.INVALID)
+        && OutgoingWrite.OPTIONAL_FIELDS.contains(field)
+        && !omittedFields.contains(field)) {
+      pool.unsupportedFields.add(field);
+    } else if (Refusals.isAboutWrite(problem)
         && Refusals.isUnsupportedField(problem)
         && !Protocol.ON_REFUSAL_FIELD.equals(problem.field())) {
       handleUnsupportedField(write, problem, result.nodeIndex());
@@ -446,14 +473,9 @@ final class BatchSender {
     }
   }
 
-  /** Omits the field if it is optional. Otherwise the write waits for a node that supports it. */
+  /** The write needs the field, so it waits for a node that supports that. */
   private void handleUnsupportedField(ChainedWrite write, Problem problem, int nodeIndex)
       throws IOException {
-    String field = Objects.requireNonNull(problem.field());
-    OutgoingWrite outgoing = toOutgoing(write);
-    if (!outgoing.omitField(field).equals(outgoing) && omittedFields.add(field)) {
-      return;
-    }
     if (++write.refusalCount < pool.nodeNames.size()) {
       pool.switchToNextNode(nodeIndex);
       chain.markWritesDelayed();
@@ -472,10 +494,22 @@ final class BatchSender {
     Problem problem =
         isOlderNode ? Objects.requireNonNullElse(write.submittedRefusal, answer) : answer;
     write.recordRefusal(problem, answering);
-    // A site that was excluded from an upgrade lacks the procedures that were registered since.
+    if (wasSubmitted
+        && !wasSentAsFirstAttempt(write)
+        && BindingConflicts.FIRST_ATTEMPT.equals(write.findAttemptKind())
+        && omittedFields.isEmpty()) {
+      // Every other attempt has now been answered, so the site can list a forbidden write too.
+      write.submittedRefusal = problem;
+      return;
+    }
+    // A site that was excluded from an upgrade lacks the procedures that were registered since. A
+    // site lists a forbidden write only as a first attempt, and another site may still take it.
     boolean isFinal =
         !write.wasEverAcknowledged()
             && !(isOlderNode && problem.hasCode(ErrorCode.UNKNOWN_PROCEDURE))
+            && !(wasSubmitted
+                && problem.hasCode(ErrorCode.FORBIDDEN)
+                && !wasSentAsFirstAttempt(write))
             && (Refusals.followsFromBytes(problem) || !write.mayBeHeld());
     if (!isFinal
         && write.findUnansweredNode() >= 0
@@ -487,7 +521,7 @@ final class BatchSender {
     if (!wasSubmitted
         && (!isFinal || chain.wasDelayed(write))
         && !problem.hasCode(ErrorCode.TOO_LARGE)
-        && !write.wasEverAcknowledged()
+        && (!write.isAcknowledged || write.stored.observations() != null)
         && !write.wasSentToAnotherSite(answering)) {
       write.submittedRefusal = problem;
       return;
@@ -497,6 +531,11 @@ final class BatchSender {
     } else {
       blockWrite(write, problem);
     }
+  }
+
+  private boolean wasSentAsFirstAttempt(ChainedWrite write) {
+    return sentWrites.stream()
+        .anyMatch(sent -> sent.write().sequence() == write.sequence && sent.isFirstAttempt());
   }
 
   private void blockWrite(ChainedWrite write, Problem problem) throws IOException {
@@ -558,7 +597,7 @@ final class BatchSender {
     if (nextSequence > backoffSequence) {
       resetBackoff(nextSequence);
     }
-    omittedFields.clear();
+
     state = State.BACKING_OFF;
     nextStep = pool.scheduler.scheduleTask(Math.min(backoffNanos, maxNanos), this::cancelBackoff);
     backoffNanos = Math.min(2 * backoffNanos, maxNanos);

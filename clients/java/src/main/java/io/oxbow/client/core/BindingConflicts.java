@@ -1,6 +1,8 @@
 package io.oxbow.client.core;
 
 import io.oxbow.api.WriteReply;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The client's part in making a predicted conflict binding. Only the client knows whether another
@@ -18,7 +20,28 @@ public final class BindingConflicts {
   /** The value of {@code on_predicted_conflict} that asks for a binding conflict. */
   public static final String REJECT = "reject";
 
+  /** The value that makes a conflict only a prediction. Without the field, a conflict binds. */
+  public static final String SUBMIT = "submit";
+
+  static final String POLICY_FIELD = "on_predicted_conflict";
+
+  /** The format version of the observations of a write that has made a choice. */
+  private static final int CHOICE_FORMAT = 2;
+
   private BindingConflicts() {}
+
+  /** Returns whether another copy of the write can void {@code reply} to its first attempt. */
+  public static boolean needsOnlyCopy(WriteReply reply, @Nullable String policy) {
+    return hasChoice(reply) || (isPredictedConflict(reply) && !SUBMIT.equals(policy));
+  }
+
+  static boolean hasChoice(WriteReply reply) {
+    String observations = reply.observations();
+    return !reply.hasVerdict()
+        && observations != null
+        && observations.length() >= 2
+        && Base64.getUrlDecoder().decode(observations.substring(0, 2))[0] == CHOICE_FORMAT;
+  }
 
   static boolean isPredictedConflict(WriteReply reply) {
     return !reply.hasVerdict() && reply.outcome() == WriteReply.Outcome.CONFLICT;
@@ -26,7 +49,12 @@ public final class BindingConflicts {
 
   /** Returns {@code reply}, with {@code deferred} in place of a predicted conflict. */
   public static WriteReply deferConflict(WriteReply reply) {
-    return isPredictedConflict(reply)
+    return isPredictedConflict(reply) ? deferPrediction(reply) : reply;
+  }
+
+  /** Returns {@code reply}, with {@code deferred} in place of any prediction. */
+  public static WriteReply deferPrediction(WriteReply reply) {
+    return !reply.hasVerdict()
         ? new WriteReply(
             reply.session(),
             reply.sequence(),
@@ -37,7 +65,7 @@ public final class BindingConflicts {
             null,
             null,
             WriteReply.ConflictScope.FLEET,
-            reply.observations())
+            hasChoice(reply) ? null : reply.observations())
         : reply;
   }
 }

@@ -14,6 +14,7 @@ final class ChainedWrite {
   private record Attempt(Destination destination, boolean submitsOnRefusal) {}
 
   final long sequence;
+  final @Nullable String conflictPolicy;
   final boolean rejectsOnConflict;
   StoredWrite stored;
 
@@ -33,6 +34,9 @@ final class ChainedWrite {
 
   /** The refusal because of which the write is sent with {@code "on_refusal": "submit"}. */
   @Nullable Problem submittedRefusal;
+
+  /** Whether its prediction held for an only copy, and another copy may exist. */
+  boolean withholdsPredictions;
 
   int refusalCount;
   @Nullable WriteReply prediction;
@@ -54,7 +58,8 @@ final class ChainedWrite {
   private Set<Attempt> unanswered = Set.of();
 
   ChainedWrite(StoredWrite stored, boolean isResumed, boolean wasAttempted) {
-    this.rejectsOnConflict = stored.rejectsOnConflict();
+    this.conflictPolicy = stored.findConflictPolicy();
+    this.rejectsOnConflict = BindingConflicts.REJECT.equals(conflictPolicy);
     this.isResumed = isResumed;
     this.sequence = stored.sequence();
     this.stored = stored;
@@ -85,7 +90,7 @@ final class ChainedWrite {
     if (stored.hasBindingConflict()) {
       return BindingConflicts.AFTER_CONFLICT;
     }
-    return rejectsOnConflict && !isResumed && !mayBeHeld() ? BindingConflicts.FIRST_ATTEMPT : null;
+    return !isResumed && !mayBeHeld() ? BindingConflicts.FIRST_ATTEMPT : null;
   }
 
   /**

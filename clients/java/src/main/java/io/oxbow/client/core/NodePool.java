@@ -5,9 +5,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -39,6 +41,9 @@ public final class NodePool {
 
   /** The open outboxes, which store each principal's tokens. */
   final List<SessionCore> sessions = new ArrayList<>();
+
+  /** The optional fields of a write that a node has refused since any node's scope last changed. */
+  final Set<String> unsupportedFields = new HashSet<>();
 
   private final Supplier<BearerCredential> credentials;
   private final Map<String, VerifiedTokens> verifiedTokensByPrincipal = new ConcurrentHashMap<>();
@@ -198,7 +203,10 @@ public final class NodePool {
   }
 
   void setScope(int nodeIndex, @Nullable String scope) {
-    scopes.put(nodeIndex, scope);
+    String previous = scopes.put(nodeIndex, scope);
+    if (previous != null && !previous.equals(scope)) {
+      unsupportedFields.clear();
+    }
   }
 
   void switchNode(int failedIndex, int answeringIndex) {

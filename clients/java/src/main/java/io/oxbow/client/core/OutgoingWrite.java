@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReference;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,24 +15,72 @@ import org.jspecify.annotations.Nullable;
  * @param attempt see {@link BindingConflicts}
  * @param submitsOnRefusal whether a node that refuses the call passes it to the commit group
  * @param resendAgeMillis see {@link ChainedWrite#findResendAgeMillis}
+ * @param listing whether it asks the commit group to list a conflict, which its worker is not told
  */
 public record OutgoingWrite(
     StoredWrite write,
     long acknowledgedSequence,
     @Nullable String attempt,
     boolean submitsOnRefusal,
-    long resendAgeMillis) {
+    long resendAgeMillis,
+    Listing listing) {
+  /**
+   * A write is sent without one of these if a node refuses it, unless its outcome depends on it.
+   */
+  static final List<String> OPTIONAL_FIELDS =
+      List.of("resend_age_ms", BindingConflicts.ATTEMPT_FIELD, BindingConflicts.POLICY_FIELD);
+
+  /** When an attempt has {@code "on_predicted_conflict": "list"}. */
+  public enum Listing {
+    NEVER,
+    IF_DELAYED,
+    ALWAYS
+  }
+
+  public OutgoingWrite(
+      StoredWrite write,
+      long acknowledgedSequence,
+      @Nullable String attempt,
+      boolean submitsOnRefusal,
+      long resendAgeMillis) {
+    this(write, acknowledgedSequence, attempt, submitsOnRefusal, resendAgeMillis, Listing.NEVER);
+  }
+
+  boolean isFirstAttempt() {
+    return BindingConflicts.FIRST_ATTEMPT.equals(attempt);
+  }
+
   OutgoingWrite toLaterAttempt() {
-    return BindingConflicts.FIRST_ATTEMPT.equals(attempt)
-        ? new OutgoingWrite(write, acknowledgedSequence, null, submitsOnRefusal, resendAgeMillis)
+    return isFirstAttempt()
+        ? new OutgoingWrite(
+            write, acknowledgedSequence, null, submitsOnRefusal, resendAgeMillis, listing)
         : this;
   }
 
-  /** Returns this write without {@code field}, unless its outcome depends on that field. */
-  OutgoingWrite omitField(String field) {
-    return field.equals("resend_age_ms")
-        ? new OutgoingWrite(write, acknowledgedSequence, attempt, submitsOnRefusal, 0)
+  OutgoingWrite toDelayed() {
+    return listing == Listing.IF_DELAYED
+        ? new OutgoingWrite(
+            write, acknowledgedSequence, attempt, submitsOnRefusal, resendAgeMillis, Listing.ALWAYS)
         : this;
+  }
+
+  /** {@code fields} are among the {@link #OPTIONAL_FIELDS}. */
+  OutgoingWrite omitFields(Set<String> fields) {
+    if (fields.isEmpty()) {
+      return this;
+    }
+    // Every release takes the attempt of a write that asks for a binding conflict.
+    boolean omitsAttempt =
+        fields.contains(BindingConflicts.ATTEMPT_FIELD)
+            && isFirstAttempt()
+            && !BindingConflicts.REJECT.equals(write.findConflictPolicy());
+    return new OutgoingWrite(
+        write,
+        acknowledgedSequence,
+        omitsAttempt ? null : attempt,
+        submitsOnRefusal,
+        fields.contains("resend_age_ms") ? 0 : resendAgeMillis,
+        fields.contains(BindingConflicts.POLICY_FIELD) ? Listing.NEVER : listing);
   }
 
   public void appendJson(StringBuilder json) {
@@ -40,6 +90,9 @@ public record OutgoingWrite(
     }
     if (attempt != null) {
       json.append(",\"attempt\":\"").append(attempt).append('"');
+    }
+    if (listing == Listing.ALWAYS) {
+      json.append(",\"on_predicted_conflict\":\"list\"");
     }
     if (submitsOnRefusal) {
       json.append(",\"on_refusal\":\"submit\"");

@@ -60,6 +60,11 @@ public interface Request<T> {
     return this;
   }
 
+  /** Returns the request as it is sent after every node has failed once. */
+  default Request<T> toDelayed() {
+    return this;
+  }
+
   /** What a request does to the store. */
   enum Effect {
     NONE,
@@ -88,9 +93,19 @@ public interface Request<T> {
       return new SubmitWrites(
           isFirst
               ? writes
-              : writes.stream().map(OutgoingWrite::toLaterAttempt).collect(Collectors.toList()),
+              : writes.stream()
+                  .map(write -> write.toLaterAttempt().toDelayed())
+                  .collect(Collectors.toList()),
           transferNanos,
           scope);
+    }
+
+    @Override
+    public SubmitWrites toDelayed() {
+      return new SubmitWrites(
+          writes.stream().map(OutgoingWrite::toDelayed).collect(Collectors.toList()),
+          transferNanos,
+          validationScope);
     }
 
     @Override

@@ -149,7 +149,7 @@ final class RequestAttempts<T> implements Cancellable {
               new NodeAttempt<>(
                   pool,
                   nodeIndex,
-                  request,
+                  backoffNanos > MIN_BACKOFF_NANOS ? request.toDelayed() : request,
                   credential,
                   headerTokens,
                   this::hasNoOtherCopy,

@@ -100,10 +100,9 @@ public record StoredWrite(
         && body.getBytes(UTF_8).length > Protocol.MAX_WRITE_BYTES;
   }
 
-  /** Returns whether the write asks for a predicted conflict to be binding. */
-  boolean rejectsOnConflict() {
-    return body.contains("\"on_predicted_conflict\"")
-        && BindingConflicts.REJECT.equals(toBody().onPredictedConflict());
+  /** Returns the body's {@code on_predicted_conflict}. */
+  @Nullable String findConflictPolicy() {
+    return body.contains("\"on_predicted_conflict\"") ? toBody().onPredictedConflict() : null;
   }
 
   /** Adds the field {@code read_token} to the body of a write that has not been stored yet. */

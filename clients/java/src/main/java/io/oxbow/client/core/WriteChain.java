@@ -168,13 +168,18 @@ final class WriteChain {
 
   /** The application takes such a write's conflict as final, but another copy may still commit. */
   private static WriteReply withholdUnboundConflict(ChainedWrite write, WriteReply reply) {
+    if (write.withholdsPredictions) {
+      return BindingConflicts.deferPrediction(reply);
+    }
     return write.rejectsOnConflict && !write.stored.hasBindingConflict()
         ? BindingConflicts.deferConflict(reply)
         : reply;
   }
 
   private void updatePrediction(ChainedWrite write, WriteReply prediction) {
-    if (write.stored.hasBindingConflict() && !BindingConflicts.isPredictedConflict(prediction)) {
+    if (write.rejectsOnConflict
+        && write.stored.hasBindingConflict()
+        && !BindingConflicts.isPredictedConflict(prediction)) {
       return;
     }
     WriteReply previous = write.prediction;

@@ -9,6 +9,7 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.api.WriteReply;
 import io.oxbow.client.ProcedureCall;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -100,11 +101,63 @@ class QueuedWriteTest {
     device.submitWrite("receive");
     site.log.clear();
     site.writeRefusals = write -> createProblem(ErrorCode.FORBIDDEN, null);
+    site.submissionRefusals = refusal -> refusal;
     device.restartWith(device.outbox);
     site.runMillis(30_000);
 
     assertThat(site.log).isEmpty();
     assertThat(device.errors).containsExactly("forbidden");
+  }
+
+  @Test
+  void acknowledgedWriteIsSubmittedOnceItsSiteHasLostIt() throws IOException {
+    site.observations = "seen";
+    device.submitWrite("receive");
+    site.log.clear();
+    site.writeRefusals = write -> createProblem(ErrorCode.INVALID, "args.origin");
+    site.submissionRefusals = refusal -> refusal;
+    site.runMillis(30_000);
+    assertThat(device.errors).containsExactly("invalid");
+
+    site.submissionRefusals = refusal -> null;
+    site.runMillis(10_000);
+    assertThat(site.log).hasSize(1);
+  }
+
+  @Test
+  void resumedWriteThatAnotherSiteCannotListWaitsForItsOwn() throws IOException {
+    queueCallsOffline();
+    site.writeRefusals =
+        write -> write.sequence() == 2 ? createProblem(ErrorCode.FORBIDDEN, null) : null;
+    site.submissionRefusals = refusal -> refusal;
+    site.isReachable = true;
+    device.restartWith(device.outbox);
+    site.runMillis(30_000);
+
+    site.writeRefusals = write -> null;
+    assertBothCallsAreLogged();
+  }
+
+  @Test
+  void clockCorrectionGivesAnUnansweredWriteNoAge() throws IOException {
+    site.replyDroppingNodes.addAll(List.of(0, 1, 2));
+    device.submitWrite("count");
+    site.wallClockOffsetMillis = Duration.ofDays(30).toMillis();
+    site.runMillis(30_000);
+    assertThat(site.receivedWrites)
+        .hasSizeGreaterThan(3)
+        .allMatch(write -> write.resendAgeMillis() == 0);
+  }
+
+  @Test
+  void clockThatIsSetBackHidesNoAge() throws IOException {
+    site.observations = "seen";
+    device.submitWrite("receive");
+    site.runMillis(7_200_000);
+    site.wallClockOffsetMillis = -7_200_000;
+    site.log.clear();
+    site.runMillis(10_000);
+    assertThat(site.receivedWrites.get(1).resendAgeMillis()).isGreaterThan(7_200_000);
   }
 
   @Test

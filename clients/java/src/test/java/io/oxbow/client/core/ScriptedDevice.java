@@ -41,7 +41,7 @@ final class ScriptedDevice implements SessionObserver {
             List.of("a", "b", "c"),
             site,
             site,
-            () -> new BearerCredential(principal, ""),
+            () -> new BearerCredential(principal, principal),
             NodePool.DEFAULT_FAILOVER_TIMEOUT,
             NodePool.DEFAULT_REQUEST_TIMEOUT);
     core = SessionCore.open("scanner", outbox, pool, random::nextLong, this);

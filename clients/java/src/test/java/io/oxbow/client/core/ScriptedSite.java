@@ -2,10 +2,13 @@ package io.oxbow.client.core;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.BatchReply;
+import io.oxbow.api.CertificateReply;
+import io.oxbow.api.DeliveryReply;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
 import io.oxbow.api.Protocol;
 import io.oxbow.api.SessionReply;
+import io.oxbow.api.SignedWrites;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReference;
 import io.oxbow.api.WriteReply;
@@ -57,6 +60,11 @@ final class ScriptedSite implements Transport, Scheduler {
   /** The session tokens of every attempt that has reached a node. */
   final List<List<String>> receivedTokens = new ArrayList<>();
 
+  /**
+   * The signed batches that it has accepted. A certificate is the scope of the site that issued it.
+   */
+  final List<SignedWrites> deliveries = new ArrayList<>();
+
   WriteReply.Outcome predictedOutcome = WriteReply.Outcome.APPLIED;
   JsonNode result;
   String observations;
@@ -68,6 +76,7 @@ final class ScriptedSite implements Transport, Scheduler {
   long unreachableSequence;
 
   boolean reportsProgress;
+  long wallClockOffsetMillis;
   long nanosPerByte;
   long sentWriteCount;
 
@@ -114,7 +123,7 @@ final class ScriptedSite implements Transport, Scheduler {
 
   @Override
   public long getWallClockMillis() {
-    return 1 + nowNanos / 1_000_000;
+    return 1 + wallClockOffsetMillis + nowNanos / 1_000_000;
   }
 
   @Override
@@ -208,6 +217,16 @@ final class ScriptedSite implements Transport, Scheduler {
                 : refuseWrite(ErrorCode.PREDECESSOR_REFUSED));
       }
       return Response.ofValue(new BatchReply(results), "token");
+    }
+    if (request instanceof Request.CertifyKey) {
+      return Response.ofValue(new CertificateReply(validationScope, "site"), null);
+    }
+    if (request instanceof Request.DeliverWrites delivery) {
+      if (!delivery.writes().certificate().equals(validationScope)) {
+        return Response.ofProblem(createProblem(ErrorCode.FORBIDDEN, "certificate"), null);
+      }
+      deliveries.add(delivery.writes());
+      return Response.ofValue(new DeliveryReply(1, WriteReply.Durability.REPLICATED, null), null);
     }
     if (request instanceof Request.GetWrite lookup) {
       BatchReply.Result result =

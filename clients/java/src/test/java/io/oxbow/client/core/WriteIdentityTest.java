@@ -167,11 +167,11 @@ class WriteIdentityTest {
     device.submitWrite("receive");
     device.submitWrite("refused");
     site.pausedNodes.clear();
-    refuseProcedure("refused", FORBIDDEN);
+    refuseProcedure("refused", createProblem(ErrorCode.INVALID, "args.sku"));
     device.restartWith(device.outbox);
     site.runMillis(100);
 
-    assertThat(device.events).containsExactly("2 refused forbidden");
+    assertThat(device.events).containsExactly("2 refused invalid");
   }
 
   @Test

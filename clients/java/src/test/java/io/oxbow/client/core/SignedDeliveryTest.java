@@ -1,0 +1,90 @@
+package io.oxbow.client.core;
+
+import static io.oxbow.client.core.ScriptedSite.createProblem;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Problem;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The order, certificate and age with which the next worker delivers signed writes. */
+class SignedDeliveryTest {
+  private static final Problem NO_ROUTE = createProblem(ErrorCode.NOT_READY, null);
+
+  private final ScriptedSite site = new ScriptedSite();
+  private final ScriptedDevice device = new ScriptedDevice(site, 1);
+
+  SignedDeliveryTest() throws IOException {
+    device.core.startSigning(new MemoryLog<>(), Worker.DIRECT);
+    site.runMillis(2000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {12_000, 14_000, 16_000, 18_000, 20_000, 22_000})
+  void briefReturnOfTheNetworkKeepsTheOrderOfShifts(int gapMillis) throws IOException {
+    changeShiftOffline();
+    boolean[] passesProbe = {true};
+    site.isReachable = true;
+    site.requestRefusals =
+        (node, request) -> {
+          boolean passes = passesProbe[0] && request instanceof Request.CheckReady;
+          passesProbe[0] &= !passes;
+          return passes ? null : NO_ROUTE;
+        };
+    site.runMillis(12_000 + gapMillis);
+    assertThat(passesProbe[0]).isFalse();
+    site.requestRefusals =
+        (node, request) -> {
+          assertThat(request instanceof Request.SubmitWrites && site.deliveries.isEmpty())
+              .as("overtakes")
+              .isFalse();
+          return null;
+        };
+    site.runMillis(20_000);
+    assertThat(site.log).hasSize(1);
+  }
+
+  @Test
+  void proxyThatDropsOnlyDeliveriesHoldsUpNoWrite() throws IOException {
+    changeShiftOffline();
+    site.isReachable = true;
+    site.requestRefusals =
+        (node, request) -> request instanceof Request.DeliverWrites ? NO_ROUTE : null;
+    site.runMillis(40_000);
+    assertThat(site.log).hasSize(1);
+  }
+
+  @Test
+  void writesAreDeliveredAtTheirSiteAfterAVisitToAnother() throws IOException {
+    site.validationScope = "site-002:1";
+    device.pool.sendRequest(new Request.GetStatus(false), result -> {});
+    site.runMillis(5000);
+    changeShiftOffline();
+    site.validationScope = "site-001:1";
+    site.isReachable = true;
+    site.runMillis(3000);
+    assertThat(site.deliveries).hasSize(1);
+  }
+
+  @Test
+  void clockCorrectionGivesABatchNoAge() throws IOException {
+    changeShiftOffline();
+    site.wallClockOffsetMillis = 1L << 32;
+    site.runMillis(15_000);
+    site.isReachable = true;
+    site.runMillis(3000);
+    assertThat(site.deliveries.get(0).ageMs()).isLessThan(60_000);
+  }
+
+  private void changeShiftOffline() throws IOException {
+    site.isReachable = false;
+    device.submitWrite("create");
+    device.core.signOut();
+    device.principal = "bo";
+    device.submitWrite("move");
+    site.runMillis(12_000);
+  }
+}

@@ -2,10 +2,11 @@
 // site. It is run like check-offline-example.ts, with the same four lines of input.
 import assert from "node:assert/strict";
 import type { Page } from "playwright-core";
+import { OxbowClient } from "../../src/index.js";
 import { startBrowserCheck } from "./chromium.js";
 
 const { browser, pageUrl, nodeUrls, token } = await startBrowserCheck();
-const [firstToken = ""] = token.split("\n");
+const [firstToken = "", secondToken = "", adminToken = "", commitUrl = ""] = token.split("\n");
 
 let page = await openPage();
 await signIn(page, firstToken);
@@ -15,6 +16,7 @@ await checkRejectionsStandOut();
 await checkOtherTabsAreSignedOut();
 await checkTruncatedTokenShowsNothing();
 await checkDeviceHasOneOutbox();
+await checkDeliveredScansAreListed();
 await browser.close();
 process.exit();
 
@@ -91,6 +93,31 @@ async function checkDeviceHasOneOutbox(): Promise<void> {
   page = await openPage();
   await signIn(page, firstToken);
   await waitForText(page, "#write-7", "tentative: applied");
+}
+
+async function checkDeliveredScansAreListed(): Promise<void> {
+  await waitForText(page, "#connection", "Connected · ana");
+  await browser.setOffline(true);
+  await scan(page, "Reserve", "shared-queued", "5");
+  await scan(page, "Reserve", "shared-none", "1");
+  await waitForText(page, "#waiting", "2 scans on this device");
+  assert.doesNotMatch(await page.locator("#waiting").innerText(), /your return/);
+  await signOut(page);
+  await browser.setOffline(false);
+  await signIn(page, secondToken);
+  await waitForText(page, "#waiting", "No scan is waiting");
+  console.log("heal");
+  const supervisor = new OxbowClient({ nodeUrls: [commitUrl], bearerToken: adminToken });
+  const deadlineMillis = performance.now() + 60_000;
+  let listed: string[] = [];
+  while (listed.length < 2 && performance.now() < deadlineMillis) {
+    await page.waitForTimeout(200);
+    const { exceptions } = await supervisor.getExceptions();
+    listed = exceptions.flatMap(
+      ({ args }) => /shared-(queued|none)/.exec(JSON.stringify(args))?.[0] ?? [],
+    );
+  }
+  assert.deepEqual(listed, ["shared-queued", "shared-none"], "the partial grant and the rejection");
 }
 
 async function openPage(): Promise<Page> {

@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Outboxes that are restored, reset, shared between principals and carried to another site. */
@@ -131,6 +132,51 @@ abstract class DeviceScenarios extends ClientScenarios {
           commitWrite(driver, createReceipt(name, 1));
           assertThat(readAvailable(driver, name, "latest")).isEqualTo(6);
           assertThat(readAvailable(driver, REGION, name, "latest")).isEqualTo(1);
+        });
+  }
+
+  @Test
+  void queuedConflictsAndCallsCarriedToASiteWithoutTheRightAreListed() {
+    runForEachClient(
+        (driver, name) -> {
+          // The first two rounds of attempts fail, so that the calls have waited.
+          AtomicInteger failureCount = new AtomicInteger(6);
+          FaultyProxy.Answer notReady =
+              new FaultyProxy.Answer(
+                  503,
+                  "application/problem+json",
+                  "{\"status\": 503, \"code\": \"not_ready\", \"detail\": \"\", \"retry_safe\": true}");
+          try (FaultyProxy network =
+              new FaultyProxy(
+                  cluster.getNodes(OTHER_SITE),
+                  (_, target, _) ->
+                      target.getPath().endsWith("/batch") && failureCount.getAndDecrement() > 0
+                          ? notReady
+                          : null)) {
+            Map<String, Object> open =
+                createOpenCommand(network, cluster.issueToken("scanner", OTHER_SITE), name);
+            open.put("failover_ms", TIMEOUT.toMillis());
+            driver.runCommand(open);
+            Map<String, ?> claim =
+                Map.of("partition", OTHER_SITE, "sku", name, "reservation_id", name, "quantity", 1);
+            driver.runCommand(
+                createWriteCommand(
+                    "submit", List.of(createCall("reserve_stock", claim), createReceipt(name, 1))));
+            assertThat(drainEvents(driver)).containsExactly("1 rejected", "2 rejected");
+            driver.runCommand("close");
+          }
+          assertThat(
+                  cluster
+                      .createAdminClient()
+                      .getExceptions(
+                          ExceptionFilter.NONE.withSite(OTHER_SITE),
+                          ExceptionFilter.State.OPEN,
+                          0,
+                          1000)
+                      .exceptions())
+              .filteredOn(entry -> entry.session().startsWith(name + "."))
+              .extracting(entry -> entry.procedure())
+              .containsExactly("reserve_stock", "receive_stock");
         });
   }
 

@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -120,8 +121,16 @@ class JavaClientTest implements SessionListener {
     String validToken = cluster.issueToken("scanner", SITE);
     AtomicReference<String> token = new AtomicReference<>(validToken);
     List<URI> urls = cluster.getNodes(SITE).stream().map(ClusterNode::url).toList();
+    // Only the submission gets the valid token, so that the write's first request is oversized.
+    ThreadLocal<String> nextToken = new ThreadLocal<>();
+    Supplier<String> tokens =
+        () -> {
+          String next = nextToken.get();
+          nextToken.remove();
+          return next == null ? token.get() : next;
+        };
     OxbowClient renewingClient =
-        new OxbowClient(new ClientOptions(urls, token::get).setRequestTimeout(TIMEOUT));
+        new OxbowClient(new ClientOptions(urls, tokens).setRequestTimeout(TIMEOUT));
     SessionListener listener =
         new SessionListener() {
           @Override
@@ -133,7 +142,8 @@ class JavaClientTest implements SessionListener {
           }
         };
     try (Session session = renewingClient.openSession(name, directory.resolve(name), listener)) {
-      token.set("x".repeat(40_000));
+      token.set(validToken + "x".repeat(40_000));
+      nextToken.set(validToken);
       SubmittedWrite write = session.submitWrite(FREIGHT.receiveStock(name, 1));
       waitUntil("the request is refused", () -> events.toString().contains("too_large"));
       token.set(validToken);

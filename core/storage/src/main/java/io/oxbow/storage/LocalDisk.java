@@ -93,7 +93,9 @@ public final class LocalDisk implements Disk {
         path,
         file -> {
           if (lockChannel == null) {
-            return new LocalFile(file, FileChannel.open(file, READ), /* persistent= */ true);
+            // A read error on shared storage may be transient, and is no damage to this node's
+            // data.
+            return new LocalFile(file, FileChannel.open(file, READ), /* persistent= */ false);
           }
           createDirectories(resolvePath(Disk.getParent(path)));
           return new LocalFile(

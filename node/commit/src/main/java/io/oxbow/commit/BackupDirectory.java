@@ -30,10 +30,13 @@ import org.jspecify.annotations.Nullable;
  * blocks on the disk.
  */
 public final class BackupDirectory {
+  /** An admin creates this file in a directory that replaces the fleet's earlier one. */
+  static final String ACCEPT_EMPTY_FILE = "accept-empty-directory";
+
   private static final String INCOMPLETE_SUFFIX = ".incomplete";
   private static final String DESCRIPTOR_FILE = "verified";
   private static final int FORMAT_VERSION = 1;
-  private static final Pattern NAME = Pattern.compile("csn-(\\d{16})-[^.]+");
+  private static final Pattern NAME = Pattern.compile("csn-\\d{16}-\\d{8}T\\d{9}Z");
 
   /**
    * A verified backup.
@@ -45,7 +48,10 @@ public final class BackupDirectory {
 
   private BackupDirectory() {}
 
-  /** Returns the verified backups in {@code directory}, oldest first. */
+  /**
+   * Returns the verified backups in {@code directory} that have all of their files, oldest first. A
+   * read error fails the call, since a backup that it omitted would lose its log.
+   */
   public static List<StoredBackup> listBackups(Path directory) {
     // Creating it would hide a missing mount.
     if (!Files.isDirectory(directory)) {
@@ -54,16 +60,9 @@ public final class BackupDirectory {
     List<StoredBackup> backups = new ArrayList<>();
     try (Disk disk = LocalDisk.openReadOnly(directory)) {
       for (String name : disk.listFiles("")) {
-        byte[] stored = NAME.matcher(name).matches() ? readDescriptor(disk, name) : null;
-        if (stored != null) {
-          ByteReader input = new ByteReader(stored);
-          backups.add(
-              new StoredBackup(
-                  directory.resolve(name),
-                  input.readLong(),
-                  input.readVarint(),
-                  input.readVarint(),
-                  input.readVarint()));
+        StoredBackup backup = NAME.matcher(name).matches() ? readBackup(directory, name) : null;
+        if (backup != null) {
+          backups.add(backup);
         }
       }
     }
@@ -80,14 +79,21 @@ public final class BackupDirectory {
 
   /**
    * Copies the checkpoint in {@code checkpointDirectory}, reads the copy back, and publishes it.
+   *
+   * @param beforePublication runs after the verification, and throws to discard the copy
    */
   static void addBackup(
-      Disk source, String checkpointDirectory, StoredBackup backup, TransferControl control)
+      Disk source,
+      String checkpointDirectory,
+      StoredBackup backup,
+      TransferControl control,
+      Runnable beforePublication)
       throws IOException {
     Path incomplete = getIncompletePath(backup.path());
     try {
       var _ = Backups.writeBackup(source, checkpointDirectory, incomplete, null, control);
       Backups.verifyFiles(incomplete, control);
+      beforePublication.run();
       ByteWriter output = new ByteWriter(40);
       output.writeLong(backup.historyId());
       output.writeVarint(backup.csn());
@@ -95,6 +101,10 @@ public final class BackupDirectory {
       output.writeVarint(backup.timeMillis());
       try (Disk disk = LocalDisk.open(incomplete)) {
         disk.replaceSmallFile(DESCRIPTOR_FILE, FORMAT_VERSION, output.toByteArray());
+        // Each open creates the directory again if another leader has deleted it meanwhile.
+        if (!Backups.hasAllFiles(disk)) {
+          throw new UnusableDirectoryException(incomplete + " was deleted before its publication");
+        }
       }
       Files.move(incomplete, backup.path(), StandardCopyOption.ATOMIC_MOVE);
       try (FileChannel parent = FileChannel.open(backup.path().resolve(".."))) {
@@ -118,20 +128,40 @@ public final class BackupDirectory {
     deleteTree(Files.move(backup.path(), getIncompletePath(backup.path())));
   }
 
-  /** Deletes what interrupted backups and deletions have left, whichever member made them. */
+  /**
+   * Deletes what interrupted backups and deletions have left, whichever member made them. Each is
+   * renamed first, so that a deposed leader cannot publish a partly deleted backup.
+   */
   static void deleteIncompleteBackups(Path directory) throws IOException {
+    List<Path> leftovers = new ArrayList<>();
     try (DirectoryStream<Path> paths =
         Files.newDirectoryStream(directory, "csn-*" + INCOMPLETE_SUFFIX)) {
-      for (Path path : paths) {
-        deleteTree(path);
-      }
+      paths.forEach(leftovers::add);
+    }
+    // The longer name comes first, since it may be the target of the shorter one.
+    leftovers.sort(Comparator.reverseOrder());
+    for (Path path : leftovers) {
+      Path target = getIncompletePath(path);
+      deleteTree(Files.move(path, target, StandardCopyOption.ATOMIC_MOVE));
     }
   }
 
-  /** A backup with a damaged descriptor counts as absent, so the schedule replaces it. */
-  private static byte @Nullable [] readDescriptor(Disk disk, String name) {
-    try {
-      return disk.readSmallFile(name + "/" + DESCRIPTOR_FILE, FORMAT_VERSION);
+  /** A damaged backup, or one that is not under its own name, is left alone and replaced. */
+  private static @Nullable StoredBackup readBackup(Path directory, String name) {
+    Path path = directory.resolve(name);
+    if (Files.isRegularFile(path)) {
+      return null;
+    }
+    try (Disk disk = LocalDisk.openReadOnly(path)) {
+      byte[] stored = disk.readSmallFile(DESCRIPTOR_FILE, FORMAT_VERSION);
+      if (stored == null || !Backups.hasAllFiles(disk)) {
+        return null;
+      }
+      ByteReader input = new ByteReader(stored);
+      StoredBackup backup =
+          new StoredBackup(
+              path, input.readLong(), input.readVarint(), input.readVarint(), input.readVarint());
+      return path.equals(createPath(directory, backup.csn(), backup.timeMillis())) ? backup : null;
     } catch (DamagedDataException _) {
       return null;
     }

@@ -1,11 +1,14 @@
 package io.oxbow.commit;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.oxbow.commit.BackupDirectory.StoredBackup;
 import io.oxbow.commit.execution.pipeline.ExecutionPipeline;
 import io.oxbow.commit.settings.BackupSettings;
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.consensus.Protection;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.catalog.Histories;
+import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.engine.catalog.Restores;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
@@ -14,9 +17,12 @@ import io.oxbow.runtime.Metrics;
 import io.oxbow.runtime.TransferControl;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.UnusableDirectoryException;
+import io.oxbow.witness.WitnessProgress;
+import io.oxbow.witness.WitnessShipper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryIteratorException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,8 +37,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has the leader keep the {@link BackupDirectory} current, and tells the log behind which entry the
- * witnesses may truncate. The directory is the only state, so a new leader continues. No commit
- * waits for it: while it fails or hangs, the backup becomes overdue.
+ * witnesses may truncate. The directory is the only state, so a new leader continues. The witnesses
+ * remember that the fleet has had a backup, which tells a new directory from an empty mount point.
+ * No commit waits for the directory: while it fails or hangs, the backup becomes overdue.
  *
  * <p>Owned by the main loop. One step at a time runs on a loop of its own.
  */
@@ -144,40 +151,109 @@ final class BackupSchedule {
     if (!isStepRunning) {
       isStepRunning = true;
       var _ =
-          CompletableFuture.supplyAsync(() -> listOwnBackups(directory), backupLoop)
+          CompletableFuture.supplyAsync(() -> listFleetBackups(directory), backupLoop)
               .thenComposeAsync(backups -> continueStep(directory, backups), loop)
               .whenCompleteAsync((_, failure) -> finishStep(failure), loop);
     }
   }
 
-  /** Leaves out other fleets' backups, and those of lost commits, which are never pruned. */
-  private List<StoredBackup> listOwnBackups(Path directory) {
-    Restores restores = components.state().getApplied().catalog().getRestores();
+  /** Leaves out other fleets' backups, and fails if the directory is not the fleet's. */
+  @CanIgnoreReturnValue
+  private List<StoredBackup> listFleetBackups(Path directory) {
     long historyId = components.log().getStatus().historyId();
-    return BackupDirectory.listBackups(directory).stream()
-        .filter(backup -> Histories.haveCommonAncestor(backup.historyId(), historyId))
+    List<StoredBackup> backups =
+        BackupDirectory.listBackups(directory).stream()
+            .filter(backup -> Histories.haveCommonAncestor(backup.historyId(), historyId))
+            .toList();
+    if (backups.isEmpty()
+        && components.log().getProtection().witnesses().stream()
+            .anyMatch(WitnessProgress::hasBackup)
+        && !Files.exists(directory.resolve(BackupDirectory.ACCEPT_EMPTY_FILE))) {
+      throw new UnusableDirectoryException(
+          ("backup_directory %s holds none of the fleet's backups; mount it or, if it replaces the"
+                  + " earlier directory, create the file %s in it")
+              .formatted(directory, BackupDirectory.ACCEPT_EMPTY_FILE));
+    }
+    return backups;
+  }
+
+  /** Leaves out the backups of lost commits, which are never pruned. */
+  private List<StoredBackup> selectAncestors(List<StoredBackup> backups) {
+    Restores restores = components.state().getApplied().catalog().getRestores();
+    return backups.stream()
         .filter(backup -> restores.containsPosition(backup.historyId(), backup.csn()))
         .toList();
   }
 
+  /**
+   * A restore can be repeated until its gap is confirmed, so the earlier backups and their log
+   * stay. Full witnesses end that, since they could not store the confirmation.
+   */
+  private long getFirstPrunableCsn() {
+    RestoreRecord latest = components.state().getApplied().catalog().getRestores().findLatest();
+    long fullCount =
+        components.log().getProtection().witnesses().stream()
+            .filter(witness -> witness.state() == WitnessProgress.State.FULL)
+            .count();
+    return latest == null || latest.authorized() || fullCount >= WitnessShipper.QUORUM_SIZE
+        ? 0
+        : latest.getStartCsn();
+  }
+
   private CompletableFuture<Void> continueStep(Path directory, List<StoredBackup> backups) {
+    Protection protection = components.log().getProtection();
+    if (backups.isEmpty() && !hasWitnessQuorum(protection)) {
+      return CompletableFuture.completedFuture(null);
+    }
     // The witnesses' log need not lead from a backup across a gap.
     Restores restores = components.state().getApplied().catalog().getRestores();
     List<StoredBackup> restorable =
-        backups.stream().filter(backup -> restores.isExactSince(backup.csn())).toList();
+        selectAncestors(backups).stream()
+            .filter(backup -> restores.isExactSince(backup.csn()))
+            .toList();
     newest = restorable.isEmpty() ? null : restorable.getLast();
     if (newest != null) {
-      components.log().reportBackups(restorable.getFirst().index(), newest.index());
+      long oldestIndex = getFirstPrunableCsn() == 0 ? restorable.getFirst().index() : 0;
+      components.log().reportBackups(oldestIndex, newest.index());
     }
     // A backup from a wrong clock's future must not suspend the schedule.
     if (newest != null
         && Math.abs(getAgeMillis()) < settings.intervalMillis()
-        && !components.log().getProtection().needsBackup()) {
+        && !needsEarlyBackup(protection.witnesses(), restorable)) {
       lastError = null;
     } else if (clock.getMonotonicMillis() >= nextAttemptMillis) {
       return takeBackup(directory);
     }
     return CompletableFuture.completedFuture(null);
+  }
+
+  /** Returns whether the witnesses, if any, have answered whether the fleet has had a backup. */
+  private static boolean hasWitnessQuorum(Protection protection) {
+    return protection.state() == Protection.State.NO_WITNESSES
+        || protection.witnesses().stream()
+                .filter(witness -> witness.state() != WitnessProgress.State.UNREACHABLE)
+                .count()
+            >= WitnessShipper.QUORUM_SIZE;
+  }
+
+  /**
+   * Each backup prunes an older one. So a lack of space asks for one only if it endangers the
+   * quorum, and only while the oldest backup keeps a witness from truncating.
+   */
+  private static boolean needsEarlyBackup(
+      List<WitnessProgress> witnesses, List<StoredBackup> restorable) {
+    long spaciousCount =
+        witnesses.stream()
+            .filter(witness -> witness.state() == WitnessProgress.State.ACTIVE)
+            .filter(witness -> !witness.isNearlyFull())
+            .count();
+    return witnesses.stream()
+        .anyMatch(
+            witness ->
+                witness.firstIndex() > restorable.getLast().index() + 1
+                    || (spaciousCount < WitnessShipper.QUORUM_SIZE
+                        && witness.isNearlyFull()
+                        && witness.lastIndex() > restorable.getFirst().index()));
   }
 
   private CompletableFuture<Void> takeBackup(Path directory) {
@@ -226,9 +302,17 @@ final class BackupSchedule {
   private void storeBackup(Path directory, StoredBackup backup) {
     try {
       BackupDirectory.addBackup(
-          components.disk(), CHECKPOINT_DIRECTORY, backup, components.transfers());
+          components.disk(),
+          CHECKPOINT_DIRECTORY,
+          backup,
+          components.transfers(),
+          () -> listFleetBackups(directory));
       LOG.info("wrote and verified the backup {}", backup.path());
-      List<StoredBackup> backups = listOwnBackups(directory);
+      long minCsn = getFirstPrunableCsn();
+      List<StoredBackup> backups =
+          selectAncestors(listFleetBackups(directory)).stream()
+              .filter(stored -> stored.csn() >= minCsn)
+              .toList();
       for (int index = 0; index < backups.size() - settings.retainedCount(); index++) {
         BackupDirectory.deleteBackup(backups.get(index));
       }

@@ -27,6 +27,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.ToLongBiFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -257,13 +258,8 @@ public final class Backups {
       Disk target,
       TransferControl control,
       ToLongBiFunction<BulkCopy, String> reader) {
-    byte[] manifest = readManifest(backup);
-    Map<String, Long> checksumsByPath = new LinkedHashMap<>();
-    for (ByteReader input = new ByteReader(manifest); input.hasRemaining(); ) {
-      String path = FILES_DIRECTORY + "/" + input.readString();
-      checkFile(path, backup.exists(path));
-      checksumsByPath.put(path, input.readVarint());
-    }
+    Map<String, Long> checksumsByPath = decodeChecksums(readManifest(backup));
+    checksumsByPath.keySet().forEach(path -> checkFile(path, backup.exists(path)));
     BulkCopy copy =
         new BulkCopy(operation, backup, List.copyOf(checksumsByPath.keySet()), target, control);
     var _ =
@@ -273,6 +269,24 @@ public final class Backups {
               checkFile(path, Objects.equals(checksumsByPath.get(path), checksum));
               return checksum;
             });
+  }
+
+  /** Returns whether {@code backup} has a manifest, and every file that it lists. */
+  static boolean hasAllFiles(Disk backup) {
+    byte[] manifest = backup.readSmallFile(MANIFEST_FILE, FORMAT_VERSION);
+    return manifest != null
+        && backup.listFiles(FILES_DIRECTORY).stream()
+            .map(name -> FILES_DIRECTORY + "/" + name)
+            .collect(Collectors.toSet())
+            .containsAll(decodeChecksums(manifest).keySet());
+  }
+
+  private static Map<String, Long> decodeChecksums(byte[] manifest) {
+    Map<String, Long> checksumsByPath = new LinkedHashMap<>();
+    for (ByteReader input = new ByteReader(manifest); input.hasRemaining(); ) {
+      checksumsByPath.put(FILES_DIRECTORY + "/" + input.readString(), input.readVarint());
+    }
+    return checksumsByPath;
   }
 
   private static byte[] readManifest(Disk backup) {

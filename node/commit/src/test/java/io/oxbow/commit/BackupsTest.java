@@ -1,6 +1,7 @@
 package io.oxbow.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.runtime.TransferControl;
@@ -13,6 +14,7 @@ import io.oxbow.storage.StoreBatch;
 import io.oxbow.storage.StoreOptions;
 import io.oxbow.storage.UnusableDirectoryException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -63,6 +65,57 @@ final class BackupsTest {
     assertThatThrownBy(() -> Backups.verifyFiles(backup, TransferControl.NONE))
         .isInstanceOf(UnusableDirectoryException.class)
         .hasMessageContaining("CURRENT does not match the manifest");
+  }
+
+  @Test
+  void backupThatAnotherLeaderHasDeletedIsNotPublished(@TempDir Path directory) throws IOException {
+    Path backups = Files.createDirectory(directory.resolve("backups"));
+    Runnable deleteLeftovers =
+        () ->
+            assertThatNoException()
+                .isThrownBy(() -> BackupDirectory.deleteIncompleteBackups(backups));
+
+    assertThatThrownBy(() -> addBackup(backups, deleteLeftovers))
+        .hasMessageContaining("deleted before its publication");
+    assertThat(backups).isEmptyDirectory();
+  }
+
+  @Test
+  void backupWithoutOneOfItsFilesIsNotListed(@TempDir Path directory) throws IOException {
+    Path backups = Files.createDirectory(directory.resolve("backups"));
+    Path backup = addBackup(backups, () -> {});
+    assertThat(BackupDirectory.listBackups(backups)).hasSize(1);
+
+    Files.delete(backup.resolve("files/CURRENT"));
+
+    assertThat(BackupDirectory.listBackups(backups)).isEmpty();
+  }
+
+  @Test
+  void readErrorDoesNotOmitABackup(@TempDir Path directory) throws IOException {
+    Path backups = Files.createDirectory(directory.resolve("backups"));
+    Path descriptor = addBackup(backups, () -> {}).resolve("verified");
+    // A directory opens for reading, and then fails each read. Its entry gives it a size.
+    Files.delete(descriptor);
+    Files.createDirectories(descriptor.resolve("entry"));
+
+    assertThatThrownBy(() -> BackupDirectory.listBackups(backups))
+        .isInstanceOf(UncheckedIOException.class);
+  }
+
+  private static Path addBackup(Path backups, Runnable beforePublication) throws IOException {
+    Path path = BackupDirectory.createPath(backups, 1, 1);
+    try (Disk source = LocalDisk.open(backups.resolveSibling("data"));
+        KeyValueStore store = source.openStore("state", StoreOptions.forSiteNode())) {
+      var _ = store.createCheckpoint("checkpoint");
+      BackupDirectory.addBackup(
+          source,
+          "checkpoint",
+          new BackupDirectory.StoredBackup(path, 1, 1, 1, 1),
+          TransferControl.NONE,
+          beforePublication);
+    }
+    return path;
   }
 
   @Test

@@ -170,7 +170,8 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
         new ArrayList<>(shipper == null ? List.of() : shipper.listProgress());
     for (String name : policy.listWitnesses()) {
       if (witnesses.stream().noneMatch(witness -> witness.name().equals(name))) {
-        witnesses.add(new WitnessProgress(name, WitnessProgress.State.UNREACHABLE, 0, 0, false));
+        witnesses.add(
+            new WitnessProgress(name, WitnessProgress.State.UNREACHABLE, 0, 0, false, false));
       }
     }
     boolean needsBackup =

@@ -252,6 +252,9 @@ public final class WitnessNode implements LinkListener {
     if (session.branch != null) {
       executedCsn = Math.max(executedCsn, query.getExecutedCsn());
       backupIndex = Math.clamp(query.getBackupIndex(), 0, durableIndex);
+      if (query.getBackupIndex() > 0) {
+        store.recordBackup();
+      }
     }
     sendStatus(session, Status.newBuilder());
   }
@@ -387,6 +390,7 @@ public final class WitnessNode implements LinkListener {
         .setIsIntact(metadata.getIsIntact())
         .addAllRanges(store.listRanges(durableIndex))
         .setAcceptsAppends(session.acceptsAppends)
+        .setHasBackup(metadata.getHasBackup())
         .setIsFull(isFull())
         .setIsNearlyFull(log.getSegments().getSizeBytes() >= getUsableBytes() / 4 * 3);
     session.send(Reply.newBuilder().setRequestId(session.requestId).setStatus(status));

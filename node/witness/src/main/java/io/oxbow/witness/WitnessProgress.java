@@ -5,9 +5,15 @@ package io.oxbow.witness;
  *
  * @param firstIndex the start of its entries that reach {@code lastIndex} without a hole, or 0
  * @param lastIndex the last entry that it has acknowledged
+ * @param hasBackup whether any leader has reported a scheduled backup to it
  */
 public record WitnessProgress(
-    String name, State state, long firstIndex, long lastIndex, boolean isNearlyFull) {
+    String name,
+    State state,
+    long firstIndex,
+    long lastIndex,
+    boolean isNearlyFull,
+    boolean hasBackup) {
   /** Only the acknowledgements of an active witness count. */
   public enum State {
     UNREACHABLE,

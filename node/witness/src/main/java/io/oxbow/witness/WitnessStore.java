@@ -82,6 +82,10 @@ final class WitnessStore {
     }
   }
 
+  void recordBackup() {
+    updateMetadata(content -> content.setHasBackup(true));
+  }
+
   void setIntact(boolean isIntact) {
     updateMetadata(content -> content.setIsIntact(isIntact));
     if (isIntact) {

@@ -161,7 +161,8 @@ final class WitnessStream implements WitnessLink.Handler {
         getState(awaitsPeers),
         firstIndex,
         durableIndex,
-        status != null && status.getIsNearlyFull());
+        status != null && status.getIsNearlyFull(),
+        status != null && status.getHasBackup());
   }
 
   void close() {

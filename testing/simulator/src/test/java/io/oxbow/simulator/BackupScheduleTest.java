@@ -82,6 +82,61 @@ final class BackupScheduleTest {
   }
 
   @Test
+  void emptyMountPointGetsNoBackupUntilAnAdminAcceptsIt() throws IOException {
+    startFleet(INTERVAL_MILLIS, WitnessSettings.DEFAULTS);
+    fleet.waitUntil(() -> BackupDirectory.listBackups(backups).size() == 2);
+    fleet.killNodes(COMMIT_NODES);
+    Files.move(backups, directory.resolve("unmounted"));
+    Files.createDirectory(backups);
+    steps.startMembers();
+
+    fleet.simulation.runFor(3 * INTERVAL_MILLIS);
+    assertThat(backups).isEmptyDirectory();
+    assertThat(sumGauge("commit_backup_failing")).isEqualTo(1);
+
+    Files.createFile(backups.resolve("accept-empty-directory"));
+    fleet.waitUntil(() -> BackupDirectory.listBackups(backups).size() == 2);
+    fleet.waitUntil(() -> sumGauge("commit_backup_failing") == 0);
+  }
+
+  @Test
+  void renamedBackupIsNeitherCountedNorPruned() throws IOException {
+    startFleet(INTERVAL_MILLIS, WitnessSettings.DEFAULTS);
+    fleet.waitUntil(() -> BackupDirectory.listBackups(backups).size() == 2);
+    Path oldest = BackupDirectory.listBackups(backups).getFirst().path();
+    Path kept = Files.move(oldest, Path.of(oldest + "-year-end"));
+
+    fleet.simulation.runFor(4 * INTERVAL_MILLIS);
+
+    assertThat(kept.resolve("manifest")).exists();
+    assertThat(BackupDirectory.listBackups(backups)).hasSize(2);
+  }
+
+  @Test
+  void witnessesWithoutSpaceCauseNoEndlessBackups() throws IOException {
+    startFleet(3_600_000, WitnessSettings.DEFAULTS);
+    fleet.waitUntil(() -> !BackupDirectory.listBackups(backups).isEmpty());
+    steps.addStock("hq-2", 1);
+    List<StoredBackup> retained = BackupDirectory.listBackups(backups);
+
+    fillDisk("witness-1");
+    fleet.simulation.runFor(100_000);
+    assertThat(BackupDirectory.listBackups(backups)).isEqualTo(retained);
+
+    fillDisk("witness-2");
+    fleet.simulation.runFor(100_000);
+    List<StoredBackup> rotated = BackupDirectory.listBackups(backups);
+    assertThat(rotated.getFirst().index())
+        .isEqualTo(fleet.cluster.findWitnessStatus("witness-2").lastIndex());
+    fleet.simulation.runFor(100_000);
+    assertThat(BackupDirectory.listBackups(backups)).isEqualTo(rotated);
+  }
+
+  private void fillDisk(String name) {
+    fleet.getDisk(name).setCapacityBytes(fleet.getDisk(name).getUsedBytes("") + 4096);
+  }
+
+  @Test
   void failedBackupPrunesNothing() throws IOException {
     startFleet(INTERVAL_MILLIS, WitnessSettings.DEFAULTS);
     fleet.waitUntil(() -> BackupDirectory.listBackups(backups).size() == 2);

@@ -43,8 +43,10 @@ public final class BackupDirectory {
    *
    * @param index the last entry of the log that it includes
    * @param timeMillis the wall clock at its start
+   * @param bindingCsn its last commit outside the generations that a restore may still set aside
    */
-  public record StoredBackup(Path path, long historyId, long csn, long index, long timeMillis) {}
+  public record StoredBackup(
+      Path path, long historyId, long csn, long index, long timeMillis, long bindingCsn) {}
 
   private BackupDirectory() {}
 
@@ -67,6 +69,10 @@ public final class BackupDirectory {
       }
     }
     return backups;
+  }
+
+  public static boolean hasScheduledName(Path backup) {
+    return NAME.matcher(String.valueOf(backup.getFileName())).matches();
   }
 
   /** Returns the path of a new backup. Names sort by CSN, and then by time. */
@@ -99,6 +105,7 @@ public final class BackupDirectory {
       output.writeVarint(backup.csn());
       output.writeVarint(backup.index());
       output.writeVarint(backup.timeMillis());
+      output.writeVarint(backup.bindingCsn());
       try (Disk disk = LocalDisk.open(incomplete)) {
         disk.replaceSmallFile(DESCRIPTOR_FILE, FORMAT_VERSION, output.toByteArray());
         // Each open creates the directory again if another leader has deleted it meanwhile.
@@ -158,10 +165,15 @@ public final class BackupDirectory {
         return null;
       }
       ByteReader input = new ByteReader(stored);
-      StoredBackup backup =
-          new StoredBackup(
-              path, input.readLong(), input.readVarint(), input.readVarint(), input.readVarint());
-      return path.equals(createPath(directory, backup.csn(), backup.timeMillis())) ? backup : null;
+      long historyId = input.readLong();
+      long csn = input.readVarint();
+      long index = input.readVarint();
+      long timeMillis = input.readVarint();
+      // Release 0.7.0 wrote no such field.
+      long bindingCsn = input.hasRemaining() ? input.readVarint() : csn;
+      return path.equals(createPath(directory, csn, timeMillis))
+          ? new StoredBackup(path, historyId, csn, index, timeMillis, bindingCsn)
+          : null;
     } catch (DamagedDataException _) {
       return null;
     }

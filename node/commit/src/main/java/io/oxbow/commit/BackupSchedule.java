@@ -5,6 +5,7 @@ import io.oxbow.commit.BackupDirectory.StoredBackup;
 import io.oxbow.commit.execution.pipeline.ExecutionPipeline;
 import io.oxbow.commit.settings.BackupSettings;
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.GapRecords;
 import io.oxbow.consensus.Protection;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.catalog.Histories;
@@ -276,7 +277,8 @@ final class BackupSchedule {
                         historyId,
                         position.csn(),
                         position.index(),
-                        timeMillis)),
+                        timeMillis,
+                        findBindingCsn(position.csn()))),
             backupLoop)
         .whenCompleteAsync(
             (_, _) ->
@@ -284,6 +286,22 @@ final class BackupSchedule {
                     clock.getMonotonicMillis()
                         + Math.min(RETRY_DELAY_MILLIS, settings.intervalMillis()),
             loop);
+  }
+
+  /** A generation does not bind while it is empty, or while its gap is unconfirmed. */
+  private long findBindingCsn(long backupCsn) {
+    CommitState state = components.state();
+    long confirmationCsn = state.readView(GapRecords::readConfirmation).csn();
+    long csn = backupCsn;
+    for (RestoreRecord restore :
+        state.getApplied().catalog().getRestores().listRecords().reversed()) {
+      boolean isConfirmed = restore.authorized() || confirmationCsn > restore.getStartCsn();
+      if (isConfirmed && csn > restore.getStartCsn()) {
+        break;
+      }
+      csn = Math.min(csn, restore.forkCsn());
+    }
+    return csn;
   }
 
   private void prepareDirectory(Path directory) {

@@ -210,6 +210,35 @@ final class ArchiveTest {
   }
 
   @Test
+  void damagedEndFilesAndStrayFilesStopNeitherTheArchiveNorARestore() throws IOException {
+    startGroup(14);
+    Path backup = writeBackup("backup", null);
+    waitUntilArchived();
+    restoreGroup(backup, 0, 1);
+    group.confirmGap();
+    waitUntilArchived();
+    restartLeader();
+    damageEndFiles();
+    receiveStock(5);
+    waitUntilArchived();
+    long expectedStock = readStock();
+    damageEndFiles();
+
+    restoreGroup(backup, 0, 2);
+
+    assertThat(readStock()).isEqualTo(expectedStock);
+  }
+
+  private void damageEndFiles() throws IOException {
+    try (Stream<Path> paths = Files.walk(archive)) {
+      for (Path file : paths.filter(path -> path.endsWith("end")).toList()) {
+        Files.write(file, new byte[3]);
+        Files.writeString(file.getParent().resolveSibling("SHA256SUMS"), "checksums");
+      }
+    }
+  }
+
+  @Test
   void generationThatDropsArchivedCommitsIsReplayedIntoOnlyOnceItIsAuthorized() throws IOException {
     startGroup(12);
     Path backup = writeBackup("backup", null);

@@ -111,7 +111,7 @@ final class BackupsTest {
       BackupDirectory.addBackup(
           source,
           "checkpoint",
-          new BackupDirectory.StoredBackup(path, 1, 1, 1, 1),
+          new BackupDirectory.StoredBackup(path, 1, 1, 1, 1, 1),
           TransferControl.NONE,
           beforePublication);
     }

@@ -80,7 +80,8 @@ public final class RestoreTasks {
         topology.listCommitNodes().stream().map(Topology.Node::name).toList(),
         topology.listWitnesses().stream().map(Topology.Node::name).toList(),
         topology.sites().stream()
-            .collect(Collectors.toMap(Topology.Site::name, Topology.Site::replicaSet)));
+            .collect(Collectors.toMap(Topology.Site::name, Topology.Site::replicaSet)),
+        topology.backupDirectory());
   }
 
   private static <T> T runTask(NodeConfiguration node, boolean acceptsLinks, Task<T> task)

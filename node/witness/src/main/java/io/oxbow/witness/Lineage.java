@@ -63,7 +63,7 @@ public record Lineage(List<Branch> branches) {
   }
 
   /** Returns the index through which logs of both lineages are equal; 0 without a common branch. */
-  long findCommonIndex(Lineage other) {
+  public long findCommonIndex(Lineage other) {
     for (Branch own : branches.reversed()) {
       for (Branch candidate : other.branches) {
         if (own.isSameHistory(candidate)) {

@@ -45,7 +45,7 @@ final class WitnessCaller implements WitnessLink.Handler {
   @Override
   public void onReply(Reply reply) {
     if (reply.hasStatus()) {
-      var _ = Messages.getLineage(reply.getStatus());
+      var _ = HeldLog.listLogs(reply.getStatus());
     }
     Consumer<@Nullable Reply> callback = callbacksById.remove(reply.getRequestId());
     if (callback != null) {

@@ -74,8 +74,8 @@ public final class WitnessClient {
   }
 
   /**
-   * Stores {@code command} as the first entry of {@code lineage}'s last branch. Witnesses first
-   * drop what conflicts with {@code lineage}, and get from each other what they lack. It completes
+   * Stores {@code command} as the first entry of {@code lineage}'s last branch. Witnesses first set
+   * aside what conflicts with {@code lineage}, and get from each other what they lack. It completes
    * once two have synced the entry, however long that takes, and can be repeated.
    *
    * @param foundsWitnesses whether witnesses with new disks count without the other two

@@ -2,6 +2,7 @@ package io.oxbow.witness;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.runtime.ByteReader;
+import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.SegmentLog;
 import io.oxbow.storage.SegmentLogOptions;
@@ -22,10 +23,12 @@ final class WitnessLog {
   static final String DIRECTORY = "witness-log";
 
   private static final int FORMAT_VERSION = 1;
+  private static final int COPY_BATCH_BYTES = 4 << 20;
   private static final int HEADER_BYTES = 1 + 2 * Long.BYTES;
 
   /** Where the last read ended, so that the next of a sequence needs no search. */
   static final class Bookmark {
+    private @Nullable WitnessLog log;
     private long nextIndex;
     private long position;
     private long truncationCount = -1;
@@ -37,8 +40,8 @@ final class WitnessLog {
   private @Nullable Entry lastEntry;
   private long truncationCount;
 
-  WitnessLog(Disk disk, long segmentBytes) {
-    segments = SegmentLog.open(disk, DIRECTORY, SegmentLogOptions.withSegmentBytes(segmentBytes));
+  WitnessLog(Disk disk, String directory, long segmentBytes) {
+    segments = SegmentLog.open(disk, directory, SegmentLogOptions.withSegmentBytes(segmentBytes));
     try {
       recoverEnds();
     } catch (RuntimeException e) {
@@ -84,7 +87,9 @@ final class WitnessLog {
       return entries;
     }
     boolean isBookmarked =
-        bookmark.nextIndex == startIndex && bookmark.truncationCount == truncationCount;
+        equals(bookmark.log)
+            && bookmark.nextIndex == startIndex
+            && bookmark.truncationCount == truncationCount;
     long position = isBookmarked ? bookmark.position : findPosition(startIndex);
     SegmentLog.Cursor cursor = segments.scan(position);
     long startPosition = position;
@@ -100,10 +105,32 @@ final class WitnessLog {
       position = cursor.getPosition();
       index++;
     }
+    bookmark.log = this;
     bookmark.nextIndex = index;
     bookmark.position = position;
     bookmark.truncationCount = truncationCount;
     return entries;
+  }
+
+  /** Durably appends entries {@code startIndex} to {@code endIndex} of {@code source}. */
+  void copyEntries(WitnessLog source, long startIndex, long endIndex) {
+    Bookmark bookmark = new Bookmark();
+    for (long index = startIndex; index <= endIndex; ) {
+      List<Entry> entries = source.read(index, endIndex, COPY_BATCH_BYTES, bookmark);
+      if (entries.isEmpty()) {
+        throw new DamagedDataException(
+            "the log lacks entry %d, expected entries through %d".formatted(index, endIndex));
+      }
+      for (Entry entry : entries) {
+        append(index++, entry);
+      }
+      segments.sync();
+    }
+  }
+
+  /** Returns the size of the synced entries after {@code index}. */
+  synchronized long measureBytesAfter(long index) {
+    return index >= lastIndex ? 0 : segments.getDurablePosition() - findPosition(index + 1);
   }
 
   /** Durably removes the entries after {@code index}. Only the main loop calls it, after a sync. */

@@ -94,6 +94,7 @@ public final class WitnessNode implements LinkListener {
   private long freeBytes;
   private boolean isTruncating;
   private boolean wasFull;
+  private long refusedConflictBytes;
   private volatile boolean closed;
 
   /** Opens the witness's log, and starts to accept links. It blocks on the disk. */
@@ -141,6 +142,7 @@ public final class WitnessNode implements LinkListener {
     List.copyOf(sessions.keySet()).forEach(this::closeLink);
     synchronized (log) {
       log.getSegments().close();
+      store.closeSetAsideLogs();
     }
   }
 
@@ -280,6 +282,18 @@ public final class WitnessNode implements LinkListener {
           join.getAcknowledgedIndex());
       store.setIntact(false);
     }
+    long conflictBytes = store.measureConflictBytes(lineage);
+    if (conflictBytes > 0 && conflictBytes > disk.getFreeBytes() - reservedBytes / 2) {
+      if (conflictBytes != refusedConflictBytes) {
+        refusedConflictBytes = conflictBytes;
+        LOG.error(
+            "the disk has no room to set aside the {} bytes that generation {} replaces; enlarge it",
+            conflictBytes,
+            branch.generation());
+      }
+      sendStatus(session, status);
+      return;
+    }
     store.adoptLineage(lineage);
     durableIndex = log.getLastIndex();
     session.branch = branch;
@@ -342,17 +356,17 @@ public final class WitnessNode implements LinkListener {
     }
     Lineage lineage = store.getLineage();
     Entries.Builder entries = Entries.newBuilder();
-    long maxIndex = 0;
-    if (lineage != null) {
-      Branch branch = lineage.findBranch(firstIndex);
-      entries.setHistoryId(branch.historyId());
-      maxIndex = Math.min(Math.min(read.getMaxIndex(), durableIndex), lineage.getEndIndex(branch));
-    }
-    long lastIndex = maxIndex;
+    WitnessStore.BranchSource source =
+        store.findSource(read.getHistoryId(), firstIndex, durableIndex);
     int maxBytes = Math.clamp(read.getMaxBytes(), 1, MAX_READ_BYTES);
     runOnReadLoop(
         () -> {
-          entries.addAllEntries(log.read(firstIndex, lastIndex, maxBytes, session.bookmark));
+          if (source != null) {
+            long lastIndex = Math.min(read.getMaxIndex(), source.endIndex());
+            entries.setHistoryId(source.historyId());
+            entries.addAllEntries(
+                source.log().read(firstIndex, lastIndex, maxBytes, session.bookmark));
+          }
           Reply.Builder reply = Reply.newBuilder().setRequestId(requestId);
           byte[] encoded = reply.setEntries(entries).build().toByteArray();
           loop.execute(() -> finishRead(session, lineage, encoded));
@@ -391,6 +405,7 @@ public final class WitnessNode implements LinkListener {
         .addAllRanges(store.listRanges(durableIndex))
         .setAcceptsAppends(session.acceptsAppends)
         .setHasBackup(metadata.getHasBackup())
+        .addAllSetAsideLogs(metadata.getSetAsideLogsList())
         .setIsFull(isFull())
         .setIsNearlyFull(log.getSegments().getSizeBytes() >= getUsableBytes() / 4 * 3);
     session.send(Reply.newBuilder().setRequestId(session.requestId).setStatus(status));
@@ -436,6 +451,14 @@ public final class WitnessNode implements LinkListener {
     long index = backupIndex;
     long keptBytes = getUsableBytes() / 2;
     backupIndex = 0;
+    Lineage lineage = store.getLineage();
+    long setAsideBytes = store.getSetAsideBytes();
+    if (setAsideBytes > 0
+        && lineage != null
+        && index > lineage.getLast().baseIndex()
+        && log.getSegments().getSizeBytes() + setAsideBytes > keptBytes) {
+      runOnReadLoop(store.removeSetAsideLogs());
+    }
     if (index > 0 && !isTruncating && log.getSegments().getSizeBytes() > keptBytes) {
       isTruncating = true;
       runOnReadLoop(

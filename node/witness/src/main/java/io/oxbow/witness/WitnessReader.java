@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,12 @@ public final class WitnessReader {
     return result;
   }
 
+  /** Stops reading ahead. */
+  public void close() {
+    failure = WitnessClient.createClosedError();
+    batches.clear();
+  }
+
   WitnessClient.Operation getOperation() {
     return new WitnessClient.Operation() {
       @Override
@@ -119,6 +126,8 @@ public final class WitnessReader {
             Read.newBuilder()
                 .setFirstIndex(nextIndex)
                 .setMaxIndex(maxIndex)
+                .setHistoryId(
+                    Objects.requireNonNull(survey.getLineage()).findBranch(nextIndex).historyId())
                 .setMaxBytes(BATCH_BYTES);
         caller.call(Request.newBuilder().setRead(read), this::handleReply);
         return;

@@ -6,21 +6,25 @@ import io.oxbow.witness.wire.Status;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The witnesses' answers to one inspection or claim. Its log is that with the highest position,
- * (generation, index). With a quorum, that log includes every entry that two witnesses had synced.
+ * (generation, index), even if it is set aside. With a quorum, that log includes every entry that
+ * two witnesses had synced.
  */
 public final class WitnessSurvey {
-  private static final Comparator<Status> BY_POSITION =
-      Comparator.comparingInt(WitnessSurvey::getLastGeneration)
-          .thenComparingLong(Messages::getLastIndex);
+  private static final Comparator<HeldLog> BY_POSITION =
+      Comparator.comparingInt(HeldLog::getLastGeneration).thenComparingLong(HeldLog::getLastIndex);
 
   private final List<String> names;
   private final Map<String, Status> statuses;
   private final @Nullable Promise claim;
+  private final Map<String, List<HeldLog>> logsByName;
   private final long lastIndex;
   private final @Nullable Lineage lineage;
 
@@ -28,11 +32,45 @@ public final class WitnessSurvey {
     this.names = names;
     this.statuses = statuses;
     this.claim = claim;
-    Status highest =
-        statuses.values().stream().max(BY_POSITION).orElse(Status.getDefaultInstance());
-    Lineage stored = Messages.getLineage(highest);
-    lastIndex = Messages.getLastIndex(highest);
-    lineage = stored == null || lastIndex == 0 ? null : stored.limitTo(lastIndex);
+    logsByName = new TreeMap<>();
+    statuses.forEach((name, status) -> logsByName.put(name, HeldLog.listLogs(status)));
+    HeldLog highest = streamHeldLogs().max(BY_POSITION).orElse(null);
+    lastIndex = highest == null ? 0 : highest.getLastIndex();
+    lineage = highest == null ? null : highest.lineage().limitTo(lastIndex);
+  }
+
+  private WitnessSurvey(WitnessSurvey answers, Lineage lineage, long lastIndex) {
+    this.names = answers.names;
+    this.statuses = answers.statuses;
+    this.claim = answers.claim;
+    this.logsByName = answers.logsByName;
+    this.lastIndex = lastIndex;
+    this.lineage = lineage.limitTo(lastIndex);
+  }
+
+  /** Returns these answers once for each log that a witness holds, from the highest position. */
+  public List<WitnessSurvey> listLogs() {
+    return streamHeldLogs()
+        .sorted(BY_POSITION.reversed())
+        .map(log -> new WitnessSurvey(this, log.lineage(), log.getLastIndex()))
+        .toList();
+  }
+
+  /** Returns these answers with the log through {@code index}. The log must have a lineage. */
+  public WitnessSurvey limitTo(long index) {
+    return new WitnessSurvey(this, Objects.requireNonNull(lineage), index);
+  }
+
+  /** Returns, by name, a survey of each witness's current log alone, unless that is empty. */
+  public Map<String, WitnessSurvey> splitByWitness() {
+    Map<String, WitnessSurvey> surveys = new TreeMap<>();
+    statuses.forEach(
+        (name, status) -> {
+          Status current = status.toBuilder().clearSetAsideLogs().build();
+          surveys.put(name, new WitnessSurvey(List.of(name), Map.of(name, current), claim));
+        });
+    surveys.values().removeIf(survey -> survey.lineage == null);
+    return surveys;
   }
 
   /** Returns whether two intact witnesses have answered, and none has refused the claim. */
@@ -88,8 +126,8 @@ public final class WitnessSurvey {
 
   /** Returns the start of the consecutive entries that end at the last one; 0 without any. */
   public long getFirstIndex() {
-    return statuses.values().stream()
-        .flatMap(status -> status.getRangesList().stream())
+    return streamHeldLogs()
+        .flatMap(log -> log.ranges().stream())
         .mapToLong(IndexRange::getFirstIndex)
         .filter(index -> index <= lastIndex && getReachableIndex(index - 1) == lastIndex)
         .min()
@@ -117,21 +155,18 @@ public final class WitnessSurvey {
 
   /** Returns how far witness {@code name} has the survey's log from {@code index}; else 0. */
   long findRangeEnd(String name, long index) {
-    Status status = statuses.get(name);
-    IndexRange range = status == null ? null : Messages.findRange(status, index);
-    Lineage stored = status == null ? null : Messages.getLineage(status);
-    if (range == null || stored == null || lineage == null || range.getFirstIndex() > index) {
+    Lineage target = lineage;
+    if (target == null || index > lastIndex) {
       return 0;
     }
-    long endIndex =
-        Math.min(Math.min(range.getLastIndex(), lastIndex), stored.findCommonIndex(lineage));
-    return endIndex < index ? 0 : endIndex;
+    return logsByName.getOrDefault(name, List.of()).stream()
+        .mapToLong(log -> Math.min(lastIndex, log.findRangeEnd(target, index)))
+        .max()
+        .orElse(0);
   }
 
-  private static int getLastGeneration(Status status) {
-    Lineage stored = Messages.getLineage(status);
-    long index = Messages.getLastIndex(status);
-    return stored == null || index == 0 ? -1 : stored.findBranch(index).generation();
+  private Stream<HeldLog> streamHeldLogs() {
+    return logsByName.values().stream().flatMap(List::stream);
   }
 
   private static String describeStatus(@Nullable Status status) {

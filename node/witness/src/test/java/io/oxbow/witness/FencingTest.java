@@ -9,6 +9,8 @@ import io.oxbow.testkit.SimulatedDisk;
 import io.oxbow.witness.WitnessProgress.State;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Promises, generations, and witnesses that have lost their disks. */
 class FencingTest {
@@ -77,6 +79,42 @@ class FencingTest {
     fleet.getNode(0).kill();
     assertThat(fleet.verifyLog(0).getLineage().branches())
         .containsExactly(ROOT.getLast(), new Branch(1, 101, 10), new Branch(2, 102, 20));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 10, 12, 14, 16, 18, 20, 24, 28})
+  void replacedEntriesSurviveACrashAndReturnWithTheirLineage(int operationCount) {
+    TestLeader old = fleet.foundGroup(10);
+    fleet.getNode(0).kill();
+    fleet.getNode(1).kill();
+    old.commitThrough(50);
+    fleet.waitUntil(() -> fleet.getStatus(2).lastIndex() == 50);
+    fleet.getNode(2).kill();
+    fleet.simulation.getNode("hq-1").kill();
+    fleet.startWitness(0);
+    fleet.startWitness(1);
+    var _ = fleet.restoreGroup(1);
+    fleet.startWitness(2);
+    fleet.getNode(2).getDisk().crashAfterOperations(operationCount);
+    fleet.simulation.runFor(5000);
+    fleet.getNode(2).crash();
+    fleet.getNode(2).getDisk().clearFaults();
+    fleet.startWitness(2);
+    fleet.waitUntil(() -> fleet.hasCaughtUp(2, 11));
+    fleet.simulation.getNode("hq-3").kill();
+
+    WitnessClient client = fleet.startClient();
+    WitnessSurvey replaced =
+        fleet.await(client.claim(2, 102, WAIT_MILLIS)).listLogs().stream()
+            .filter(log -> log.getLastIndex() == 50)
+            .findFirst()
+            .orElseThrow();
+    assertThat(fleet.await(client.openReader(replaced, 10, 11).readNext()).getFirst().command())
+        .isEqualTo(TestLeader.createCommand(0, 11));
+    Lineage lineage = ROOT.fork(new Branch(2, 102, 50));
+    fleet.await(client.appendStartRecord(lineage, TestLeader.createCommand(2, 51), false));
+
+    assertThat(fleet.verifyLog(0).getLastIndex()).isEqualTo(51);
   }
 
   @Test

@@ -245,6 +245,8 @@ final class ExactRestoreTest {
     steps.destroyGroup();
     WITNESSES.forEach(fleet.cluster::startNode);
     assertThat(steps.runRestore(backup, null, /* acceptsGap= */ false).hasGap()).isTrue();
+    steps.startMembers();
+    new RestoreRunbook(fleet, backup).confirmGap(5);
     steps.destroyGroup();
 
     assertThatThrownBy(() -> steps.runRestore(abandoned, null, /* acceptsGap= */ true))
@@ -406,9 +408,10 @@ final class ExactRestoreTest {
     steps.waitUntilProtected();
     steps.destroyGroup();
 
+    Path moved = Files.move(archive, directory.resolve("moved"));
     assertThatThrownBy(() -> steps.runRestore(oldest, null, /* acceptsGap= */ false))
         .hasMessageContaining("witnesses' log");
-    RestoreReport report = steps.runRestore(oldest, archive, /* acceptsGap= */ false);
+    RestoreReport report = steps.runRestore(oldest, moved, /* acceptsGap= */ false);
     steps.startMembers();
 
     assertThat(Histories.getGeneration(report.forkCsn())).isEqualTo(2);

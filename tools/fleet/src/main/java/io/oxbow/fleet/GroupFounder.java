@@ -2,9 +2,10 @@ package io.oxbow.fleet;
 
 import io.oxbow.commit.Backups;
 import io.oxbow.commit.CommitNode;
-import io.oxbow.commit.PendingRestore;
-import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.commit.log.WriteLog;
+import io.oxbow.commit.restore.GroupRestore;
+import io.oxbow.commit.restore.RestoreReport;
+import io.oxbow.commit.restore.RestoreSources;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.StoreMetadata;
@@ -50,16 +51,12 @@ public final class GroupFounder {
   }
 
   /** {@code generation} is 0 to claim one from the sites when the member starts. */
-  public static PendingRestore restoreMember(
-      Topology topology,
-      Path dataDirectory,
-      Path backupDirectory,
-      @Nullable ArchiveReplay replay,
-      int generation)
+  public static RestoreReport restoreMember(
+      Topology topology, Path dataDirectory, RestoreSources sources, int generation)
       throws IOException {
     try (LocalDisk disk = LocalDisk.open(dataDirectory)) {
-      return Backups.restoreBackup(
-          backupDirectory, replay, disk, listMembers(topology), generateHistoryId(), generation);
+      return GroupRestore.restoreWithoutWitnesses(
+          disk, sources, listMembers(topology), generateHistoryId(), generation);
     }
   }
 

@@ -6,13 +6,16 @@ import io.oxbow.commit.state.LegacyRecoveryRecords;
 import io.oxbow.engine.catalog.Histories;
 import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.engine.catalog.Restores;
+import io.oxbow.engine.catalog.StartRecord;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.replication.ResubmissionCodec;
 import io.oxbow.replication.wire.RecoveryStep;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
+import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
-import io.oxbow.storage.UnusableDirectoryException;
+import java.io.UncheckedIOException;
+import java.nio.file.NotDirectoryException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -23,6 +26,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One history's directory in an archive. Each member that has appended has a subdirectory, which
@@ -37,15 +41,16 @@ record ArchivedHistory(int generation, long historyId) {
   /**
    * How far the history is archived.
    *
-   * @param forkCsn the CSN that the history's restore continued from, or 0 in generation 0
+   * @param forkCsn the CSN that the history's restore continued from, or 0 in generation 0; null
+   *     without an intact end file
    */
-  record End(long csn, long forkCsn) {
-    static final End EMPTY = new End(0, 0);
+  record End(long csn, @Nullable Long forkCsn) {
+    static final End EMPTY = new End(0, null);
 
     void write(Disk memberDirectory) {
       ByteWriter output = new ByteWriter(20);
       output.writeVarint(csn);
-      output.writeVarint(forkCsn);
+      output.writeVarint(Objects.requireNonNull(forkCsn));
       memberDirectory.replaceSmallFile(END_FILE, FORMAT_VERSION, output.toByteArray());
     }
   }
@@ -73,7 +78,7 @@ record ArchivedHistory(int generation, long historyId) {
   End readEnd(Disk archive) {
     End latest = End.EMPTY;
     for (String member : listMemberDirectories(archive)) {
-      byte[] stored = archive.readSmallFile(member + "/" + END_FILE, FORMAT_VERSION);
+      byte[] stored = readEndFile(archive, member);
       if (stored != null) {
         ByteReader input = new ByteReader(stored);
         End end = new End(input.readVarint(), input.readVarint());
@@ -81,6 +86,43 @@ record ArchivedHistory(int generation, long historyId) {
       }
     }
     return latest;
+  }
+
+  /** A damaged file counts as missing, since nobody rewrites that of a former leader. */
+  private static byte @Nullable [] readEndFile(Disk archive, String member) {
+    try {
+      return archive.readSmallFile(member + "/" + END_FILE, FORMAT_VERSION);
+    } catch (DamagedDataException _) {
+      return null;
+    }
+  }
+
+  /** Searches the directories of {@code generation} and its successors. Returns null without it. */
+  static @Nullable StartRecord findStartRecord(Disk archive, int generation, long fleetHistoryId) {
+    long startCsn = Histories.getStartCsn(generation);
+    List<StartRecord> found = new ArrayList<>();
+    List<ArchiveFile> files =
+        listHistories(archive, fleetHistoryId).stream()
+            .filter(holder -> holder.generation >= generation)
+            .flatMap(holder -> holder.listFiles(archive).stream())
+            .filter(file -> file.fromCsn() < startCsn)
+            .toList();
+    for (int index = 0; index < files.size() && found.isEmpty(); index++) {
+      files
+          .get(index)
+          .readRecords(
+              archive,
+              record -> {
+                if (record.toCsn() >= startCsn) {
+                  record.decodeSections().stream()
+                      .map(section -> section.getCommand().findStartRecord())
+                      .filter(start -> start != null && start.generation() == generation)
+                      .forEach(found::add);
+                }
+                return record.toCsn() < startCsn;
+              });
+    }
+    return found.isEmpty() ? null : found.getFirst();
   }
 
   /**
@@ -130,11 +172,6 @@ record ArchivedHistory(int generation, long historyId) {
                 });
       }
       csn = Math.max(csn, memberCsn.get());
-    }
-    if (generation > 0 && recorded.csn() == 0 && csn > 0) {
-      throw new UnusableDirectoryException(
-          "the archive's directory %s has no end file, which holds its fork point; move that directory away to restore without it"
-              .formatted(getDirectory()));
     }
     return new End(csn, recorded.forkCsn());
   }
@@ -188,6 +225,20 @@ record ArchivedHistory(int generation, long historyId) {
   private List<String> listMemberDirectories(Disk archive) {
     return archive.listFiles(getDirectory()).stream()
         .map(member -> getDirectory() + "/" + member)
+        .filter(path -> isDirectory(archive, path))
         .toList();
+  }
+
+  /** An operator's own files, such as a list of checksums, are left alone. */
+  private static boolean isDirectory(Disk archive, String path) {
+    try {
+      var _ = archive.listFiles(path);
+      return true;
+    } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof NotDirectoryException) {
+        return false;
+      }
+      throw e;
+    }
   }
 }

@@ -2,10 +2,10 @@ package io.oxbow.commit.restore;
 
 import static io.oxbow.commit.restore.WitnessPolls.pollWitnesses;
 
+import io.oxbow.commit.BackupDirectory.StoredBackup;
 import io.oxbow.commit.Backups;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.GenerationClaimant;
-import io.oxbow.commit.PendingRestore;
 import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.commit.execution.replay.CommandReplayer;
 import io.oxbow.commit.log.Command;
@@ -22,10 +22,9 @@ import io.oxbow.witness.Lineage;
 import io.oxbow.witness.WitnessClient;
 import io.oxbow.witness.WitnessSurvey;
 import java.nio.file.Path;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,9 +34,10 @@ import org.slf4j.LoggerFactory;
  * Makes one member's data directory that of a founder of the next generation. It runs with that
  * member's identity, in place of the member, and its process ends with it.
  *
- * <p>The claim fences the running group, if there is one. So it follows the replay, and with it all
- * that can refuse the backup; only the entries that arrived meanwhile are replayed after it. The
- * directory counts as incomplete until the end, and a repetition starts again from the backup.
+ * <p>The claim fences the running group, if there is one. So it follows the {@link RestorePlan},
+ * and with it all that can refuse the restore; the plan is then updated with what arrived
+ * meanwhile. The directory counts as incomplete until the end, and a repetition starts again from
+ * the backup.
  *
  * <p>Owned by the main loop, which it blocks on the disk.
  */
@@ -61,27 +61,28 @@ public final class GroupRestore {
   private final Disk disk;
   private final RestoreFleet fleet;
   private final Request request;
-  private final StoredPosition backup;
   private final long historyId;
   private final WitnessClient client;
-  private final LogReplay replay;
-  private final Set<String> gapReasons = new LinkedHashSet<>();
+  private final RestorePlan plan;
 
   private GroupRestore(
       Environment environment,
       Disk disk,
       CommitSettings settings,
       RestoreFleet fleet,
-      Request request) {
+      Request request,
+      WitnessClient client) {
     this.environment = environment;
     this.disk = disk;
     this.fleet = fleet;
     this.request = request;
-    var _ = Backups.installBackup(request.backupDirectory(), disk);
-    backup = StoredPosition.read(disk);
-    historyId = Histories.deriveHistoryId(backup.historyId(), environment.getRandom().nextLong());
-    client = new WitnessClient(environment, environment.getMainLoop(), fleet.witnesses());
-    replay = new LogReplay(environment, disk, settings, client, request.archive());
+    this.client = client;
+    RestoreSources sources =
+        fleet.listSources(request.backupDirectory(), request.archive(), settings);
+    plan = new RestorePlan(environment, disk, settings, fleet, sources, client);
+    historyId =
+        Histories.deriveHistoryId(
+            plan.getNamedBackup().historyId(), environment.getRandom().nextLong());
   }
 
   /**
@@ -93,65 +94,53 @@ public final class GroupRestore {
       CommitSettings settings,
       RestoreFleet fleet,
       Request request) {
+    WitnessClient client =
+        new WitnessClient(environment, environment.getMainLoop(), fleet.witnesses());
     return CompletableFuture.completedFuture(request)
-        .thenApply(_ -> new GroupRestore(environment, disk, settings, fleet, request))
+        .thenApply(_ -> new GroupRestore(environment, disk, settings, fleet, request, client))
         .thenCompose(
             restore ->
-                pollWitnesses(restore.client::inspect)
-                    .thenCompose(restore::handleInspection)
-                    .whenComplete((_, _) -> restore.client.close()));
+                restore.plan.createPlan(request.acceptsGap()).thenCompose(restore::executePlan))
+        .whenComplete((_, _) -> client.close());
   }
 
-  private CompletableFuture<RestoreReport> handleInspection(WitnessSurvey survey) {
-    if (!survey.hasQuorum()) {
-      return restoreWithGap(survey);
+  /**
+   * Restores a fleet that has no witnesses, and needs no network. It blocks.
+   *
+   * @param generation 0 to claim one from the sites when the member starts
+   */
+  public static RestoreReport restoreWithoutWitnesses(
+      Disk disk, RestoreSources sources, List<String> members, long randomBits, int generation) {
+    Position backup = Backups.installBackup(sources.backup(), disk);
+    StoredCommits stored = new StoredCommits(sources, backup.getHistoryId());
+    StoredBackup newer = stored.findBackupAfter(backup.getCsn());
+    if (newer != null) {
+      StoredCommits.installNewerBackup(newer, disk);
     }
-    if (!survey.hasQuorumWithSpace()) {
-      throw new UnusableDirectoryException(
-          ("two witnesses must store the start record, but %s. Enlarge their disks or raise"
-                  + " witness.max_log_bytes, and restore again")
-              .formatted(survey.describe()));
-    }
-    return replay
-        .replayToEnd(survey)
-        .thenCompose(
-            position -> {
-              Backups.checkNoMemberIsRevoked(disk, fleet.members());
-              int known = Math.max(survey.getPromisedGeneration(), position.getGeneration());
-              return claimGeneration(Math.max(known + 1, request.generation()));
-            });
+    StoredPosition end = stored.replayArchive(disk, List.of());
+    return RestoreReport.createUnwitnessed(
+        Backups.finishOffline(disk, members, randomBits, generation),
+        new ReplaySummary(0, 0, 0, 0),
+        new SourceSummary(List.of(), stored.describeOmissions(end), stored.listUnreadSources()),
+        "the fleet has no witnesses");
   }
 
-  /** Keeps what a single witness and the archive have. {@link GapStart} does the rest. */
-  private CompletableFuture<RestoreReport> restoreWithGap(WitnessSurvey survey) {
-    if (!request.acceptsGap()) {
-      throw new UnusableDirectoryException(
-          ("a restore needs two witnesses with their disks, but %s. Start them; if they are lost,"
-                  + " pass --accept-gap, which may lose commits")
-              .formatted(survey.describe()));
+  /** Without a quorum, {@link GapStart} does the rest. */
+  private CompletableFuture<RestoreReport> executePlan(RestorePlan.Result planned) {
+    if (planned.log().hasQuorum()) {
+      int known = Math.max(planned.log().getPromisedGeneration(), planned.usedGeneration());
+      return claimGeneration(Math.max(known + 1, request.generation()));
     }
-    String obstacle = LogReplay.findObstacle(survey, backup);
-    if (obstacle != null && survey.getLineage() != null) {
-      LOG.warn("not using the remaining witness: {}", obstacle);
-    }
-    return (obstacle == null
-            ? replay.replayToEnd(survey)
-            : CompletableFuture.completedFuture(backup))
-        .thenApply(
-            _ -> {
-              var _ = replay.replayArchiveToEnd();
-              PendingRestore pending =
-                  Backups.finishOffline(disk, fleet.members(), historyId, request.generation());
-              return RestoreReport.createUnwitnessed(
-                  pending, replay.getSummary(), "fewer than two witnesses have the log");
-            });
+    return CompletableFuture.completedFuture(
+        RestoreReport.createUnwitnessed(
+            Backups.finishOffline(disk, fleet.members(), historyId, request.generation()),
+            plan.getReplaySummary(),
+            planned.sources(),
+            "fewer than two witnesses have the log"));
   }
 
   private CompletableFuture<RestoreReport> claimGeneration(int generation) {
-    if (generation > Histories.MAX_GENERATION) {
-      throw new UnusableDirectoryException(
-          "the fleet has used all of its %d generations".formatted(Histories.MAX_GENERATION));
-    }
+    RestorePlan.checkGeneration(generation);
     return pollWitnesses(waitMillis -> client.claim(generation, historyId, waitMillis))
         .thenCompose(
             survey -> {
@@ -164,34 +153,31 @@ public final class GroupRestore {
                             + " the old group, so start them and restore again")
                         .formatted(generation, survey.describe()));
               }
-              return replay
-                  .replayToEnd(survey)
-                  .thenCompose(position -> askSites(survey, generation, position));
+              return plan.updatePlan(survey)
+                  .thenCompose(
+                      updated ->
+                          // An override may have started this generation since the first plan.
+                          updated.usedGeneration() >= generation
+                              ? claimGeneration(updated.usedGeneration() + 1)
+                              : askSites(updated, generation));
             });
   }
 
-  private CompletableFuture<RestoreReport> askSites(
-      WitnessSurvey survey, int generation, StoredPosition witnessed) {
-    StoredPosition end = replay.replayArchiveToEnd();
-    Backups.checkNoMemberIsRevoked(disk, fleet.members());
-    // While it has its witnesses, a group executes nothing that two of them lack.
-    if (backup.index() > survey.getLastIndex() || end.csn() > witnessed.csn()) {
-      gapReasons.add("the backup or the archive shows that the group ran without its witnesses");
-    }
-    if (end.catalog().getRestores().awaitsAuthorization()) {
-      gapReasons.add("the gap of the previous restore is still open");
-    }
+  private CompletableFuture<RestoreReport> askSites(RestorePlan.Result planned, int generation) {
     return GenerationClaimant.claimGeneration(
             environment, historyId, generation, fleet.replicaSetsBySite(), request.siteWaitMillis())
         .thenCompose(
             sites ->
                 sites.generation() > generation
                     ? claimGeneration(sites.generation())
-                    : startGeneration(survey, end, sites));
+                    : startGeneration(planned, sites));
   }
 
   private CompletableFuture<RestoreReport> startGeneration(
-      WitnessSurvey survey, StoredPosition end, GenerationClaimant.Result sites) {
+      RestorePlan.Result planned, GenerationClaimant.Result sites) {
+    WitnessSurvey survey = planned.log();
+    StoredPosition end = planned.end();
+    List<String> gapReasons = new ArrayList<>(planned.gapReasons());
     sites
         .positionsByNode()
         .forEach(
@@ -217,7 +203,8 @@ public final class GroupRestore {
               return new RestoreReport(
                   historyId,
                   end.csn(),
-                  replay.getSummary(),
+                  plan.getReplaySummary(),
+                  planned.sources(),
                   List.copyOf(gapReasons),
                   sites.missingSets(),
                   survey.listUnusedNames(),

@@ -5,7 +5,7 @@ import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.commit.execution.replay.CommandReplayer;
 import io.oxbow.commit.execution.replay.PipelineReplay;
 import io.oxbow.commit.log.Command;
-import io.oxbow.commit.log.VerdictDigest;
+import io.oxbow.commit.restore.LogScanner.Anchor;
 import io.oxbow.commit.state.StoredPosition;
 import io.oxbow.consensus.CommittedEntry;
 import io.oxbow.engine.catalog.Histories;
@@ -22,11 +22,10 @@ import io.oxbow.witness.WitnessClient;
 import io.oxbow.witness.WitnessEntry;
 import io.oxbow.witness.WitnessReader;
 import io.oxbow.witness.WitnessSurvey;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,30 +34,22 @@ import org.jspecify.annotations.Nullable;
  * which it blocks on the disk.
  */
 final class LogReplay {
-  /** A state of the log that an archive can name, since it is known by CSN as well as by index. */
-  private record Anchor(long index, long csn) {}
-
   private final Environment environment;
   private final Disk disk;
   private final CommitSettings settings;
   private final WitnessClient client;
-  private final @Nullable ArchiveReplay archive;
+  private final LogScanner scanner;
   private PipelineReplay.Totals totals = PipelineReplay.Totals.ZERO;
   private long replayMillis;
   private long replayedIndex;
   private long lastEntryMillis;
 
-  LogReplay(
-      Environment environment,
-      Disk disk,
-      CommitSettings settings,
-      WitnessClient client,
-      @Nullable ArchiveReplay archive) {
+  LogReplay(Environment environment, Disk disk, CommitSettings settings, LogScanner scanner) {
     this.environment = environment;
     this.disk = disk;
     this.settings = settings;
-    this.client = client;
-    this.archive = archive;
+    this.client = scanner.client();
+    this.scanner = scanner;
   }
 
   /** Returns what has been replayed from the witnesses so far. */
@@ -94,12 +85,10 @@ final class LogReplay {
 
   /** Returns why the log does not lead from {@code position} to its end, or null if it does. */
   static @Nullable String findObstacle(WitnessSurvey survey, StoredPosition position) {
-    Lineage lineage = survey.getLineage();
-    Branch branch = findBranch(survey, position);
-    if (lineage == null || branch == null || !branch.equals(lineage.findBranch(position.index()))) {
+    if (!isOnLineage(survey, position)) {
       return ("the backup, at CSN %d of history %016x, is not a prefix of the witnesses' log, whose"
               + " generations are %s; use a backup of one of those")
-          .formatted(position.csn(), position.historyId(), describeBranches(lineage));
+          .formatted(position.csn(), position.historyId(), describeBranches(survey.getLineage()));
     }
     long reachableIndex = survey.getReachableIndex(position.index());
     return reachableIndex >= survey.getLastIndex()
@@ -109,48 +98,81 @@ final class LogReplay {
             .formatted(position.index(), reachableIndex + 1, survey.describe());
   }
 
+  private static boolean isOnLineage(WitnessSurvey survey, StoredPosition position) {
+    Lineage lineage = survey.getLineage();
+    return lineage != null
+        && lineage.findBranch(position.index()).equals(findBranch(survey, position));
+  }
+
+  static UnusableDirectoryException createForkRefusal(StartRecord start, StoredPosition position) {
+    return new UnusableDirectoryException(
+        ("generation %d continues from CSN %d, and the witnesses' log only leads to CSN %d; use"
+                + " a newer backup, or pass --archive")
+            .formatted(start.generation(), start.forkCsn(), position.csn()));
+  }
+
+  /**
+   * Refuses a backup that an override of the restart rule has separated from the log. The lineage
+   * does not show that, so it compares the CSNs that the nearest entries name.
+   */
+  CompletableFuture<Void> checkBackupIsOnLog(WitnessSurvey survey, StoredPosition backup) {
+    if (!isOnLineage(survey, backup)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long index = Math.min(backup.index(), survey.getLastIndex());
+    Restores restores = backup.catalog().getRestores();
+    return scanner
+        .findLastKnownCsn(survey.limitTo(index))
+        .thenAcceptBoth(
+            scanner.findFirstAnchor(survey.limitTo(survey.getReachableIndex(index)), index),
+            (earlierCsn, later) -> {
+              if (earlierCsn > backup.csn()
+                  || !restores.containsCsn(earlierCsn)
+                  || later.filter(anchor -> anchor.csn() < backup.csn()).isPresent()) {
+                throw new UnusableDirectoryException(
+                    ("the backup, at CSN %d, is not a prefix of the witnesses' log: an override of"
+                            + " the restart rule has lost commits of one of them; use another backup")
+                        .formatted(backup.csn()));
+              }
+            });
+  }
+
   /**
    * Replays to the end of {@code survey}'s log, unless the state is already beyond that. It fails
    * with an {@link UnusableDirectoryException} if the log does not continue the state.
+   *
+   * @param forkCsn the fork point of a generation that followed the log's end, or 0
    */
-  CompletableFuture<StoredPosition> replayToEnd(WitnessSurvey survey) {
+  CompletableFuture<StoredPosition> replayToEnd(
+      WitnessSurvey survey, long forkCsn, @Nullable Path archive) {
     StoredPosition position = StoredPosition.read(disk);
     String obstacle = findObstacle(survey, position);
     if (obstacle == null) {
-      return replayBranch(survey, position);
+      return replayBranch(survey, position, archive);
     }
     if (archive == null || survey.getLineage() == null) {
       throw new UnusableDirectoryException(obstacle);
     }
-    long afterIndex = findCompleteSuffix(survey);
-    return findAnchor(client.openReader(survey, afterIndex, survey.getLastIndex()), afterIndex)
+    return scanner
+        .findFirstAnchor(survey, LogScanner.findCompleteSuffix(survey))
         .thenCompose(
-            anchor -> {
-              if (anchor.isEmpty() || anchor.get().csn() < position.csn()) {
+            found -> {
+              Anchor anchor = found.orElse(new Anchor(survey.getLastIndex(), forkCsn));
+              if (anchor.csn() == 0 || anchor.csn() < position.csn()) {
                 throw new UnusableDirectoryException(obstacle);
               }
-              replayArchive(position, anchor.get().csn());
-              StoredPosition.writeIndex(disk, anchor.get().index());
+              new ArchiveReplay(archive, anchor.csn()).replayOnto(disk, position.toPosition());
+              StoredPosition.writeIndex(disk, anchor.index());
               StoredPosition bridged = StoredPosition.read(disk);
               if (findObstacle(survey, bridged) != null) {
                 throw new UnusableDirectoryException(obstacle);
               }
-              return replayBranch(survey, bridged);
+              return replayBranch(survey, bridged, archive);
             });
   }
 
-  /** Replays the archive, if there is one, to its end. */
-  StoredPosition replayArchiveToEnd() {
-    StoredPosition position = StoredPosition.read(disk);
-    if (archive == null || (archive.toCsn() != 0 && archive.toCsn() <= position.csn())) {
-      return position;
-    }
-    archive.replayOnto(disk, position.toPosition());
-    return StoredPosition.read(disk);
-  }
-
   private CompletableFuture<StoredPosition> replayBranch(
-      WitnessSurvey survey, StoredPosition position) {
+      WitnessSurvey survey, StoredPosition position, @Nullable Path archive) {
     Branch current = findBranch(survey, position);
     int generation = current == null ? position.getGeneration() : current.generation();
     Branch next =
@@ -169,8 +191,8 @@ final class LogReplay {
         .thenCompose(_ -> client.openReader(survey, next.baseIndex(), startIndex).readNext())
         .thenCompose(
             entries -> {
-              executeStart(Command.decode(entries.getFirst().command()), startIndex);
-              return replayBranch(survey, StoredPosition.read(disk));
+              executeStart(Command.decode(entries.getFirst().command()), startIndex, archive);
+              return replayBranch(survey, StoredPosition.read(disk), archive);
             });
   }
 
@@ -217,66 +239,16 @@ final class LogReplay {
   }
 
   /** A restore that used an archive has forked after commits that no witness has. */
-  private void executeStart(Command start, long index) {
+  private void executeStart(Command start, long index, @Nullable Path archive) {
     StartRecord record = Objects.requireNonNull(start.findStartRecord());
     StoredPosition position = StoredPosition.read(disk);
     if (position.csn() < record.forkCsn()) {
       if (archive == null) {
-        throw new UnusableDirectoryException(
-            ("generation %d continues from CSN %d, and the witnesses' log only leads to CSN %d; use"
-                    + " a newer backup, or pass --archive")
-                .formatted(record.generation(), record.forkCsn(), position.csn()));
+        throw createForkRefusal(record, position);
       }
-      replayArchive(position, record.forkCsn());
+      new ArchiveReplay(archive, record.forkCsn()).replayOnto(disk, position.toPosition());
     }
     CommandReplayer.startGeneration(disk, start, index);
-  }
-
-  private void replayArchive(StoredPosition position, long toCsn) {
-    new ArchiveReplay(Objects.requireNonNull(archive).directory(), toCsn)
-        .replayOnto(disk, position.toPosition());
-  }
-
-  /** Returns the lowest index after which the witnesses have every entry. */
-  private static long findCompleteSuffix(WitnessSurvey survey) {
-    long low = 0;
-    long high = survey.getLastIndex();
-    while (low < high) {
-      long middle = (low + high) >>> 1;
-      if (survey.getReachableIndex(middle) >= survey.getLastIndex()) {
-        high = middle;
-      } else {
-        low = middle + 1;
-      }
-    }
-    return low;
-  }
-
-  /** Returns the first anchor at or after {@code minIndex} that {@code reader}'s entries name. */
-  private CompletableFuture<Optional<Anchor>> findAnchor(WitnessReader reader, long minIndex) {
-    return reader
-        .readNext()
-        .thenComposeAsync(
-            entries -> {
-              Optional<Anchor> anchor =
-                  entries.stream()
-                      .flatMap(LogReplay::listAnchors)
-                      .filter(candidate -> candidate.index() >= minIndex)
-                      .findFirst();
-              return anchor.isPresent() || entries.isEmpty()
-                  ? CompletableFuture.completedFuture(anchor)
-                  : findAnchor(reader, minIndex);
-            },
-            environment.getMainLoop());
-  }
-
-  private static Stream<Anchor> listAnchors(WitnessEntry entry) {
-    Command command = Command.decode(entry.command());
-    StartRecord start = command.findStartRecord();
-    return start != null
-        ? Stream.of(new Anchor(entry.index() - 1, start.forkCsn()))
-        : VerdictDigest.listDigests(command).stream()
-            .map(digest -> new Anchor(digest.toIndex(), digest.toCsn()));
   }
 
   private static List<String> describeBranches(@Nullable Lineage lineage) {

@@ -1,8 +1,27 @@
 package io.oxbow.commit.restore;
 
+import io.oxbow.commit.CommitSettings;
+import io.oxbow.commit.archive.ArchiveReplay;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What a restore needs of the topology file, since its backup may precede any of these nodes. */
 public record RestoreFleet(
-    List<String> members, List<String> witnesses, Map<String, String> replicaSetsBySite) {}
+    List<String> members,
+    List<String> witnesses,
+    Map<String, String> replicaSetsBySite,
+    @Nullable Path backupDirectory) {
+  /** A fleet without a {@code backup_directory}. */
+  public RestoreFleet(
+      List<String> members, List<String> witnesses, Map<String, String> replicaSetsBySite) {
+    this(members, witnesses, replicaSetsBySite, null);
+  }
+
+  RestoreSources listSources(
+      Path backup, @Nullable ArchiveReplay archive, CommitSettings settings) {
+    return new RestoreSources(
+        backup, backupDirectory, archive, settings.writeLog().archiveDirectory());
+  }
+}

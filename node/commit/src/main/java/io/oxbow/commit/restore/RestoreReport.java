@@ -17,17 +17,19 @@ public record RestoreReport(
     long historyId,
     long forkCsn,
     ReplaySummary replay,
+    SourceSummary sources,
     List<String> gapReasons,
     List<String> uncheckedSets,
     List<String> unusedWitnesses,
     boolean isChecked) {
   /** Returns the report of a restore that had no two witnesses, for {@code reason}. */
-  public static RestoreReport createUnwitnessed(
-      PendingRestore restore, ReplaySummary replay, String reason) {
+  static RestoreReport createUnwitnessed(
+      PendingRestore restore, ReplaySummary replay, SourceSummary sources, String reason) {
     return new RestoreReport(
         restore.historyId(),
         restore.forkCsn(),
         replay,
+        sources,
         List.of(reason),
         List.of(),
         List.of(),

@@ -62,12 +62,15 @@ public record GapRecords(
     return state.readView(view -> readRecords(view, state.getApplied().catalog()));
   }
 
-  private static GapRecords readRecords(StateView view, Catalog catalog) {
+  public static GapConfirmation readConfirmation(StateView view) {
     Effect stored = view.get(GapConfirmation.KEY);
-    GapConfirmation confirmation =
-        stored == null
-            ? GapConfirmation.NONE
-            : GapConfirmation.decode(stored.getLiveValue(), stored.version());
+    return stored == null
+        ? GapConfirmation.NONE
+        : GapConfirmation.decode(stored.getLiveValue(), stored.version());
+  }
+
+  private static GapRecords readRecords(StateView view, Catalog catalog) {
+    GapConfirmation confirmation = readConfirmation(view);
     Map<String, StoredProgress> progressByNode = new TreeMap<>();
     for (Effect record : view.scan(createNodeKey(""), null, Integer.MAX_VALUE)) {
       NodeProgress progress = decodeProgress(record.getLiveValue());

@@ -28,15 +28,27 @@ final class MemberIdentity {
       description = "A setting of the node. Default: those of its last start.")
   private Map<String, String> settings = new LinkedHashMap<>();
 
+  /** Returns the node's {@code write_log.archive_directory}, which is empty without an archive. */
+  String getArchiveDirectory(NodeDirectory node) {
+    return mergeSettings(readLastConfiguration(node))
+        .getOrDefault("write_log.archive_directory", "");
+  }
+
+  private static @Nullable NodeConfiguration readLastConfiguration(NodeDirectory node) {
+    return Files.exists(node.getConfigurationFile())
+        ? NodeConfiguration.read(node.getConfigurationFile())
+        : null;
+  }
+
+  private Map<String, String> mergeSettings(@Nullable NodeConfiguration last) {
+    Map<String, String> merged = new LinkedHashMap<>(last == null ? Map.of() : last.settings());
+    merged.putAll(settings);
+    return merged;
+  }
+
   /** {@code node} may hold the file that the node last started with. */
   NodeConfiguration createConfiguration(Path topologyFile, NodeDirectory node, Path dataDirectory) {
-    NodeConfiguration last =
-        Files.exists(node.getConfigurationFile())
-            ? NodeConfiguration.read(node.getConfigurationFile())
-            : null;
-    Map<String, String> allSettings =
-        new LinkedHashMap<>(last == null ? Map.of() : last.settings());
-    allSettings.putAll(settings);
+    NodeConfiguration last = readLastConfiguration(node);
     Path tokenPublicKey;
     TlsFiles tls;
     if (last != null && keyDirectory == null) {
@@ -63,6 +75,6 @@ final class MemberIdentity {
         tls,
         last == null ? null : last.listenHost(),
         last == null ? null : last.linkProxy(),
-        allSettings);
+        mergeSettings(last));
   }
 }

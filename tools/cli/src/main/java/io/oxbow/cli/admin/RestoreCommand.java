@@ -3,11 +3,12 @@ package io.oxbow.cli.admin;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Output;
 import io.oxbow.commit.Backups;
-import io.oxbow.commit.PendingRestore;
 import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.commit.restore.GroupRestore;
 import io.oxbow.commit.restore.ReplaySummary;
 import io.oxbow.commit.restore.RestoreReport;
+import io.oxbow.commit.restore.RestoreSources;
+import io.oxbow.commit.restore.SourceSummary;
 import io.oxbow.engine.catalog.Histories;
 import io.oxbow.fleet.GroupFounder;
 import io.oxbow.fleet.NodeDirectory;
@@ -22,8 +23,10 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -47,7 +50,8 @@ final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--archive",
       paramLabel = "DIR",
-      description = "Takes the commits that the witnesses lack from write_log.archive_directory.")
+      description =
+          "The archive of the write log. Default: the node's write_log.archive_directory.")
   private @Nullable Path archiveDirectory;
 
   @Option(
@@ -94,7 +98,15 @@ final class RestoreCommand implements Callable<Integer> {
     output.redirectLog();
     printReport(
         topology.listWitnesses().isEmpty()
-            ? restoreWithoutWitnesses(topology, dataDirectory)
+            ? GroupFounder.restoreMember(
+                topology,
+                dataDirectory,
+                new RestoreSources(
+                    backupDirectory.toAbsolutePath(),
+                    topology.backupDirectory(),
+                    createArchiveReplay(),
+                    identity.getArchiveDirectory(node)),
+                generation)
             : RestoreTasks.restoreGroup(
                 identity.createConfiguration(founder.getTopologyFile(), node, dataDirectory),
                 new GroupRestore.Request(
@@ -112,6 +124,10 @@ final class RestoreCommand implements Callable<Integer> {
       throw new CommandException(
           backupDirectory
               + " is the output of `oxbow import --bulk`, not a backup of the fleet; restore one that the fleet has taken");
+    }
+    if (archiveDirectory == null && archiveEndCsn > 0) {
+      String configured = identity.getArchiveDirectory(founder.getNodeDirectory());
+      archiveDirectory = configured.isEmpty() ? null : Path.of(configured);
     }
     checkDirectory(archiveDirectory);
     if (generation < 0 || generation > Histories.MAX_GENERATION) {
@@ -136,19 +152,6 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private RestoreReport restoreWithoutWitnesses(Topology topology, Path dataDirectory)
-      throws IOException {
-    PendingRestore restore =
-        GroupFounder.restoreMember(
-            topology,
-            dataDirectory,
-            backupDirectory.toAbsolutePath(),
-            createArchiveReplay(),
-            generation);
-    return RestoreReport.createUnwitnessed(
-        restore, new ReplaySummary(0, 0, 0, 0), "the fleet has no witnesses");
-  }
-
   private void printReport(RestoreReport report) {
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("history_id", HexFormat.of().toHexDigits(report.historyId()));
@@ -168,7 +171,7 @@ final class RestoreCommand implements Callable<Integer> {
                     founder.getNodeName(),
                     report.forkCsn(),
                     describeReplay(report.replay(), fields)),
-            describeOutcome(report),
+            describeOutcome(report) + describeSources(report.sources(), fields),
             "Start it, and the other commit nodes with empty data directories."
                 + (report.hasGap()
                     ? " Then read `oxbow admin gap-report`, repeat the lost catalog changes, and"
@@ -199,6 +202,25 @@ final class RestoreCommand implements Callable<Integer> {
             + " sites, repeat what headquarters accepted since, above all revocations.")
         .formatted(
             outcome, lastEntryMillis == 0 ? "the backup" : Instant.ofEpochMilli(lastEntryMillis));
+  }
+
+  /** Adds {@code sources} to {@code fields}, and returns a line for each part that is not empty. */
+  static String describeSources(SourceSummary sources, Map<String, Object> fields) {
+    fields.put("set_aside_generations", sources.setAsideGenerations());
+    fields.put("omitted_commits", sources.omittedCommits());
+    fields.put("unread_sources", sources.unreadSources());
+    return formatLine(
+            "Generations set aside, with their catalog changes", sources.setAsideGenerations())
+        + formatLine("Not part of the restored history", sources.omittedCommits())
+        + formatLine("Not read", sources.unreadSources());
+  }
+
+  private static String formatLine(String label, List<?> items) {
+    return items.isEmpty()
+        ? ""
+        : items.stream()
+            .map(String::valueOf)
+            .collect(Collectors.joining("; ", "\n" + label + ": ", "."));
   }
 
   /** Adds {@code replay} to {@code fields}, and returns it as a sentence. */

@@ -40,7 +40,8 @@ final class VerifyBackupCommand implements Callable<Integer> {
   @Option(
       names = "--archive",
       paramLabel = "DIR",
-      description = "Takes the commits that the witnesses lack from write_log.archive_directory.")
+      description =
+          "The archive of the write log. Default: the node's write_log.archive_directory.")
   private @Nullable Path archiveDirectory;
 
   @Option(
@@ -74,11 +75,12 @@ final class VerifyBackupCommand implements Callable<Integer> {
     fields.put("backup_csn", report.backupCsn());
     fields.put("end_csn", report.endCsn());
     output.printResult(
-        "The backup at CSN %d is intact, and restores to CSN %d. %s"
+        "The backup at CSN %d is intact, and restores to CSN %d. %s%s"
             .formatted(
                 report.backupCsn(),
                 report.endCsn(),
-                RestoreCommand.describeReplay(report.replay(), fields)),
+                RestoreCommand.describeReplay(report.replay(), fields),
+                RestoreCommand.describeSources(report.sources(), fields)),
         fields);
     return ExitCode.OK;
   }

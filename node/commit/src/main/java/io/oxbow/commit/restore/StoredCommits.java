@@ -1,0 +1,212 @@
+package io.oxbow.commit.restore;
+
+import io.oxbow.commit.BackupDirectory;
+import io.oxbow.commit.BackupDirectory.StoredBackup;
+import io.oxbow.commit.Backups;
+import io.oxbow.commit.archive.ArchiveReplay;
+import io.oxbow.commit.archive.ArchiveSurvey;
+import io.oxbow.commit.state.StoredPosition;
+import io.oxbow.engine.catalog.Histories;
+import io.oxbow.engine.catalog.StartRecord;
+import io.oxbow.storage.DamagedDataException;
+import io.oxbow.storage.Disk;
+import io.oxbow.storage.UnusableDirectoryException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** What the retained backups and the archive held when they were read. Every call blocks. */
+final class StoredCommits {
+  private final List<StoredBackup> backups = new ArrayList<>();
+  private final List<String> unreadSources = new ArrayList<>();
+  private final @Nullable ArchiveReplay archiveRequest;
+  private @Nullable ArchiveSurvey archive;
+
+  /** Reads what {@code sources} hold of the fleet of {@code historyId}. */
+  StoredCommits(RestoreSources sources, long historyId) {
+    archiveRequest = sources.findArchive();
+    if (sources.retainedDirectory() != null) {
+      Path directory = sources.retainedDirectory();
+      tryRead(directory, () -> addBackups(directory, historyId));
+    }
+    // The machine may have mounted the retained backups at another path.
+    Path parent = sources.backup().toAbsolutePath().getParent();
+    if (parent != null
+        && !parent.equals(sources.retainedDirectory())
+        && BackupDirectory.hasScheduledName(sources.backup())) {
+      tryRead(parent, () -> addBackups(parent, historyId));
+    }
+    backups.sort(Comparator.comparingLong(StoredBackup::csn));
+    if (sources.namedArchive() != null) {
+      readArchive(sources.namedArchive().directory(), historyId);
+    } else if (archiveRequest != null) {
+      Path directory = archiveRequest.directory();
+      tryRead(directory, () -> readArchive(directory, historyId));
+    }
+  }
+
+  /** Returns one clause for each configured directory that supplied nothing. */
+  List<String> listUnreadSources() {
+    return List.copyOf(unreadSources);
+  }
+
+  /** Returns null if there is no archive, or if it could not be read. */
+  @Nullable Path findArchiveDirectory() {
+    return archive == null ? null : Objects.requireNonNull(archiveRequest).directory();
+  }
+
+  /** Returns the highest generation in which a backup or the archive has a CSN. */
+  int getLastGeneration() {
+    return Histories.getGeneration(
+        LongStream.concat(
+                backups.stream().mapToLong(StoredBackup::csn),
+                listArchiveEnds(List.of()).stream().mapToLong(ArchiveSurvey.HistoryEnd::csn))
+            .max()
+            .orElse(0));
+  }
+
+  /** Returns the newest backup whose last binding commit follows {@code afterCsn}, or null. */
+  @Nullable StoredBackup findBackupAfter(long afterCsn) {
+    return findBackupBetween(afterCsn, Long.MAX_VALUE);
+  }
+
+  /** Returns the newest backup from before {@code csn}, or null. */
+  @Nullable StoredBackup findBackupBefore(long csn) {
+    return backups.reversed().stream()
+        .filter(backup -> backup.csn() < csn)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns whether they show that the generation of {@code start} can no longer be set aside. */
+  boolean showsFinalGeneration(StartRecord start, Collection<Long> replacedHistoryIds) {
+    long startCsn = Histories.getStartCsn(start.generation());
+    ArchiveSurvey survey = archive;
+    return findBackupAfter(startCsn) != null
+        || (survey != null
+            && listArchiveEnds(replacedHistoryIds).stream()
+                .filter(end -> end.csn() > startCsn)
+                .anyMatch(end -> start.isExact() || survey.hasAuthorization(end.historyId())));
+  }
+
+  /** Returns whether they hold a commit that the restore of {@code start} has left out. */
+  boolean hasCommitAfterFork(StartRecord start, Collection<Long> replacedHistoryIds) {
+    long startCsn = Histories.getStartCsn(start.generation());
+    return findBackupBetween(start.forkCsn(), startCsn) != null
+        || listArchiveEnds(replacedHistoryIds).stream()
+            .mapToLong(end -> Math.min(end.csn(), getArchiveLimitCsn()))
+            .anyMatch(csn -> csn > start.forkCsn() && csn < startCsn);
+  }
+
+  /** Advances the closed store of {@code disk} through the archive, and returns its position. */
+  StoredPosition replayArchive(Disk disk, Collection<Long> replacedHistoryIds) {
+    StoredPosition position = StoredPosition.read(disk);
+    if (archive == null || archiveRequest == null) {
+      return position;
+    }
+    long toCsn =
+        archiveRequest.toCsn() != 0
+            ? archiveRequest.toCsn()
+            : archive.exclude(replacedHistoryIds).selectTargetCsn(position);
+    if (toCsn <= position.csn()) {
+      return position;
+    }
+    new ArchiveReplay(archiveRequest.directory(), toCsn).replayOnto(disk, position.toPosition());
+    return StoredPosition.read(disk);
+  }
+
+  /** Returns whether {@code --archive-end} has left out commits that would continue {@code end}. */
+  boolean hasArchiveAfter(StoredPosition end, Collection<Long> replacedHistoryIds) {
+    return listArchiveEnds(replacedHistoryIds).stream().anyMatch(last -> last.csn() > end.csn());
+  }
+
+  /**
+   * Returns one clause for each backup and archived history with a commit that {@code end} lacks.
+   */
+  List<String> describeOmissions(StoredPosition end) {
+    List<String> clauses = new ArrayList<>();
+    for (StoredBackup backup : backups) {
+      if (isOmitted(end, backup.historyId(), backup.csn())) {
+        clauses.add("the backup %s has CSN %d".formatted(backup.path(), backup.csn()));
+      }
+    }
+    for (ArchiveSurvey.HistoryEnd last : listArchiveEnds(List.of())) {
+      if (isOmitted(end, last.historyId(), last.csn())) {
+        clauses.add("the archive has CSN %d".formatted(last.csn()));
+      }
+    }
+    return clauses;
+  }
+
+  private static boolean isOmitted(StoredPosition end, long historyId, long csn) {
+    return csn > Histories.getStartCsn(Histories.getGeneration(csn))
+        && (csn > end.csn() || !end.catalog().getRestores().containsPosition(historyId, csn));
+  }
+
+  private long getArchiveLimitCsn() {
+    return archiveRequest == null || archiveRequest.toCsn() == 0
+        ? Long.MAX_VALUE
+        : archiveRequest.toCsn();
+  }
+
+  private List<ArchiveSurvey.HistoryEnd> listArchiveEnds(Collection<Long> excludedHistoryIds) {
+    return archive == null ? List.of() : archive.exclude(excludedHistoryIds).listEnds();
+  }
+
+  private @Nullable StoredBackup findBackupBetween(long afterCsn, long beforeCsn) {
+    return backups.reversed().stream()
+        .filter(backup -> backup.bindingCsn() > afterCsn && backup.bindingCsn() < beforeCsn)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Replaces the incomplete restore on {@code disk} by {@code backup}. */
+  static void installNewerBackup(StoredBackup backup, Disk disk) {
+    try {
+      var _ = Backups.installBackup(backup.path(), disk);
+    } catch (DamagedDataException e) {
+      throw createRefusal(backup, e);
+    }
+  }
+
+  /** Returns the error for a retained backup that has later commits, and is not usable. */
+  static UnusableDirectoryException createRefusal(StoredBackup backup, Throwable cause) {
+    return new UnusableDirectoryException(
+        ("the retained backup %s has commits through CSN %d, but %s. To restore without them,"
+                + " move it out of its directory")
+            .formatted(backup.path(), backup.csn(), cause.getMessage()),
+        cause);
+  }
+
+  private void addBackups(Path directory, long historyId) {
+    List<StoredBackup> found =
+        BackupDirectory.listBackups(directory).stream()
+            .filter(backup -> Histories.haveCommonAncestor(backup.historyId(), historyId))
+            .toList();
+    if (found.isEmpty()) {
+      throw new UnusableDirectoryException("it holds none of the fleet's scheduled backups");
+    }
+    backups.addAll(found);
+  }
+
+  private void readArchive(Path directory, long historyId) {
+    ArchiveSurvey survey = ArchiveSurvey.read(directory, historyId);
+    survey.checkNotEmpty();
+    archive = survey;
+  }
+
+  /** The storage may have been lost with the group, which must not prevent the restore. */
+  private void tryRead(Path directory, Runnable reader) {
+    try {
+      reader.run();
+    } catch (UnusableDirectoryException | UncheckedIOException e) {
+      unreadSources.add(directory + ": " + e.getMessage());
+    }
+  }
+}

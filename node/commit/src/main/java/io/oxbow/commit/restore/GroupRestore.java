@@ -113,7 +113,7 @@ public final class GroupRestore {
       Disk disk, RestoreSources sources, List<String> members, long randomBits, int generation) {
     Position backup = Backups.installBackup(sources.backup(), disk);
     StoredCommits stored = new StoredCommits(sources, backup.getHistoryId());
-    StoredBackup newer = stored.findBackupAfter(backup.getCsn());
+    StoredBackup newer = stored.findBackupAfter(backup.getCsn(), List.of());
     if (newer != null) {
       StoredCommits.installNewerBackup(newer, disk);
     }

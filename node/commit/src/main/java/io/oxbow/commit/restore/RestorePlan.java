@@ -177,7 +177,7 @@ final class RestorePlan {
 
   private CompletableFuture<StoredPosition> switchToNewerBackup(
       Selection selection, StoredCommits stored, StoredPosition position) {
-    StoredBackup newer = stored.findBackupAfter(position.csn());
+    StoredBackup newer = stored.findBackupAfter(position.csn(), selection.replacedHistoryIds());
     if (newer == null) {
       return completedFuture(position);
     }

@@ -71,9 +71,15 @@ final class StoredCommits {
             .orElse(0));
   }
 
-  /** Returns the newest backup whose last binding commit follows {@code afterCsn}, or null. */
-  @Nullable StoredBackup findBackupAfter(long afterCsn) {
-    return findBackupBetween(afterCsn, Long.MAX_VALUE);
+  /**
+   * Returns the oldest of the backups with the last binding commit, if that follows {@code csn}.
+   */
+  @Nullable StoredBackup findBackupAfter(long csn, Collection<Long> replacedHistoryIds) {
+    return backups.stream()
+        .filter(backup -> backup.bindingCsn() > csn)
+        .filter(backup -> !replacedHistoryIds.contains(backup.historyId()))
+        .reduce((best, backup) -> backup.bindingCsn() > best.bindingCsn() ? backup : best)
+        .orElse(null);
   }
 
   /** Returns the newest backup from before {@code csn}, or null. */
@@ -88,7 +94,7 @@ final class StoredCommits {
   boolean showsFinalGeneration(StartRecord start, Collection<Long> replacedHistoryIds) {
     long startCsn = Histories.getStartCsn(start.generation());
     ArchiveSurvey survey = archive;
-    return findBackupAfter(startCsn) != null
+    return findBackupAfter(startCsn, replacedHistoryIds) != null
         || (survey != null
             && listArchiveEnds(replacedHistoryIds).stream()
                 .filter(end -> end.csn() > startCsn)
@@ -98,10 +104,13 @@ final class StoredCommits {
   /** Returns whether they hold a commit that the restore of {@code start} has left out. */
   boolean hasCommitAfterFork(StartRecord start, Collection<Long> replacedHistoryIds) {
     long startCsn = Histories.getStartCsn(start.generation());
-    return findBackupBetween(start.forkCsn(), startCsn) != null
-        || listArchiveEnds(replacedHistoryIds).stream()
-            .mapToLong(end -> Math.min(end.csn(), getArchiveLimitCsn()))
-            .anyMatch(csn -> csn > start.forkCsn() && csn < startCsn);
+    return LongStream.concat(
+            backups.stream()
+                .filter(backup -> !replacedHistoryIds.contains(backup.historyId()))
+                .mapToLong(StoredBackup::bindingCsn),
+            listArchiveEnds(replacedHistoryIds).stream()
+                .mapToLong(end -> Math.min(end.csn(), getArchiveLimitCsn())))
+        .anyMatch(csn -> csn > start.forkCsn() && csn < startCsn);
   }
 
   /** Advances the closed store of {@code disk} through the archive, and returns its position. */
@@ -157,13 +166,6 @@ final class StoredCommits {
 
   private List<ArchiveSurvey.HistoryEnd> listArchiveEnds(Collection<Long> excludedHistoryIds) {
     return archive == null ? List.of() : archive.exclude(excludedHistoryIds).listEnds();
-  }
-
-  private @Nullable StoredBackup findBackupBetween(long afterCsn, long beforeCsn) {
-    return backups.reversed().stream()
-        .filter(backup -> backup.bindingCsn() > afterCsn && backup.bindingCsn() < beforeCsn)
-        .findFirst()
-        .orElse(null);
   }
 
   /** Replaces the incomplete restore on {@code disk} by {@code backup}. */

@@ -18,6 +18,9 @@
 | The freight pack's `UpgradeTest` | It finalizes to feature version 3 | The pack needs program format 7 |
 | The benchmarks' pallet ids, except in the warehouse shape | They start with the partition's initial and number, and are up to 4 bytes longer | The id ranges of two partitions could overlap, which is now a duplicate |
 | `HelloTest`, `LinkTest`, `UpgradeProgressTest` | They expect link protocol 8 and feature version 3. `LinkTest` also requires that a finalized fleet refuses protocol 7 | The release's versions |
+| `WitnessLosses` | It also empties a last witness that the restore refuses, and restores again | A gap restore used to ignore a witness that it could not use |
+| `ExactRestoreTest.backupOfLostCommitsIsRefusedBeforeAnyClaim` | It confirms the gap before it expects the refusal | [Until then the backup's commits are taken](bug-repeated-restore-loses-commits.md), which `RestorePlanTest` checks |
+| `ExactRestoreTest.archiveLeadsFromABackupToTheWitnessesLogAndAcrossRestores`, and the mode `BACKUP` of `RecoveryEquivalence` | They move the archive away during the restore that must do without it | A restore now reads the configured archive without `--archive` |
 
 ## Release 0.7.0: the replaced recovery
 

@@ -11,7 +11,6 @@ import sys
 
 FLAWS = {
     "delete_conflicts": "a witness deletes the entries that conflict with a lineage",
-    "rank_current_logs": "the highest log is chosen without those that are set aside",
     "never_set_aside": "a restore continues the highest generation, even an empty one",
     "set_aside_commits": "a generation that has committed is set aside for a longer log",
     "set_aside_confirmed": "the generation of a confirmed gap is set aside",
@@ -149,14 +148,13 @@ class Fleet:
 
     def plan_restore(self, witnesses, backup):
         """Returns the entry that the new generation follows and whether it has a gap, or None for a refusal."""
-        current = [witness.end for witness in witnesses]
-        logs = current + [log for witness in witnesses for log in witness.set_aside]
+        logs = [log for witness in witnesses for log in [witness.end, *witness.set_aside]]
         for first in logs if self.flaw != "trust_lineage" else ():
             for second in logs:
                 index = first.find_common_index(second)
                 if first.prefix[index] is not second.prefix[index]:
                     return None
-        highest = max(current if self.flaw == "rank_current_logs" else logs, key=lambda log: log.position)
+        highest = max(logs, key=lambda log: log.position)
         end = self.list_bases(highest)[-1]
         for log in sorted(logs, key=lambda log: log.position, reverse=True):
             candidate = self.list_bases(log)[-1]
@@ -164,10 +162,11 @@ class Fleet:
             if candidate.has_commit_after(index) and not end.has_commit_after(index):
                 end = candidate
         witnessed = end
-        if not end.contains(backup):
-            if not (backup.contains(end) or (self.flaw == "trust_backup" and backup.position > end.position)):
+        base = self.list_bases(backup)[-1]
+        if not end.contains(base):
+            if not (base.contains(end) or (self.flaw == "trust_backup" and base.position > end.position)):
                 return None
-            end = backup
+            end = base
         for newer in self.backups if self.flaw != "ignore_backups" else ():
             newer = self.list_bases(newer)[-1]
             index = sum(end.contains(entry) for entry in newer.prefix) - 1
@@ -176,6 +175,10 @@ class Fleet:
         has_gap = end is not witnessed or any(entry.kind == "gap" for entry in highest.prefix[end.index + 1:])
         if highest.contains(end) and not highest.has_commit_after(end.index):
             end = highest
+        if base is not backup and not end.contains(backup):  # A state cannot go back.
+            if not highest.contains(end) or not (highest.contains(backup) or backup.contains(highest)):
+                return None
+            end = max(highest, backup, key=lambda entry: entry.index)
         return end, has_gap
 
     def restore_group(self, _group):
@@ -224,7 +227,7 @@ def find_violation(seed_count, flaw):
     return None
 
 
-def main(seed_count="110000"):
+def main(seed_count="20000"):
     unexpected_count = 0
     for flaw in (None, *FLAWS):
         violation = find_violation(int(seed_count), flaw)

@@ -4,7 +4,6 @@ import io.oxbow.client.core.Json;
 import io.oxbow.client.core.RecordLog;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +59,7 @@ final class FileLog<T> implements RecordLog<T>, Closeable {
       if (!records.isEmpty()) {
         throw e;
       }
-      Files.deleteIfExists(path);
+      file.deleteContent();
     } finally {
       file.deleteSpare();
     }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32;
@@ -52,10 +53,8 @@ final class OutboxFile implements Closeable {
   }
 
   static OutboxFile lockFile(Path file) throws IOException {
-    Path directory = file.toAbsolutePath().resolveSibling(".");
-    if (!Files.isDirectory(directory)) {
-      Files.createDirectories(directory);
-    }
+    Path directory = Objects.requireNonNullElse(file.toAbsolutePath().getParent(), file);
+    createDirectories(directory);
     Path path = directory.toRealPath().resolve(file.getFileName());
     if (LOCKED_PATHS.add(path)) {
       RandomAccessFile lockFile = null;
@@ -170,12 +169,7 @@ final class OutboxFile implements Closeable {
     long newSizeBytes = Files.size(temporaryPath);
     Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
     sizeBytes = newSizeBytes;
-    // Windows cannot open a directory, and needs no sync of it.
-    if (isPosix()) {
-      try (FileChannel directory = FileChannel.open(path.getParent())) {
-        directory.force(true);
-      }
-    }
+    syncParent(path);
     try {
       if (hadSpare) {
         reserveSpace(0);
@@ -187,7 +181,7 @@ final class OutboxFile implements Closeable {
 
   /** Lets only the owner read what the next {@link #replaceContent} writes. */
   void restrictAccess() throws IOException {
-    if (isPosix()) {
+    if (isPosix(path)) {
       deleteSpare();
       Files.createFile(
           getSparePath(),
@@ -195,11 +189,35 @@ final class OutboxFile implements Closeable {
     }
   }
 
+  /** Durably deletes the file, which needs no space. */
+  void deleteContent() throws IOException {
+    Files.deleteIfExists(path);
+    syncParent(path);
+  }
+
+  private static void createDirectories(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectories(parent);
+      Files.createDirectories(directory);
+      syncParent(directory);
+    }
+  }
+
+  /** Windows cannot open a directory, and needs no sync of it. */
+  private static void syncParent(Path entry) throws IOException {
+    if (isPosix(entry)) {
+      try (FileChannel directory = FileChannel.open(entry.resolveSibling("."))) {
+        directory.force(true);
+      }
+    }
+  }
+
   void deleteSpare() throws IOException {
     Files.deleteIfExists(getSparePath());
   }
 
-  private boolean isPosix() {
+  private static boolean isPosix(Path path) {
     return path.getFileSystem().supportedFileAttributeViews().contains("posix");
   }
 

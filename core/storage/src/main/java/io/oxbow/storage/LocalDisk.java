@@ -66,6 +66,15 @@ public final class LocalDisk implements Disk {
     return new LocalDisk(directory.toAbsolutePath(), null);
   }
 
+  /** Atomically renames a synced file or directory, and makes its new name durable. */
+  public static void moveDurably(Path source, Path target) throws IOException {
+    if (Files.isDirectory(source)) {
+      forceDirectory(source);
+    }
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    forceDirectory(target.toAbsolutePath().resolveSibling("."));
+  }
+
   private static FileChannel acquireLock(Path root) throws IOException {
     if (LOCKED_ROOTS.add(root)) {
       boolean locked = false;

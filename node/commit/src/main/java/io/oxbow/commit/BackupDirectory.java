@@ -8,7 +8,6 @@ import io.oxbow.storage.Disk;
 import io.oxbow.storage.LocalDisk;
 import io.oxbow.storage.UnusableDirectoryException;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * blocks on the disk.
  */
 public final class BackupDirectory {
-  /** An admin creates this file in a directory that replaces the fleet's earlier one. */
-  static final String ACCEPT_EMPTY_FILE = "accept-empty-directory";
-
   private static final String INCOMPLETE_SUFFIX = ".incomplete";
   private static final String DESCRIPTOR_FILE = "verified";
   private static final int FORMAT_VERSION = 1;
@@ -113,10 +109,7 @@ public final class BackupDirectory {
           throw new UnusableDirectoryException(incomplete + " was deleted before its publication");
         }
       }
-      Files.move(incomplete, backup.path(), StandardCopyOption.ATOMIC_MOVE);
-      try (FileChannel parent = FileChannel.open(backup.path().resolve(".."))) {
-        parent.force(true);
-      }
+      LocalDisk.moveDurably(incomplete, backup.path());
     } finally {
       deleteTree(incomplete);
     }

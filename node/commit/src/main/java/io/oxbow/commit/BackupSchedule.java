@@ -6,6 +6,7 @@ import io.oxbow.commit.execution.pipeline.ExecutionPipeline;
 import io.oxbow.commit.settings.BackupSettings;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.GapRecords;
+import io.oxbow.commit.state.SharedDirectories;
 import io.oxbow.consensus.Protection;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.catalog.Histories;
@@ -23,7 +24,6 @@ import io.oxbow.witness.WitnessShipper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.DirectoryIteratorException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -168,12 +168,8 @@ final class BackupSchedule {
             .toList();
     if (backups.isEmpty()
         && components.log().getProtection().witnesses().stream()
-            .anyMatch(WitnessProgress::hasBackup)
-        && !Files.exists(directory.resolve(BackupDirectory.ACCEPT_EMPTY_FILE))) {
-      throw new UnusableDirectoryException(
-          ("backup_directory %s holds none of the fleet's backups; mount it or, if it replaces the"
-                  + " earlier directory, create the file %s in it")
-              .formatted(directory, BackupDirectory.ACCEPT_EMPTY_FILE));
+            .anyMatch(WitnessProgress::hasBackup)) {
+      SharedDirectories.checkEmptyIsAccepted("backup_directory", directory);
     }
     return backups;
   }

@@ -228,7 +228,7 @@ public final class CommitNode implements NodeService {
     fleetReads =
         new FleetReads(
             environment, settings.requests(), viewReads, state, feedLog, this::runAfterFlush);
-    archiver = Archiver.start(environment, nodeName, state, log, admission::isLeader);
+    archiver = Archiver.start(environment, disk, nodeName, state, log, admission::isLeader);
     RevertCommands reverts =
         new RevertCommands(
             environment,

@@ -115,6 +115,24 @@ final class ArchiveTest {
   }
 
   @Test
+  void emptyMountPointIsNoArchiveUntilAnAdminAcceptsIt() throws IOException {
+    startGroup(15);
+    waitUntilArchived();
+    group.simulation.runFor(2000);
+    Files.move(archive, directory.resolve("unmounted"));
+    Files.createDirectory(archive);
+    restartLeader();
+    addReceipts(group, site, 41, 20);
+
+    group.simulation.runFor(10_000);
+    assertThat(archive).isEmptyDirectory();
+    assertThat(getGauge(group.getLeader(), "commit_archive_lag_seconds")).isGreaterThan(5);
+
+    Files.createFile(archive.resolve("accept-empty-directory"));
+    waitUntilArchived();
+  }
+
+  @Test
   void damageAndUnreachableCsnsAreErrors() throws IOException {
     startGroup(6);
     Path backup = writeBackup("backup", null);

@@ -15,6 +15,9 @@ import io.oxbow.replication.LoggedWrite;
 import io.oxbow.service.LogPage;
 import io.oxbow.service.LogRequest;
 import io.oxbow.service.NodeService;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,11 +53,11 @@ final class RecoveryEquivalence {
   private final Mode mode;
   private final int restoreCount;
 
-  /** {@code directory} is the archive, and takes the backup too. */
+  /** {@code directory} takes the archive and the backup. */
   RecoveryEquivalence(RunContext run, Administrator administrator, Path directory) {
     this.run = run;
     this.administrator = administrator;
-    archive = directory;
+    archive = createArchiveDirectory(directory);
     cluster = run.cluster();
     random = run.getRandom();
     mode = run.drawElement(List.of(Mode.BACKUP, Mode.BACKUP, Mode.ARCHIVE));
@@ -71,7 +74,7 @@ final class RecoveryEquivalence {
             defaults.retentionBytes(),
             defaults.retentionMillis(),
             settings.writeLog().minRunBytes(),
-            directory.toString()),
+            createArchiveDirectory(directory).toString()),
         settings.admission(),
         settings.pipeline(),
         settings.feed(),
@@ -193,13 +196,35 @@ final class RecoveryEquivalence {
 
   /** Takes the runbook's steps before the recovery, and leaves the faults running. */
   private void restoreCatalog(Path backup, List<LoggedWrite> lostLog) {
-    ArchiveReplay replay = mode == Mode.BACKUP ? null : new ArchiveReplay(archive, 0);
-    operator.restoreGroup(backup, replay, _ -> {});
+    if (mode == Mode.BACKUP) {
+      // A restore reads the configured archive unless that is unmounted.
+      Path unmounted = archive.resolveSibling("unmounted-archive");
+      operator.restoreGroup(backup, null, _ -> moveDirectory(archive, unmounted));
+      moveDirectory(unmounted, archive);
+    } else {
+      operator.restoreGroup(backup, new ArchiveReplay(archive, 0), _ -> {});
+    }
     operator.startFaults();
     for (LoggedWrite logged : lostLog) {
       if (mode == Mode.BACKUP && isOperatorCall(logged.write()) && !isRetirement(logged.write())) {
         operator.commitCall(logged.write().getProcedure(), logged.write().getArgs());
       }
+    }
+  }
+
+  private static Path createArchiveDirectory(Path parent) {
+    try {
+      return Files.createDirectories(parent.resolve("archive"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void moveDirectory(Path source, Path target) {
+    try {
+      Files.move(source, target);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -69,7 +69,7 @@ final class WitnessLosses {
       run.recorder().incrementCount(getCounterName(acceptsGap, report));
       return report;
     } catch (CompletionException e) {
-      if (acceptsGap || !(e.getCause() instanceof UnusableDirectoryException)) {
+      if (lostNames.equals(WITNESSES) || !(e.getCause() instanceof UnusableDirectoryException)) {
         throw e;
       }
       // The runbook's remedy for a backup that the witnesses of an earlier gap cannot continue.

@@ -3,10 +3,10 @@ package io.oxbow.fleet;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.server.security.FleetAuthority;
+import io.oxbow.storage.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,7 @@ public record AuthorityRotation(KeyDirectory keys) implements KeyRotation {
 
   @Override
   public String switchToNewKey() throws IOException {
-    Files.move(getNextKeyFile(), keys.path().resolve("ca.key"), StandardCopyOption.ATOMIC_MOVE);
+    LocalDisk.moveDurably(getNextKeyFile(), keys.path().resolve("ca.key"));
     return "The new CA signs from now on. Run `renew-certificates`, copy each node's file to its machine, then run `rotate-ca finish`.";
   }
 

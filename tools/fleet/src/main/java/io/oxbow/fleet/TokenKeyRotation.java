@@ -3,10 +3,10 @@ package io.oxbow.fleet;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.server.security.TokenIssuer;
+import io.oxbow.storage.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +64,7 @@ public record TokenKeyRotation(KeyDirectory keys) implements KeyRotation {
   @Override
   public String switchToNewKey() throws IOException {
     keys.readTokenIssuer().writePrivateKey(getPreviousKeyFile());
-    Files.move(getNextKeyFile(), keys.getTokenPrivateKeyFile(), StandardCopyOption.ATOMIC_MOVE);
+    LocalDisk.moveDurably(getNextKeyFile(), keys.getTokenPrivateKeyFile());
     return "The new key signs from now on. Issue new tokens, your own too, and run `rotate-token-key finish` once the old ones have expired or are revoked.";
   }
 

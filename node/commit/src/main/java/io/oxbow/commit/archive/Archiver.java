@@ -2,6 +2,7 @@ package io.oxbow.commit.archive;
 
 import io.oxbow.commit.log.WriteLog;
 import io.oxbow.commit.state.CommitState;
+import io.oxbow.commit.state.SharedDirectories;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.engine.catalog.Restores;
@@ -40,6 +41,9 @@ public final class Archiver {
   private static final long STOP_INTERVAL_MILLIS = 50;
   private static final int MAX_STEP_BYTES = 8 << 20;
 
+  /** In the member's directory, once it has seen an archive. An empty one is then suspect. */
+  private static final String SEEN_FILE = "has-archive";
+
   /** Beyond this many unarchived samples, the lag is measured more coarsely. */
   private static final int MAX_SAMPLE_COUNT = 4096;
 
@@ -49,6 +53,7 @@ public final class Archiver {
   private final EventLoop loop;
   private final EventLoop archiveLoop;
   private final Path directory;
+  private final Disk disk;
   private final String nodeName;
   private final CommitState state;
   private final ReplicatedLog log;
@@ -63,9 +68,11 @@ public final class Archiver {
   private final Map<ArchivedHistory, ArchiveWriter> writers = new HashMap<>();
 
   private String lastError = "";
+  private boolean hasSeenArchive;
 
   private Archiver(
       Environment environment,
+      Disk disk,
       String nodeName,
       CommitState state,
       ReplicatedLog log,
@@ -74,7 +81,9 @@ public final class Archiver {
     this.loop = environment.getMainLoop();
     this.archiveLoop = environment.createLoop("commit-archive");
     this.directory = Path.of(state.getWriteLogSettings().archiveDirectory());
+    this.disk = disk;
     this.nodeName = nodeName;
+    hasSeenArchive = disk.exists(SEEN_FILE);
     this.state = state;
     this.log = log;
     this.isLeader = isLeader;
@@ -97,6 +106,7 @@ public final class Archiver {
    */
   public static @Nullable Archiver start(
       Environment environment,
+      Disk disk,
       String nodeName,
       CommitState state,
       ReplicatedLog log,
@@ -104,7 +114,7 @@ public final class Archiver {
     if (state.getWriteLogSettings().archiveDirectory().isEmpty()) {
       return null;
     }
-    Archiver archiver = new Archiver(environment, nodeName, state, log, isLeader);
+    Archiver archiver = new Archiver(environment, disk, nodeName, state, log, isLeader);
     environment.getMainLoop().execute(archiver::onTimer);
     return archiver;
   }
@@ -186,7 +196,15 @@ public final class Archiver {
   /** Returns whether the log has more to append. A fault of the member's own disk is not caught. */
   private boolean runStep(
       ArchivedHistory history, long forkCsn, boolean mayAppend, boolean maySkipGap) {
-    if (!tryArchiveAccess(() -> refreshArchivedCsn(history)) || !mayAppend) {
+    if (!tryArchiveAccess(() -> refreshArchivedCsn(history))) {
+      return false;
+    }
+    if (archivedCsn > 0 && !hasSeenArchive) {
+      disk.openFile(SEEN_FILE).close();
+      disk.syncDirectory("");
+      hasSeenArchive = true;
+    }
+    if (!mayAppend) {
       return false;
     }
     List<WriteLog.EncodedRecord> records = readRecords(archivedCsn);
@@ -209,6 +227,9 @@ public final class Archiver {
       throw new UnusableDirectoryException("write_log.archive_directory is not a directory");
     }
     try (Disk archive = LocalDisk.openReadOnly(directory)) {
+      if (hasSeenArchive && ArchivedHistory.listHistories(archive, history.historyId()).isEmpty()) {
+        SharedDirectories.checkEmptyIsAccepted("write_log.archive_directory", directory);
+      }
       long endCsn = history.readEnd(archive).csn();
       archivedCsn =
           endCsn > 0

@@ -207,6 +207,10 @@ final class GapCommands {
           "Any commits from CSN %d to %d were lost. No site resubmits headquarters' own writes among them."
               .formatted(range.path(0).asLong(), range.path(1).asLong()));
     }
+    if (!report.path("lost_csns").isEmpty()) {
+      lines.add(
+          "A lost catalog change is listed only if a site had seen it. Check your revocations with `oxbow admin list-credentials`.");
+    }
     lines.add(describeProgress(report) + ".");
     lines.add(
         "Writes: %d with a changed verdict, %d lost, %d with an unknown former verdict, %d rejected without details."

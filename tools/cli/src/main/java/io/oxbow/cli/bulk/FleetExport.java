@@ -8,6 +8,7 @@ import io.oxbow.cli.Output;
 import io.oxbow.client.FleetQuery;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.RefusedException;
+import io.oxbow.storage.LocalDisk;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.StringWriter;
@@ -17,7 +18,6 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -97,7 +97,7 @@ final class FleetExport {
               parent.resolve(directory.getFileName() + ".partial-" + UUID.randomUUID()));
       try {
         Totals totals = writeFiles(partial);
-        Files.move(partial, directory, StandardCopyOption.ATOMIC_MOVE);
+        LocalDisk.moveDurably(partial, directory);
         return totals;
       } catch (RefusedException e) {
         if (!e.hasCode(ErrorCode.EXPIRED) || attempt == MAX_ATTEMPT_COUNT) {

@@ -116,7 +116,7 @@ public final class OfflineLoader implements AutoCloseable {
     createCheckpointWithoutProgress();
     Backups.writeLinkedBackup(disk, CHECKPOINT_DIRECTORY, workDirectory.resolve(BACKUP_DIRECTORY));
     Files.createFile(workDirectory.resolve(BACKUP_DIRECTORY).resolve(MARKER_FILE));
-    Files.move(workDirectory.resolve(BACKUP_DIRECTORY), backupDirectory);
+    LocalDisk.moveDurably(workDirectory.resolve(BACKUP_DIRECTORY), backupDirectory);
     isFinished = true;
   }
 

@@ -18,6 +18,7 @@ import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Role;
 import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteFeature;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -82,6 +83,19 @@ public final class PutRecords extends BuiltInProcedure {
     return ValueLimits.isNestedTooDeeply(value, 0, value.length)
         ? "is nested deeper than " + ExecutionLimits.MAX_RECORD_DEPTH
         : null;
+  }
+
+  /**
+   * A node of release 0.6.0, which reads write format 4, rejects the argument even if it is false.
+   */
+  @Override
+  public void checkRequest(Write write) {
+    if (!write.hasFeature(WriteFeature.EXTENSIONS)
+        && !write.getSite().equals(Catalog.HEADQUARTERS)
+        && decodeArguments(write).getField("create_only").isPresent()) {
+      FeatureVersion.requireVersion(
+          Catalog.EMPTY, FeatureVersion.RELEASE_0_7, "args.create_only", "a new argument");
+    }
   }
 
   @Override

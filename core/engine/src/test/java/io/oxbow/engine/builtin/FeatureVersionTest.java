@@ -10,6 +10,7 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Write;
 import io.oxbow.engine.write.WriteRefusedException;
 import io.oxbow.engine.write.WriteRequest;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,23 @@ final class FeatureVersionTest {
 
     TestStore.assertRejected(store.commit(write), "invalid");
     assertThat(store.catalog.getFeatureVersion()).isEqualTo(FeatureVersion.CURRENT);
+  }
+
+  @Test
+  void siteRefusesWhatItsPeersOfAnEarlierReleaseCannotRun() throws WriteRefusedException {
+    store.catalog = Catalog.EMPTY;
+    store.commitCall(
+        "put_site", "{`site`: `a`, `subscriptions`: [`p`], `writable_partitions`: [`p`]}");
+
+    for (WriteRequest request :
+        List.of(
+            TestStore.createInline("{`update`: [{`result`: `is_name('x')`}]}"),
+            TestStore.createCall(
+                "put_records", "{`partition`: `p`, `records`: {`k`: {}}, `create_only`: false}"))) {
+      assertThatThrownBy(() -> store.accept(request, TestStore.ADMIN, "a"))
+          .isInstanceOf(WriteRefusedException.class)
+          .hasMessageContaining("needs feature version 2");
+    }
   }
 
   @Test

@@ -46,14 +46,10 @@ record UpgradeProgress(Catalog catalog, List<PendingNode> pendingNodes) {
       throw new CommandException(status.name() + " is not a commit node");
     }
     List<PendingNode> pendingNodes = new ArrayList<>();
-    // The members refuse one of release 0.6.0, which has no witnesses.
-    if (catalog.hasFeatureVersion(FeatureVersion.RELEASE_0_7)) {
-      JsonNode details = status.details();
-      pendingNodes.addAll(
-          queryNodes(connection, Topology.COMMIT_SITE, details.path("member_urls")));
-      pendingNodes.addAll(
-          queryNodes(connection, Topology.WITNESS_SITE, details.path("witness_urls")));
-    }
+    JsonNode details = status.details();
+    pendingNodes.addAll(queryNodes(connection, Topology.COMMIT_SITE, details.path("member_urls")));
+    pendingNodes.addAll(
+        queryNodes(connection, Topology.WITNESS_SITE, details.path("witness_urls")));
     pendingNodes.addAll(listPendingNodes(catalog, status.details().path("sites")));
     return new UpgradeProgress(catalog, pendingNodes);
   }

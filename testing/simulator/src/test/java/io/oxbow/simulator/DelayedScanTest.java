@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.write.WriteLink;
 import io.oxbow.engine.write.WriteRequest;
+import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.service.WriteSubmission.Attempt;
@@ -153,6 +155,72 @@ final class DelayedScanTest extends FreightFleetTestBase {
 
       assertThat(scanner.logWrite(NODE_A, resend).outcome()).isEqualTo(Outcome.DEFERRED);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void resendNeverRunsWithoutItsObservations(boolean keepsPreviousOpen) {
+    registerLoanEnd("", false);
+    submitCall("hq-1", "put_records", "'partition':'global','records':{'loan':{'since':1}}");
+    cutSite();
+    WriteRequest end =
+        WriteRequest.createCall("device", 1, "end_loan", encodeArguments("'partition':'global'"));
+    WriteSubmission resend =
+        new WriteSubmission(end)
+            .withFirstAcceptance(scanner.logWrite(NODE_A, end).firstAcceptance());
+    submitCall("hq-1", "put_records", "'partition':'global','records':{'loan':{'since':2}}");
+    registerLoanEnd(",'observed_loan':'loan'", keepsPreviousOpen);
+
+    WriteResult result = scanner.submitWrite("hq-1", resend);
+
+    if (keepsPreviousOpen) {
+      assertThat(getCode((WriteStatus) result)).isEqualTo("loan_changed");
+    } else {
+      SessionTestBase.assertRefused(result, ErrorCode.OUTCOME_UNKNOWN);
+    }
+    healSite();
+    assertThat(readRecord("global", "loan")).containsEntry("since", 2L);
+    assertThat(getCode(scanner.awaitVerdict(NODE_A, end))).isEqualTo("loan_changed");
+  }
+
+  @Test
+  void writeFollowsATokenThatWasCoveredWhenItsRequestArrived() {
+    cutSite();
+    scanner.logWrite(NODE_A, createStockCall(1, "receive_stock", "'sku':'A','quantity':1"));
+    WriteRequest deferred =
+        createStockCall(2, "receive_stock", "'sku':'B','quantity':1").withLink(WriteLink.FIRST);
+    WriteRequest follower = createStockCall(3, "receive_stock", "'sku':'A','quantity':1");
+    List<WriteSubmission> batch =
+        List.of(
+            new WriteSubmission(deferred).withResendAge(EXPIRED_AGE_MILLIS),
+            new WriteSubmission(follower, 1, true));
+
+    List<WriteResult> results =
+        scanner.requestValue(
+            NODE_A,
+            (service, responder) ->
+                service.submitWrites(scanner.getContext(), batch, 0, responder));
+
+    assertThat(results)
+        .map(result -> result instanceof WriteStatus status ? status.outcome() : result)
+        .containsExactly(Outcome.DEFERRED, Outcome.APPLIED);
+  }
+
+  private void registerLoanEnd(String furtherObservations, boolean keepsPreviousOpen) {
+    String definition =
+        """
+        {'name':'end_loan','parameters':{'partition':'partition'},
+         'let':{'loan':'read(partition, \\'loan\\')'},'observe':{'observed_since':'loan.since'%s},
+         'check':'loan.since == observed_since',
+         'update':[{'delete':{'partition':'partition','key':'\\'loan\\''}}],
+         'merge':[{'reject':{'code':'loan_changed'}}]}
+        """
+            .formatted(furtherObservations);
+    submitCall(
+        "hq-1",
+        "register_procedure",
+        "'definition':" + definition + ",'keep_previous_open':" + keepsPreviousOpen);
+    runFor(2000);
   }
 
   private static WriteSubmission createOldCount(long sequence) {

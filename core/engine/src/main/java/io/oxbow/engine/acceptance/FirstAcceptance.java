@@ -129,13 +129,22 @@ public record FirstAcceptance(
             && (isProven || copy.getRetry() != null || caller.isValidAt(site));
     Write marked = copy.withFirstCopy(isSiteValid ? site : copy.getSite(), wasDeferred);
     marked = isProven ? AcceptanceKey.applyProof(marked, Objects.requireNonNull(proof)) : marked;
-    if (procedureVersion != copy.getProcedureVersion() && !hasSameInputs(catalog, copy)) {
+    if (losesInputs(catalog, copy)) {
       return marked;
     }
     marked = observed == null ? marked : marked.withObserved(observed);
     return choice == null || !copy.hasFeature(WriteFeature.CHOICES)
         ? marked
         : marked.withExtension(WriteExtension.CHOICE, choice);
+  }
+
+  /**
+   * Returns whether the version of {@code copy} cannot take these observed values or this choice.
+   */
+  boolean losesInputs(Catalog catalog, Write copy) {
+    return (observed != null || choice != null)
+        && procedureVersion != copy.getProcedureVersion()
+        && !hasSameInputs(catalog, copy);
   }
 
   private boolean hasSameInputs(Catalog catalog, Write copy) {

@@ -145,14 +145,38 @@ public final class WriteValidator {
         }
       }
     }
+    int firstVersion = firstAcceptance == null ? 0 : firstAcceptance.procedureVersion();
+    boolean runsFirstVersion =
+        request.version() == WriteRequest.LATEST_VERSION
+            && firstVersion > 0
+            && catalog.getProcedure(name, firstVersion) != null
+            && catalog.isVersionOpen(name, firstVersion);
+    WriteRequest resolved = runsFirstVersion ? clamped.withVersion(firstVersion) : clamped;
+    Write write = validateStoredCall(catalog, name, resolved, caller, site, createWrite);
+    if (firstAcceptance != null && firstAcceptance.losesInputs(catalog, write)) {
+      // The copy would observe and choose again, and so could act on another record.
+      throw createVersionClosed(name, findProcedure(catalog, name, firstVersion).version());
+    }
+    return write;
+  }
+
+  /** Validates a call for its pinned version, or else for the newest open one that accepts it. */
+  private Write validateStoredCall(
+      Catalog catalog,
+      String name,
+      WriteRequest request,
+      Caller caller,
+      String site,
+      Function<WriteRequest, Write> createWrite)
+      throws WriteRefusedException {
     ProcedureRecord record = findProcedure(catalog, name, request.version());
     try {
-      return validateCall(catalog, record, clamped, caller, site, createWrite);
+      return validateCall(catalog, record, request, caller, site, createWrite);
     } catch (WriteRefusedException refusal) {
       if (request.version() == WriteRequest.LATEST_VERSION) {
         for (ProcedureRecord older : listOpenVersions(catalog, name, record.version())) {
           try {
-            return validateCall(catalog, older, clamped, caller, site, createWrite);
+            return validateCall(catalog, older, request, caller, site, createWrite);
           } catch (WriteRefusedException _) {
             // The caller is told what the latest version expects.
           }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides for the writes of one request whether the view has the reads that they must follow. Owned
@@ -27,15 +28,31 @@ final class FollowedReads {
   /** The commit group's answers. Only it knows whether another site's entries have committed. */
   private final Map<SessionToken, Long> coveringCsns = new HashMap<>();
 
-  FollowedReads(RequestSupport support, RequestContext context) {
+  /**
+   * The subscription version of a view that covered the request's token on arrival, or null. A
+   * write that is deferred later makes the token look uncovered, but only a lost subscription hides
+   * a read.
+   */
+  private final @Nullable Long coveringSubscriptionVersion;
+
+  FollowedReads(RequestSupport support, RequestContext context, List<WriteSubmission> submissions) {
     this.support = support;
     this.context = context;
+    boolean isCovered =
+        submissions.stream().anyMatch(WriteSubmission::writesFollowReads)
+            && support.guarantees().isCovered(context.token(), /* tentative= */ true);
+    coveringSubscriptionVersion = isCovered ? getSubscriptionVersion(support) : null;
+  }
+
+  private static Long getSubscriptionVersion(RequestSupport support) {
+    return support.published().getPrefix().getPosition().getSubscriptionVersion();
   }
 
   /** The token of a resend names the write's own first copy, which a disk may have lost. */
   boolean lacksReads(WriteSubmission submission) {
     List<SessionToken> readTokens = submission.readTokens();
     return submission.writesFollowReads()
+        && !getSubscriptionVersion(support).equals(coveringSubscriptionVersion)
         && !isCovered(context.token())
         && (readTokens == null || !readTokens.stream().allMatch(this::isCovered));
   }

@@ -99,7 +99,7 @@ public final class WriteAcceptance {
     this.queue = queue;
     this.reply = reply;
     order = new SessionOrder(published, context);
-    reads = new FollowedReads(support, context);
+    reads = new FollowedReads(support, context, submissions);
     remoteVerdicts = new RemoteVerdicts(support, context);
     earlierCopies = new RemoteVerdicts(support, context);
   }

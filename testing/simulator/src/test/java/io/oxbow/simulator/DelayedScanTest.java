@@ -6,6 +6,7 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.write.WriteLink;
 import io.oxbow.engine.write.WriteRequest;
+import io.oxbow.service.ConflictPolicy;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
@@ -66,9 +67,7 @@ final class DelayedScanTest extends FreightFleetTestBase {
 
   @Test
   void refusedCallLeavesOtherPredictionsTheirSiteScope() {
-    Map<String, Object> site = new HashMap<>(fleet.cluster.describeSite(SITE, false, List.of()));
-    site.put("owned_partitions", List.of(SITE));
-    submitCall("hq-1", "put_site", site);
+    ownSitePartition();
     cutSite();
     scanner.logWrite(
         NODE_A, submitOnRefusal(WriteRequest.createCall("device", 1, "missing", Map.of())));
@@ -78,6 +77,25 @@ final class DelayedScanTest extends FreightFleetTestBase {
             NODE_A, "receive_stock", "'partition':'%s','sku':'A','quantity':1".formatted(SITE));
 
     assertThat(receipt.hasSiteScope()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SITE, "global"})
+  void conflictThatBindsByDefaultHasTheScopeOfItsPartition(String partition) {
+    ownSitePartition();
+    cutSite();
+    String fields =
+        "'partition':'%s','sku':'A','quantity':1,'reservation_id':'r'".formatted(partition);
+
+    WriteStatus conflict =
+        scanner.logWrite(
+            NODE_A,
+            new WriteSubmission(createCall("reserve_stock", fields))
+                .withAttempt(Attempt.FIRST)
+                .withConflictPolicy(ConflictPolicy.BINDING_UNATTENDED));
+
+    assertThat(conflict.outcome()).isEqualTo(Outcome.CONFLICT);
+    assertThat(conflict.hasSiteScope()).isEqualTo(partition.equals(SITE));
   }
 
   @Test
@@ -239,6 +257,12 @@ final class DelayedScanTest extends FreightFleetTestBase {
 
   private Object readStock(String node) {
     return scanner.readRecord(node, "global", "stock/A").get("available");
+  }
+
+  private void ownSitePartition() {
+    Map<String, Object> site = new HashMap<>(fleet.cluster.describeSite(SITE, false, List.of()));
+    site.put("owned_partitions", List.of(SITE));
+    submitCall("hq-1", "put_site", site);
   }
 
   private void registerNote(String parameters) {

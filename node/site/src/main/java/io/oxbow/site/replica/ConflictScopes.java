@@ -1,5 +1,6 @@
 package io.oxbow.site.replica;
 
+import io.oxbow.engine.analysis.ArgumentPartitions;
 import io.oxbow.engine.builtin.RevertMarks;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.SiteRecord;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * leaves the tail. An instance judges one execution.
  */
 final class ConflictScopes {
+  private final Catalog catalog;
   private final Write write;
   private final RecordReader reader;
   private final PartitionSet owned;
@@ -42,6 +44,7 @@ final class ConflictScopes {
   private final @Nullable List<?> taintedPrefixes;
 
   ConflictScopes(Catalog catalog, Write write, RecordReader reader, PartitionSet owned) {
+    this.catalog = catalog;
     this.write = write;
     this.reader = reader;
     this.owned = owned;
@@ -74,15 +77,30 @@ final class ConflictScopes {
             ? write.isRejectOnPredictedConflict() && execution.getOutcome() == Outcome.CONFLICT
             : write.getBindingReason() != null;
     if (isBindingConflict || write.isRefusedCall()) {
-      return execution;
+      return isOwnedDefaultConflict(execution) ? addSiteScope(execution) : execution;
     }
     return execution.getOutcome() != Outcome.DEFERRED
             && hasSiteScope(usedKeys)
             && !execution.lacksIndex()
-        ? execution.withEffectIfAbsent(
-            VirtualRecords.createSiteScopeKey(write.getSessionKey(), write.getSequence()),
-            VirtualRecords.PRESENT)
+        ? addSiteScope(execution)
         : addTaints(execution);
+  }
+
+  private Execution addSiteScope(Execution execution) {
+    return execution.withEffectIfAbsent(
+        VirtualRecords.createSiteScopeKey(write.getSessionKey(), write.getSequence()),
+        VirtualRecords.PRESENT);
+  }
+
+  /** A conflict that binds reads no record, so the partitions of its arguments give its scope. */
+  private boolean isOwnedDefaultConflict(Execution execution) {
+    if (execution.getOutcome() != Outcome.CONFLICT
+        || write.isRejectOnPredictedConflict()
+        || write.isRefusedCall()) {
+      return false;
+    }
+    List<String> partitions = ArgumentPartitions.listPartitions(catalog, write);
+    return partitions != null && partitions.stream().allMatch(owned::contains);
   }
 
   private boolean hasSiteScope(List<RecordKey> usedKeys) {

@@ -7,6 +7,10 @@
 | `WitnessGateTest`, `WitnessedVerdictTest`, `UnwitnessedCommitTest`, `ExactRestoreTest`, `RestartRuleOverrideTest`, `WitnessDeploymentTest` | A test that commits without witnesses first runs `suspend-protection`. Where one expected a verdict after 1 s, it now requires that there is none. `pauseOfLeaderIsNoTimeout` pauses all members for 1.4 s, since the limit is now fixed at 1 s | [The group waits by default](bug-commits-without-witnesses.md) |
 | The simulator's `WitnessAudit` | The seeds that drew a timeout now draw an operator who suspends protection. Execution without witnesses is a violation in every seed until that operator has acted. It is allowed, with the mark, while witnesses are being added, which the synchronous seeds did not allow | Adding witnesses stops nothing, and no setting makes it wait |
 | `torture`'s `ProgressProbe` | Half of the outages of two or three witnesses get `suspend-protection` and keep the limit of 10 s. In the others the probe pauses | Verdicts then wait by design |
+| `PredictionCheck` | After a `deferred` reply to a selecting call, it checks `changed` as after a lost reply: the reported prediction must differ from the verdict, but need not be one that a reply had | The node may have [withheld](bug-resend-names-another-choice.md) a logged choice |
+| `SimulatedScanner`, the benchmarks' `ApiMessages`, and `torture`'s `DepotWriter`, `RevertChecks` and `TotalChecks` | They send `"on_predicted_conflict": "submit"`. `indexes.py` sends `"attempt": "first"`. `DepotWriter` and a second `BindingWriter` add writes with the default | They keep their workload under the [new default](bug-refused-scan-commits-later.md) |
+| `WriteApiTest`, and the planted bug `binding-conflict-on-a-lagging-view` | `after_conflict` is refused with `submit`, where it was refused without `reject`. The planted bug disables the new condition | The default binds |
+| The script `choice_of_resend_not_kept` | The other worker sends `"attempt": "first"`, and the resend's reply may be `deferred` if a read with its token is served | Both predictions were a condition of its setup |
 | `SessionTokenTest.droppingReadGuaranteesKeepsTheVerdictSequence` | The expected token also has the dropped CSN | [The fix](bug-conflict-binds-after-read.md) |
 | `OwnedWriter` | Its writer of recalled pallets no longer compares a prediction that preceded the loss of two or three of its site's disks at once. The other writer, and all later predictions, are checked as before | Seeds 6100000552 and 6100000727 of 0.7.0 ([journal](bug-lost-write-fails-owned-check.md)) |
 | The checker's freight model | It has the new rules: one title in the fleet, `received_pallet/`, a corrected receipt, the titles on other legs, retained recalls and `attributes_changed`. It follows a site's verdict for a duplicate and for `attributes_changed`, since a history has neither owners nor observations. `retained_restrictions` is an opaque field | The procedures changed. `PhysicalGoodsTest` checks these cases without the store's rules |

@@ -23,7 +23,7 @@ An admin's `suspend-protection` is a [policy](../docs/internals/witnesses.md#the
 
 Waiting made four other things necessary:
 
-- A leader that alone is cut from the witnesses would stop the fleet. Followers now probe the witnesses, and it resigns if one reaches them. At first all members then stood for election alike, and the only one with a path did not win within 60 s in one test. The others now let it go first.
+- A leader that alone is cut from the witnesses would stop the fleet. Followers now probe the witnesses, and it resigns if one reaches them. At first all members then stood for election alike, and the only one with a path did not win within 60 s in one test. The others now let it go first. In `torture`, the leader also resigned at the end of two outages, because a follower had reconnected first. It now waits 2 s.
 - Full witnesses need backups, which needed a ready leader. A waiting leader now takes them.
 - The commands found the leader by a flag that a waiting leader never set, so `found-witnesses` could not have run after an election.
 - `cluster start` waited for ready members, and would have stopped a cluster whose witnesses need an admin.

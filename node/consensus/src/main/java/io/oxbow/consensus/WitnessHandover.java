@@ -15,12 +15,17 @@ final class WitnessHandover {
   /** Exceeds the delay of a member that has recently been deposed, and an election. */
   private static final int CANDIDACY_DELAY_TICKS = 3 * MemberContext.HEARTBEATS_PER_LEADER_TIMEOUT;
 
+  /** At the end of an outage, a follower may reach the witnesses shortly before its leader. */
+  private static final int RESIGNATION_DELAY_TICKS =
+      2 * MemberContext.HEARTBEATS_PER_LEADER_TIMEOUT;
+
   private final MemberContext context;
   private final EntryLog log;
   private final WitnessGate gate;
   private final PeerReports reports;
   private @Nullable WitnessProbe probe;
   private long leaderlessTicks;
+  private long ticksWithBetterLeader;
 
   WitnessHandover(MemberContext context, EntryLog log, WitnessGate gate, PeerReports reports) {
     this.context = context;
@@ -37,7 +42,8 @@ final class WitnessHandover {
     } else if (probe == null) {
       probe = new WitnessProbe(context.environment(), context.raftLoop(), this::listWitnesses);
     }
-    return isLeader && hasBetterLeader();
+    ticksWithBetterLeader = isLeader && hasBetterLeader() ? ticksWithBetterLeader + 1 : 0;
+    return ticksWithBetterLeader > RESIGNATION_DELAY_TICKS;
   }
 
   /** A member that does not reach the witnesses lets one that does try first. */

@@ -139,6 +139,11 @@ class WitnessGateTest {
     long term = group.awaitLeader().getLeaderTerm();
     killTwoWitnesses();
     verifyGateIsClosed();
+
+    // The followers notice the end of the outage first.
+    group.simulation.getNetwork().setDelayMillis(group.awaitLeader().getName(), "witness-1", 150);
+    startWitness("witness-1");
+    waitUntilState(State.PROTECTED);
     assertThat(group.awaitLeader().getLeaderTerm()).isEqualTo(term);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.engine.write.VersionVector;
+import io.oxbow.engine.write.WriteLink;
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.Entry;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order in which a storm's backlogs and a live site's writes commit. */
 final class AdmissionTest {
@@ -276,6 +279,29 @@ final class AdmissionTest {
     group.waitUntil(() -> getCsn(leader) > startCsn + 80);
 
     assertThat(getCsn(leader) - Math.max(getCsn(slow.get(0)), getCsn(slow.get(1)))).isLessThan(4);
+  }
+
+  /** The first write is refused by the execution, or by the member that validates the batch. */
+  @ParameterizedTest
+  @ValueSource(strings = {"noop", "unregistered"})
+  void linkedWriteIsRefusedAfterItsPredecessor(String procedure) {
+    group = new TestGroup(7, settings);
+    Map<String, ?> receipt = Map.of("partition", "global", "sku", "A", "quantity", 1);
+    group.addSite("site-1");
+    group.submit(
+        "hq-2",
+        TestGroup.ADMIN,
+        List.of(WriteRequest.createCall("first", 1, "receive_stock", receipt)));
+    List<WriteRequest> batch =
+        List.of(
+            WriteRequest.createCall("first", 1, procedure, Map.of()),
+            WriteRequest.createCall("second", 2, "receive_stock", receipt)
+                .withLink(WriteLink.createAfter("first", 1)));
+
+    List<WriteResult> results = group.submit("hq-2", TestGroup.ADMIN, batch).value();
+
+    assertThat(results).hasOnlyElementsOfType(Refusal.class);
+    assertThat(((Refusal) results.getLast()).code()).isEqualTo(ErrorCode.PREDECESSOR_REFUSED);
   }
 
   /** Its first pass may have committed a write that the pass which completes it refuses. */

@@ -9,6 +9,8 @@ import io.oxbow.api.LogFilter;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.Entry;
 import io.oxbow.replication.Verdict;
 import io.oxbow.runtime.ByteWriter;
@@ -21,6 +23,7 @@ import io.oxbow.service.LogRequest;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.SiteChange;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -164,6 +167,66 @@ final class LogReadsTest {
 
     SiteChange last = new SiteChange("site-1", "receive_stock", csns.get(1));
     assertThat(changes).containsExactly(List.of(last, headquarters), List.of(last), List.of());
+  }
+
+  @Test
+  void changesOfPeerSitesInOneBlockNameBothSites() {
+    TestGroup group = new TestGroup(5, settings);
+    ScriptedSite site = group.addSite("site-1");
+    List<String> partitions = List.of("site-1", "global");
+    group.runAdminWrite(
+        "put_site",
+        Map.of(
+            "site",
+            "site-2",
+            "replica_set",
+            "site-1",
+            "subscriptions",
+            partitions,
+            "writable_partitions",
+            partitions));
+    group.waitUntilReady();
+    Map<String, ?> receipt = Map.of("partition", "global", "sku", "A", "quantity", 1);
+    site.addEntry(
+        Write.create(
+            WriteRequest.createCall("p", 1, "receive_stock", receipt).withVersion(1),
+            TestGroup.SCANNER,
+            "site-2",
+            0),
+        site.createWrite("s", 1, "receive_stock", receipt));
+    site.waitUntilDrained();
+
+    assertThat(listChangingSites(group, site)).containsExactly("site-1", "site-2");
+  }
+
+  @Test
+  void siteIsNamedAfterThousandsOfSeparateChanges() {
+    TestGroup group = new TestGroup(6, settings);
+    ScriptedSite site = group.addSite("site-1");
+    for (int count = 0; count < 2_001; count++) {
+      group.runAdminWrite(
+          "receive_stock", Map.of("partition", "global", "sku", "A", "quantity", 1));
+    }
+
+    List<String> sites = listChangingSites(group, site);
+
+    ExpectedFailure.expectFailure(
+        "explanation-omits-sites-of-hot-record", () -> assertThat(sites).containsExactly("hq"));
+  }
+
+  private static List<String> listChangingSites(TestGroup group, ScriptedSite site) {
+    group.simulation.runFor(2_000);
+    List<ChangeWindow> windows = List.of(new ChangeWindow(STOCK, 0, site.position.getCsn() + 1));
+    group.runAdminWrite("noop", Map.of());
+    RequestContext context = new RequestContext(TestGroup.ADMIN, SessionToken.EMPTY);
+    return group
+        .<List<List<SiteChange>>>call(
+            responder -> group.getMember("hq-2").listSiteChanges(context, windows, responder))
+        .value()
+        .getFirst()
+        .stream()
+        .map(SiteChange::site)
+        .toList();
   }
 
   @Test

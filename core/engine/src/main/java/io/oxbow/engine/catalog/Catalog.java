@@ -221,6 +221,15 @@ public final class Catalog {
         .toList();
   }
 
+  /** Returns whether {@code replicaSet} has at most one site, counting retired ones. */
+  public boolean hasAlwaysHadOneSite(String replicaSet) {
+    return getReplicaSetMembers(replicaSet).size()
+            + records.retiredSites.values().stream()
+                .filter(site -> site.replicaSet().equals(replicaSet))
+                .count()
+        <= 1;
+  }
+
   /** Returns whether {@code replicaSet} had sites, and all of them were retired. */
   public boolean isReplicaSetRetired(String replicaSet) {
     return getReplicaSetMembers(replicaSet).isEmpty()

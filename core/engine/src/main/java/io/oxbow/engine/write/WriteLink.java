@@ -3,6 +3,7 @@ package io.oxbow.engine.write;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,19 @@ import org.jspecify.annotations.Nullable;
  */
 public record WriteLink(@Nullable WriteId previous, List<WriteId> skipped) {
   public static final WriteLink FIRST = new WriteLink(null, List.of());
+
+  /**
+   * Returns whether a write of {@code session} with {@code link} follows one of {@code sessions}.
+   */
+  public static boolean followsSession(
+      Set<SessionKey> sessions, SessionKey session, @Nullable WriteLink link) {
+    if (sessions.isEmpty()) {
+      return false;
+    }
+    WriteId previous = link == null ? null : link.previous();
+    return sessions.contains(session)
+        || (previous != null && sessions.contains(session.withSession(previous.session())));
+  }
 
   public static WriteLink createAfter(String session, long sequence) {
     return new WriteLink(new WriteId(session, sequence), List.of());

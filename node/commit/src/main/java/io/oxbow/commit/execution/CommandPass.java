@@ -7,12 +7,15 @@ import io.oxbow.commit.execution.CommandResult.Status;
 import io.oxbow.commit.execution.DecodedSection.Source;
 import io.oxbow.commit.execution.DecodedSection.StampedWrites;
 import io.oxbow.commit.execution.records.WorkingSet;
+import io.oxbow.commit.log.CommandFeature;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.acceptance.WriteValidator;
 import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.engine.write.VersionVector;
+import io.oxbow.engine.write.WriteLink;
 import io.oxbow.engine.write.WriteRefusedException;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
@@ -310,7 +313,8 @@ final class CommandPass {
 
   private Status runDirect(DecodedSection.Direct direct) {
     List<WriteResult> results = new ArrayList<>(direct.writes().size());
-    Set<SessionProgress> refusedSessions = new HashSet<>();
+    Set<SessionKey> refusedSessions = new HashSet<>();
+    boolean followsLinks = CommandFeature.LINKED_REFUSALS.isEnabledIn(sessions.getCommandVersion());
     for (PendingWrite pending : direct.writes()) {
       if (csn >= maxCsn || steps.isExhausted(direct.source().replicaSet())) {
         // The pass that completes the batch reports the stored verdicts of its earlier writes.
@@ -318,11 +322,12 @@ final class CommandPass {
         return Status.INTERRUPTED;
       }
       WriteResult result =
-          refusedSessions.contains(pending.session)
+          WriteLink.followsSession(
+                  refusedSessions, pending.session.key, followsLinks ? pending.link : null)
               ? Refusal.createPredecessorRefused()
               : runDirectWrite(direct.source(), pending);
       if (result instanceof Refusal) {
-        refusedSessions.add(pending.session);
+        refusedSessions.add(pending.session.key);
       }
       if (result != null) {
         results.add(result);

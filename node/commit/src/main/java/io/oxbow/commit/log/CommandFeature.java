@@ -25,7 +25,9 @@ public enum CommandFeature {
    */
   UNVERIFIABLE_COPY_MARKS(4),
   /** A mispredicted duplicate is listed by its own set's copy of a verdict that has expired. */
-  COPIED_VERDICT_LISTING(4);
+  COPIED_VERDICT_LISTING(4),
+  /** A direct write is refused if its batch has a refusal in the session that its link names. */
+  LINKED_REFUSALS(5);
 
   private final int firstVersion;
 

@@ -154,8 +154,10 @@ public final class CommitWrites {
         ValidationScope.check(context, state.getApplied().catalog(), Catalog.HEADQUARTERS);
     for (WriteSubmission submission : submissions) {
       WriteRequest request = submission.request();
+      WriteId previous = request.link() == null ? null : request.link().previous();
       WriteResult result =
           refusedSessions.contains(request.session())
+                  || (previous != null && refusedSessions.contains(previous.session()))
               ? Refusal.createPredecessorRefused()
               : scopeRefusal;
       try {

@@ -142,7 +142,7 @@ public final class LogReads {
                 List<List<SiteChange>> changes =
                     state.useStore(
                         _ ->
-                            new SiteChangeSearch(state.getWriteLog(), clock)
+                            new SiteChangeSearch(state.getWriteLog(), reads.getCatalog(), clock)
                                 .searchWindows(windows));
                 return () -> {
                   waitingSearchCount--;

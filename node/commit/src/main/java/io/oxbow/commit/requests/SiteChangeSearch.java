@@ -1,9 +1,11 @@
 package io.oxbow.commit.requests;
 
+import io.oxbow.commit.log.Command;
 import io.oxbow.commit.log.HistoryIndex;
 import io.oxbow.commit.log.LoggedSection;
 import io.oxbow.commit.log.WriteLog;
 import io.oxbow.commit.log.WriteLogReader;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.write.Write;
 import io.oxbow.replication.LoggedWrite;
@@ -20,7 +22,7 @@ import java.util.Set;
 /**
  * Finds the sites that changed records, for one request of {@link
  * io.oxbow.service.NodeService#listSiteChanges}. It reads each record's history once, and one write
- * of each logged section, since a section comes from one replica set. It blocks on the disk.
+ * of each logged section that has only one site's writes. It blocks on the disk.
  */
 final class SiteChangeSearch {
   private static final long TIMEOUT_MILLIS = 1_000;
@@ -32,9 +34,11 @@ final class SiteChangeSearch {
 
   private final WriteLog log;
   private final WriteLogReader reader;
+  private final Catalog catalog;
   private final Clock clock;
 
-  SiteChangeSearch(WriteLog log, Clock clock) {
+  SiteChangeSearch(WriteLog log, Catalog catalog, Clock clock) {
+    this.catalog = catalog;
     this.log = log;
     this.reader = new WriteLogReader(log);
     this.clock = clock;
@@ -78,21 +82,35 @@ final class SiteChangeSearch {
     }
     List<SiteChange> history = new ArrayList<>();
     long sectionFromCsn = Long.MAX_VALUE;
+    int sectionCount = 0;
+    boolean hasOneSite = false;
     for (long csn : csns) {
-      if (csn > sectionFromCsn) {
+      if (csn > sectionFromCsn && hasOneSite) {
         continue;
       }
       LoggedSection section = reader.findSectionAfter(csn - 1);
       LoggedWrite logged = reader.findWrite(csn);
-      if (section == null || logged == null || history.size() == MAX_SECTION_COUNT) {
+      if (section == null || logged == null) {
         return List.of();
       }
-      sectionFromCsn = section.getFromCsn();
+      if (csn <= sectionFromCsn) {
+        if (++sectionCount > MAX_SECTION_COUNT) {
+          return List.of();
+        }
+        sectionFromCsn = section.getFromCsn();
+        hasOneSite = hasOneSite(section.getCommand().sections().getFirst());
+      }
       Write write = logged.write();
       history.add(
           new SiteChange(write.getSite(), write.isInline() ? "" : write.getProcedure(), csn));
     }
     return history;
+  }
+
+  private boolean hasOneSite(Command.Section section) {
+    return section.kind() == Command.Kind.DIRECT
+        || (section.kind() == Command.Kind.UPLOAD
+            && catalog.hasAlwaysHadOneSite(section.replicaSet()));
   }
 
   private static List<SiteChange> selectLastChanges(List<SiteChange> history, ChangeWindow window) {

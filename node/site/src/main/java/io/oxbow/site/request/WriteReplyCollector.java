@@ -106,12 +106,7 @@ public final class WriteReplyCollector {
 
   /** Returns whether an earlier write of {@code session}, or of the linked one, was refused. */
   boolean isRefused(SessionKey session, @Nullable WriteLink link) {
-    if (refusedSessions.isEmpty()) {
-      return false;
-    }
-    WriteId previous = link == null ? null : link.previous();
-    return refusedSessions.contains(session)
-        || (previous != null && refusedSessions.contains(session.withSession(previous.session())));
+    return WriteLink.followsSession(refusedSessions, session, link);
   }
 
   /** Notes a write that neither the view nor the token's marks can include: one that is late. */

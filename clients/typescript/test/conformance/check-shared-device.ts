@@ -112,7 +112,7 @@ async function checkDeliveredScansAreListed(): Promise<void> {
   let listed: string[] = [];
   while (listed.length < 2 && performance.now() < deadlineMillis) {
     await page.waitForTimeout(200);
-    const { exceptions } = await supervisor.getExceptions();
+    const { exceptions } = await supervisor.getExceptions({ site: "site-001" });
     listed = exceptions.flatMap(
       ({ args }) => /shared-(queued|none)/.exec(JSON.stringify(args))?.[0] ?? [],
     );

@@ -1,6 +1,5 @@
 package io.oxbow.server.witness;
 
-import com.google.protobuf.ByteString;
 import io.oxbow.commit.CommitNode;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.replication.MessageLink;
@@ -15,8 +14,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the catalog's revocations from the leader to each witness, when they change and when a link
- * opens. Owned by the main loop.
+ * Sends the catalog's revocations from the leader to each witness, when the catalog changes and
+ * when a link opens. Owned by the main loop.
  */
 public final class RevocationSender implements MessageLink.Handler {
   private static final long INTERVAL_MILLIS = 500;
@@ -27,7 +26,7 @@ public final class RevocationSender implements MessageLink.Handler {
   private final Executor reader;
   private final Map<String, MessageLink> linksByWitness = new HashMap<>();
   private @Nullable Catalog encodedCatalog;
-  private @Nullable ByteString revocations;
+  private @Nullable Envelope revocations;
 
   public RevocationSender(
       Environment environment, CommitNode member, Supplier<List<String>> witnessNames) {
@@ -44,7 +43,7 @@ public final class RevocationSender implements MessageLink.Handler {
   @Override
   public void onOpen(MessageLink link) {
     if (revocations != null) {
-      link.send(Envelope.newBuilder().setRevocations(revocations));
+      link.send(revocations.toBuilder());
     }
   }
 
@@ -70,16 +69,14 @@ public final class RevocationSender implements MessageLink.Handler {
     }
     reader.execute(
         () -> {
-          ByteString encoded = member.readState(WitnessRevocations::encodeRevocations);
+          Envelope encoded = member.readState(WitnessRevocations::encodeRevocations);
           environment
               .getMainLoop()
               .execute(
                   () -> {
                     encodedCatalog = catalog;
-                    if (!encoded.equals(revocations)) {
-                      revocations = encoded;
-                      linksByWitness.values().forEach(this::onOpen);
-                    }
+                    revocations = encoded;
+                    linksByWitness.values().forEach(this::onOpen);
                     connectLinks(names);
                   });
         });

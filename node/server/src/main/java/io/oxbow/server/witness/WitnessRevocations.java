@@ -26,14 +26,16 @@ import org.slf4j.LoggerFactory;
 final class WitnessRevocations implements MessageLink.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(WitnessRevocations.class);
   private static final String FILE = "revocations";
+  private static final String CSN_FILE = "revocations-csn";
   private static final int FORMAT_VERSION = 1;
   private static final String KEY_PREFIX = "revocation/";
 
   private final Disk disk;
   private byte[] stored = new byte[0];
+  private long storedCsn;
   private volatile Catalog catalog = Catalog.EMPTY;
 
-  WitnessRevocations(Environment environment, Disk disk) {
+  WitnessRevocations(Disk disk) {
     this.disk = disk;
     try {
       byte[] content = disk.readSmallFile(FILE, FORMAT_VERSION);
@@ -41,9 +43,14 @@ final class WitnessRevocations implements MessageLink.Handler {
         catalog = decodeRevocations(content);
         stored = content;
       }
+      byte[] csn = disk.readSmallFile(CSN_FILE, FORMAT_VERSION);
+      storedCsn = csn == null ? 0 : new ByteReader(csn).readVarint();
     } catch (DamagedDataException e) {
       LOG.warn("no revocation applies until the leader sends them again: {}", e.getMessage());
     }
+  }
+
+  void listen(Environment environment) {
     MessageLink.listen(
         environment,
         environment.createLoop("witness-revocations"),
@@ -52,14 +59,17 @@ final class WitnessRevocations implements MessageLink.Handler {
         _ -> this);
   }
 
-  static ByteString encodeRevocations(StateView view) {
+  static Envelope encodeRevocations(StateView view) {
     ByteWriter output = new ByteWriter(1024);
     for (Effect record :
         view.scan(RecordKey.of(Catalog.SYSTEM_PARTITION, KEY_PREFIX), null, Integer.MAX_VALUE)) {
       output.writeString(record.key().getKey().substring(KEY_PREFIX.length()));
       output.writeBytes(record.getLiveValue());
     }
-    return ByteString.copyFrom(output.toByteArray());
+    return Envelope.newBuilder()
+        .setRevocations(ByteString.copyFrom(output.toByteArray()))
+        .setRevocationsCsn(view.getPosition().getCsn())
+        .build();
   }
 
   /** Returns a catalog that has only revocations. */
@@ -75,7 +85,23 @@ final class WitnessRevocations implements MessageLink.Handler {
     if (!message.hasRevocations()) {
       throw new MalformedDataException("expected revocations, but got " + message.getBodyCase());
     }
-    byte[] content = message.getRevocations().toByteArray();
+    storeRevocations(message.getRevocations().toByteArray(), message.getRevocationsCsn());
+  }
+
+  /**
+   * Ignores the list of a deposed leader or a replaced group, whose {@code csn} is lower. A leader
+   * of release 0.7.0 states none.
+   */
+  void storeRevocations(byte[] content, long csn) {
+    if (csn != 0 && csn < storedCsn) {
+      return;
+    }
+    if (csn > storedCsn) {
+      ByteWriter output = new ByteWriter(Long.BYTES);
+      output.writeVarint(csn);
+      disk.replaceSmallFile(CSN_FILE, FORMAT_VERSION, output.toByteArray());
+      storedCsn = csn;
+    }
     if (!Arrays.equals(content, stored)) {
       catalog = decodeRevocations(content);
       disk.replaceSmallFile(FILE, FORMAT_VERSION, content);

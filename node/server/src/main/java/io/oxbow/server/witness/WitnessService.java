@@ -45,7 +45,8 @@ public final class WitnessService implements NodeService {
   public WitnessService(
       Environment environment, Disk disk, String nodeName, WitnessSettings settings) {
     node = new WitnessNode(environment, disk, nodeName, settings);
-    revocations = new WitnessRevocations(environment, disk);
+    revocations = new WitnessRevocations(disk);
+    revocations.listen(environment);
   }
 
   @Override

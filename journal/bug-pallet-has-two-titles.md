@@ -23,6 +23,8 @@ A title passes a partition only through a matching receipt. So if it arrives whi
 | A registry in a shared partition | Rejected. Every site would hold it, and no creation would have site scope |
 | **A rule that only the commit group runs, with a partition of its own** | Chosen. It takes point reads, and the store still knows nothing of freight |
 
+- **Found by `PhysicalGoodsTest`.** At first a repeated receipt was rejected only while the partition lacked the pallet, so it could replace a correction that waited for its title.
+- **Limit.** If a pallet returns while such a correction waits, its new receipt replaces the correction. The title then stays in `handover/` until the correction is repeated.
 - **Limit.** The registry lacks the pallets of an earlier release and of a bulk load until `oxbow admin audit-pallets` has run. A bulk load runs no audit, because it loads partitions in parallel.
 - **Cost.** Program format 7. Each pallet takes a record in `_audit`, and one in each partition that has received it. A write that creates or deletes a pallet runs one more program at the commit group; that was not measured. Ids must be unique in the fleet.
 - **Tests.** `DuplicatePalletTest`, `HandoverTest`, `UpgradeTest` and `PhysicalGoodsTest`.

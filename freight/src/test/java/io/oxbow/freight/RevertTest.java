@@ -137,6 +137,52 @@ final class RevertTest {
     site.assertApplied("count_stock", "'sku':'A','counted':200");
   }
 
+  @ParameterizedTest
+  @CsvSource({"pallet/P,1e-07", "pallet/P,-0.0", "stock/A,1e3"})
+  void restoresTheTextOfANumber(String key, String number) throws Exception {
+    commit("create_pallet", "'pallet_id':'P','location':'A'");
+    commit("receive_stock", "'sku':'A','quantity':10");
+    byte[] arguments =
+        Values.fromJson(
+            "{\"partition\":\"site\",\"key\":\"%s\",\"attributes\":{\"n\":%s}}"
+                .formatted(key, number));
+    Commit first =
+        record(
+            site,
+            () ->
+                site.executeRequest(WriteRequest.createCall("s", 1, "set_attributes", arguments)));
+    byte[] expected = site.records.get(RecordKey.of("site", key));
+
+    assertThat(revert(commit("set_attributes", "'key':'" + key + "','attributes':{'n':2}")))
+        .isEqualTo("APPLIED");
+    assertThat(site.records.get(RecordKey.of("site", key))).isEqualTo(expected);
+    assertThat(revert(first)).isEqualTo("APPLIED");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "set_attributes | 'key':'pallet/P','attributes':{}",
+        "claim_pallet | 'pallet_id':'P','holder':'h'",
+        "put_records | 'records':{'pallet/P':null}"
+      })
+  void revertsTheFirstChangeOfAPalletThatArrivedBeforeItsTitle(String procedure, String arguments)
+      throws Exception {
+    String leg = "'pallet_id':'P','shipment_id':'T','transit_partition':'region',";
+    commit(
+        "create_pallet",
+        "'partition':'region','pallet_id':'P','location':'A','attributes':{'lot':'L'}");
+    commit("receive_pallet", leg + "'location':'B'");
+    commit("ship_pallet", leg + "'partition':'region','to_partition':'site'");
+    Map<String, ?> expected = readRecords();
+
+    assertThat(revert(record(admin, () -> admin.execute(procedure, arguments))))
+        .startsWith("APPLIED");
+    assertThat(readRecords()).isEqualTo(expected);
+  }
+
   @Test
   void reservationStaysWithACutSiteThatPickedIt() throws Exception {
     commit("receive_stock", "'sku':'A','quantity':10");

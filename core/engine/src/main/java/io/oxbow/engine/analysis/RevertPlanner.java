@@ -204,7 +204,7 @@ public final class RevertPlanner {
     }
   }
 
-  private static Map<String, Object> createCall(
+  private Map<String, Object> createCall(
       Inverse inverse,
       String procedure,
       Write write,
@@ -215,7 +215,7 @@ public final class RevertPlanner {
     Map<String, @Nullable Object> values = new HashMap<>();
     values.put("procedure", procedure);
     values.put("args", (isNested ? arguments.getField("args") : arguments).value());
-    values.put("result", decodeValue(result));
+    values.put("result", embedValue(result));
     return inverse.createCall(values, observations);
   }
 
@@ -294,13 +294,13 @@ public final class RevertPlanner {
       byte @Nullable [] after,
       InverseObservations observations) {
     Map<String, @Nullable Object> values = new HashMap<>(RevertStep.describeKey(key));
-    values.put("before", decodeValue(before));
+    values.put("before", embedValue(before));
     Map<String, Object> change = new HashMap<>(RevertStep.describeKey(key));
     for (Inverse inverse : inverses) {
       String prefix = inverse.scope().prefix();
       if (prefix != null && key.getKey().startsWith(prefix)) {
         values.put("id", key.getKey().substring(prefix.length()));
-        values.put("after", decodeValue(after));
+        values.put("after", embedValue(after));
         values.put("procedure", procedure);
         change.putAll(inverse.createCall(values, observations));
         return change;
@@ -380,7 +380,13 @@ public final class RevertPlanner {
     return fields.remove(name) == null ? record : MapValues.joinMap(fields);
   }
 
-  private static @Nullable Object decodeValue(byte @Nullable [] value) {
-    return value == null ? null : Values.toJava(value);
+  /** A member of release 0.7.0 rewrites the numbers of an image, so it must get them rewritten. */
+  private @Nullable Object embedValue(byte @Nullable [] value) {
+    if (value == null) {
+      return null;
+    }
+    return catalog.hasFeatureVersion(FeatureVersion.RELEASE_0_8)
+        ? new Values.Encoded(value)
+        : Values.toJava(value);
   }
 }

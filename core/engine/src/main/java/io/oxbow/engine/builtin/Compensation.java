@@ -12,6 +12,7 @@ import io.oxbow.engine.transaction.NestedCall;
 import io.oxbow.engine.transaction.RecordRules;
 import io.oxbow.engine.transaction.Transaction;
 import io.oxbow.engine.transaction.WriteContext;
+import io.oxbow.engine.value.Encoding;
 import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
@@ -88,23 +89,27 @@ final class Compensation implements RecordRules.RevertReader {
     transaction.overrideOwners();
   }
 
-  Execution execute(ValueNode arguments) {
-    List<ValueNode> calls = new ArrayList<>();
-    if (arguments.hasField("call")) {
-      calls.add(arguments.getField("call"));
+  /** Images are copied from {@code encodedArguments}, since decoding loses the text of a number. */
+  Execution execute(byte[] encodedArguments) {
+    Map<String, byte[]> arguments = MapValues.splitMap(encodedArguments);
+    List<byte[]> calls = new ArrayList<>();
+    byte[] wholeCall = arguments.get("call");
+    if (wholeCall != null && isPresent(wholeCall)) {
+      calls.add(wholeCall);
     }
     List<RecordKey> changedKeys = new ArrayList<>();
     List<RecordKey> keys = new ArrayList<>();
-    for (ValueNode change : arguments.getField("changes").getElements()) {
+    for (byte[] encodedChange : splitList(arguments.get("changes"))) {
+      ValueNode change = ValueNode.decode("change", encodedChange);
       RecordKey key = RevertProcedures.parseKey(change);
       keys.add(key);
       marks.setFieldIfAwaited(key, false);
       if (change.hasField("inverse")) {
-        calls.add(change);
+        calls.add(encodedChange);
         continue;
       }
-      ValueNode before = change.getField("before");
-      images.put(key, before.isPresent() ? Values.fromJava(before.value()) : null);
+      byte[] before = MapValues.splitMap(encodedChange).get("before");
+      images.put(key, isPresent(before) ? before : null);
       if (!hasValue(key, change.getField("after_digest").getString())) {
         changedKeys.add(key);
       }
@@ -113,7 +118,7 @@ final class Compensation implements RecordRules.RevertReader {
       return rejectChangedRecords(changedKeys);
     }
     areImagesVisible = true;
-    for (ValueNode call : calls) {
+    for (byte[] call : calls) {
       Execution execution = runInverse(call);
       if (execution.getOutcome() == Outcome.CONFLICT) {
         return execution;
@@ -157,19 +162,34 @@ final class Compensation implements RecordRules.RevertReader {
             RevertRecords.encodeDigest(value));
   }
 
-  private Execution runInverse(ValueNode call) {
-    String name = call.getField("inverse").getString();
+  private static boolean isPresent(byte @Nullable [] value) {
+    return value != null && value[0] != Encoding.NULL;
+  }
+
+  /** Returns no elements unless {@code list} is one. */
+  private static List<byte[]> splitList(byte @Nullable [] list) {
+    List<byte[]> elements = new ArrayList<>();
+    if (list != null && list[0] == Encoding.LIST) {
+      for (int start = Encoding.getContentStart(list, 0); start < list.length; ) {
+        int end = Encoding.getEnd(list, start);
+        elements.add(Arrays.copyOfRange(list, start, end));
+        start = end;
+      }
+    }
+    return elements;
+  }
+
+  private Execution runInverse(byte[] call) {
+    String name = ValueNode.decode("call", call).getField("inverse").getString();
     ProcedureRecord inverse = catalog.getProcedure(name, WriteRequest.LATEST_VERSION);
     if (inverse == null) {
       throw new AbortException(Execution.UNKNOWN_PROCEDURE, "there is no inverse " + name);
     }
-    byte[] arguments = Values.fromJava(call.getField("args").value());
+    Map<String, byte[]> fields = MapValues.splitMap(call);
+    byte[] arguments = fields.getOrDefault("args", new byte[] {Encoding.NULL});
     transaction.restart(this);
     inverse.procedure().bindArguments(transaction.getFrame(), arguments, 0, arguments.length);
-    context.supplyObservations(
-        call.getField("observed").getElements().stream()
-            .map(element -> Values.fromJava(element.value()))
-            .toList());
+    context.supplyObservations(splitList(fields.get("observed")));
     Execution execution = transaction.runProcedure(inverse.procedure());
     context.supplyObservations(List.of());
     if (transaction.getFrame().getTotalCostSteps() > ExecutionLimits.MAX_RULE_STEPS) {

@@ -170,7 +170,7 @@ public final class RevertProcedures {
         }
       }
       return new Compensation(catalog, write, records, endAnnouncement(records, reader))
-          .execute(arguments);
+          .execute(write.getArgs());
     }
   }
 

@@ -36,6 +36,17 @@ public final class Values {
   private Values() {}
 
   /**
+   * A valid value that {@link #fromJava} copies as it is. {@link #toJava} loses a number's text.
+   */
+  public static final class Encoded {
+    private final byte[] value;
+
+    public Encoded(byte[] value) {
+      this.value = value;
+    }
+  }
+
+  /**
    * Returns a factory whose parsers read every field name that a value can have, and share no table
    * of names. Record keys are field names, and Jackson takes the collisions of keys such as {@code
    * DC1-A10-B20-L05} for an attack, also in later inputs.
@@ -201,6 +212,7 @@ public final class Values {
       case Long number -> builder.addInt(number);
       case BigDecimal number -> builder.addDecimal(formatDecimal(number));
       case String text -> builder.addString(text);
+      case Encoded encoded -> builder.addEncoded(encoded.value);
       case Collection<?> elements -> {
         int contentStart = builder.beginContainer();
         for (Object element : elements) {

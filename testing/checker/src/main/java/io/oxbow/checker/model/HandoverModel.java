@@ -124,9 +124,11 @@ final class HandoverModel {
     List<Object> receivedIds =
         new ArrayList<>(getFields(partition, RECEIVED_PREFIX + palletId).getList("shipment_ids"));
     boolean isRepeated =
-        previous == null
-            && receivedIds.contains(shipmentId)
-            && getFields(partition, MARKER_PREFIX + palletId).findText("to_partition") != null
+        receivedIds.contains(shipmentId)
+            && (previous == null
+                ? getFields(partition, MARKER_PREFIX + palletId).findText("to_partition") != null
+                : !shipmentId.equals(
+                    new Fields(previous).getObject(RECEIPT_FIELD).getText("shipment_id")))
             && handover.listShipments(shipmentId, null).stream()
                 .noneMatch(each -> partition.equals(each.get("to_partition")));
     if (isRepeated || handover.receipts.contains(createEntry(arguments))) {

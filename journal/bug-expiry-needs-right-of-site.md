@@ -11,3 +11,4 @@
 - **Cost.** Program format 5 and link protocol 6. A call that an earlier pack scheduled has no list, and gets all former rights of its site. Expiries that were already rejected do not run again.
 - **Why the checks missed it.** It was the documented behaviour.
 - **Tests.** `ScheduledCallTest.holdExpiresAfterItsSiteIsRetiredOrLosesTheRight`, `holdOfACutSiteThatLostTheRightWaitsForItsPick` and `ExpiryRightsTest`.
+- **Open.** The remaining case is a known issue. `ExpiryRightsTest.reservationExpiresAfterAnotherSiteHasBecomeTheOwner` is an expected failure.

@@ -11,3 +11,4 @@
 - **What remains.** `booking_rule` scans the day for each booking, as in release 0.2.0. If all 1,440 entries have fractions of a second, 1,000 of their bookings exceed the rules' steps of one write.
 - **Why the checks missed it.** Only the procedures were tested with a full day.
 - **Tests.** `DockTest.fullDayCanBeImported`. `LargeDockDayTest` creates, changes, replaces and deletes the costliest day, and compares random changes with a check of all pairs.
+- **Open.** The remaining case is a known issue. `LargeDockDayTest.bookingsOfAFullDayWithFractionsOfASecondCanFollowIt` is an expected failure.

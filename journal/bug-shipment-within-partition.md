@@ -9,3 +9,4 @@
 - **Limit.** Until the shipment commits, the pallet is at its old location. If the receipt names that very location, it is rejected as a repetition, and must be scanned again after the shipment.
 - **Why the checks missed it.** The workload has such shipments, but the checker's model rejects the receipt too.
 - **Test.** `HandoverTest.receiptCanPrecedeAShipmentWithinOnePartition` and `mistakenReceiptMatchesNoShipmentToAnotherPartition`.
+- **Open.** The remaining case is a known issue. `HandoverTest.earlyReceiptWithinOnePartitionCanNameTheOldLocation` is an expected failure.

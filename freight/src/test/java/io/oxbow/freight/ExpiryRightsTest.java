@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.write.Role;
 import io.oxbow.engine.write.WriteRequest;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,6 +91,27 @@ class ExpiryRightsTest {
         .containsExactly(
             "APPLIED", "APPLIED scheduled_call_rejected@" + (isRetired ? "hq" : "site"));
     store.assertRecord("region", "stock/A", "{'available':7}");
+  }
+
+  @Test
+  void reservationExpiresAfterAnotherSiteHasBecomeTheOwner() throws Exception {
+    store.assertApplied("reserve_order", "'reservation_id':'r'," + ORDER);
+    removeRegionRight();
+    List<String> region = List.of("region");
+    changeCatalog(
+        "put_site",
+        Map.of(
+            "site", "second",
+            "replica_set", "second-set",
+            "subscriptions", region,
+            "writable_partitions", region,
+            "owned_partitions", region));
+
+    assertThat(store.runScheduledCalls()).hasSizeGreaterThanOrEqualTo(2);
+
+    ExpectedFailure.expectFailure(
+        "expiry-needs-right-of-site",
+        () -> store.assertRecord("region", "stock/A", "{'available':10}"));
   }
 
   private void removeRegionRight() throws Exception {

@@ -176,6 +176,16 @@ final class FreightStore {
         validator.validate(catalog, request, caller, site, 0), catalog, caller);
   }
 
+  /** Accepts a call with a site's executor, which stores the choice of a range read. */
+  void predictCall(String procedure, String fields) throws WriteRefusedException {
+    Write write =
+        validator.validate(
+            catalog, createCall(procedure, fields), caller, caller.sites().getFirst(), 0);
+    acceptedWrites.add(
+        write.withPrediction(
+            WriteExecutor.createForSite().execute(catalog, write, new SortedReader(records))));
+  }
+
   /** Accepts a call as a node that lags: deferred, with the observations of its view. */
   void deferObservedCall(String procedure, String fields) throws WriteRefusedException {
     Write write =

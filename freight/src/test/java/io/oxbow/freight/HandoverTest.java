@@ -10,6 +10,7 @@ import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Role;
 import io.oxbow.engine.write.WriteRefusedException;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -186,6 +187,17 @@ class HandoverTest {
     // A second scan finds the pallet at the location of the first.
     assertThat(receivePallet("a", "s1")).isEqualTo("already_exists");
     assertThat(claimPallet("a")).isEqualTo("APPLIED");
+  }
+
+  @Test
+  void earlyReceiptWithinOnePartitionCanNameTheOldLocation() throws Exception {
+    store.putRecord("a", "pallet/P", "{'location':'bay','holder':null}");
+
+    String verdict = receivePallet("a", "s1");
+
+    assertThat(shipPallet("a", "s1", "a")).isEqualTo("APPLIED");
+    ExpectedFailure.expectFailure(
+        "shipment-within-partition", () -> assertThat(verdict).isEqualTo("MERGED"));
   }
 
   @Test

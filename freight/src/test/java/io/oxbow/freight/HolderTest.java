@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Role;
+import io.oxbow.testkit.ExpectedFailure;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,6 +122,24 @@ class HolderTest {
     change.createHolding(headquarters, ",'for_site':'second'");
     change.assertVerdict(store, "not_holder");
     assertThat(store.commitWrites(cut)).containsExactly("APPLIED");
+  }
+
+  @Test
+  void deferredPickDoesNotTakeALaterReservationOfItsPrincipal() throws Exception {
+    FreightStore fleet = new FreightStore();
+    fleet.assertApplied("receive_stock", "'sku':'red','quantity':5");
+    fleet.assertApplied("receive_stock", "'sku':'blue','quantity':5");
+    fleet.assertApplied("reserve_stock", "'sku':'red','reservation_id':'r','quantity':5");
+    FreightStore lagging = fleet.cutSite("site");
+    lagging.deferObservedCall("pick_stock", "'reservation_id':'r'");
+    fleet.assertApplied("release_stock", "'reservation_id':'r'");
+    fleet.assertApplied("reserve_stock", "'sku':'blue','reservation_id':'r','quantity':5");
+
+    List<String> verdicts = fleet.commitWrites(lagging);
+
+    ExpectedFailure.expectFailure(
+        "deferred-write-takes-later-holding",
+        () -> assertThat(verdicts).containsExactly("holding_changed"));
   }
 
   @Test

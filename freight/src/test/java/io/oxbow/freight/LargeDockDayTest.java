@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Role;
+import io.oxbow.testkit.ExpectedFailure;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -87,6 +88,22 @@ class LargeDockDayTest {
   void bookingsOfAFullDayWithTheLongestIdsCanBeDeletedInOneWrite() throws Exception {
     assertThat(deleteBookingsOfADay(1440, 128)).isEqualTo("APPLIED");
     assertThat(store.scanRecords("site", "")).isEmpty();
+  }
+
+  @Test
+  void bookingsOfAFullDayWithFractionsOfASecondCanFollowIt() throws Exception {
+    List<Entry> entries = createDay("a", 1440, 5, 1);
+    assertThat(importDay(store, entries)).isEqualTo("APPLIED");
+    Map<String, Object> bookings = new HashMap<>();
+    entries
+        .subList(1, 1001)
+        .forEach(entry -> bookings.put("booking/" + entry.id(), entry.toBookingValue()));
+
+    String verdict = FreightStore.formatVerdict(store.importRecords("site", bookings, false));
+
+    assertThat(verdict).isIn("APPLIED", "limit_exceeded");
+    ExpectedFailure.expectFailure(
+        "full-dock-day-import", () -> assertThat(verdict).isEqualTo("APPLIED"));
   }
 
   @Test

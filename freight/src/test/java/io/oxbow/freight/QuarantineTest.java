@@ -11,6 +11,7 @@ import io.oxbow.engine.write.Role;
 import io.oxbow.engine.write.WriteExtension;
 import io.oxbow.engine.write.WriteRefusedException;
 import io.oxbow.engine.write.WriteRequest;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -372,6 +373,19 @@ final class QuarantineTest {
 
     assertThat(commitWithCauses(cut))
         .containsExactly("MERGED [pallet_quarantined]", "APPLIED [pallet_quarantined]");
+  }
+
+  @Test
+  void oldestPalletIsFoundBehind1000RecalledOnes() throws Exception {
+    for (int index = 1; index < 1000; index++) {
+      createPallet("P" + index, "L1", 1);
+    }
+    place(Kind.RECALL_BY_LOT);
+
+    Execution execution = connectSite().execute("reserve_oldest_pallet", "'sku':'S','holder':'x'");
+
+    ExpectedFailure.expectFailure(
+        "search-ends-in-recalled-pallets", () -> assertThat(execution.isSuccess()).isTrue());
   }
 
   @Test

@@ -180,7 +180,11 @@ final class FreightStore {
   void predictCall(String procedure, String fields) throws WriteRefusedException {
     Write write =
         validator.validate(
-            catalog, createCall(procedure, fields), caller, caller.sites().getFirst(), 0);
+            catalog,
+            createCall(procedure, fields).withCsns(acceptedCsn, 0),
+            caller,
+            caller.sites().getFirst(),
+            0);
     acceptedWrites.add(
         write.withPrediction(
             WriteExecutor.createForSite().execute(catalog, write, new SortedReader(records))));

@@ -278,6 +278,8 @@ final class QuarantineTest {
     FreightStore site = admin.cutSiteAtCurrentCsn("site");
 
     site.assertApplied("receive_pallet", RECEIPT.replace("'T'", "'mistyped'"));
+    site.predictCall("ship_pallet", ONWARD_SHIPMENT);
+    assertThat(site.getLastWrite().getPredictedOutcome()).isEqualTo(Outcome.CONFLICT);
     site.assertVerdict("ship_pallet", ONWARD_SHIPMENT, QUARANTINED);
   }
 

@@ -87,35 +87,55 @@ public final class Backups {
   private static long writeFiles(
       Disk source, String directory, Path target, TransferControl control, FileTransfer transfer) {
     try (Disk backup = LocalDisk.open(target)) {
-      if (backup.exists(MANIFEST_FILE) || backup.exists(FILES_DIRECTORY)) {
+      if (backup.exists(MANIFEST_FILE)) {
         throw new UnusableDirectoryException("the directory already holds a backup");
+      }
+      if (backup.exists(FILES_DIRECTORY)) {
+        throw new UnusableDirectoryException(
+            "%s exists without a manifest, as after an interrupted backup; delete it, or choose another directory"
+                .formatted(target.resolve(FILES_DIRECTORY)));
       }
       source.openCheckpoint(directory).close();
       Files.createDirectory(target.resolve(FILES_DIRECTORY));
-      List<String> paths =
-          source.listFiles(directory).stream().map(name -> directory + "/" + name).toList();
-      BulkCopy copy = new BulkCopy("backup", source, paths, backup, control);
-      List<Long> checksums =
-          copy.processFiles(
-              path -> {
-                long checksum =
-                    transfer.transferFile(
-                        copy, backup, path, FILES_DIRECTORY + "/" + getName(path));
-                // The paced transfer has just brought the file into the page cache.
-                source.verifyCheckpointFile(path);
-                return checksum;
-              });
-      ByteWriter manifest = new ByteWriter(1024);
-      for (int index = 0; index < paths.size(); index++) {
-        manifest.writeString(getName(paths.get(index)));
-        manifest.writeVarint(checksums.get(index));
+      try {
+        return transferFiles(source, directory, backup, control, transfer);
+      } catch (RuntimeException e) {
+        // The partial files would keep a full target full, and refuse the next attempt.
+        try {
+          backup.delete(MANIFEST_FILE);
+          backup.delete(FILES_DIRECTORY);
+        } catch (UncheckedIOException deletionFailure) {
+          e.addSuppressed(deletionFailure);
+        }
+        throw e;
       }
-      backup.syncDirectory(FILES_DIRECTORY);
-      backup.replaceSmallFile(MANIFEST_FILE, FORMAT_VERSION, manifest.toByteArray());
-      return paths.stream().mapToLong(path -> BulkCopy.readSizeBytes(source, path)).sum();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write the backup: " + e, e);
     }
+  }
+
+  private static long transferFiles(
+      Disk source, String directory, Disk backup, TransferControl control, FileTransfer transfer) {
+    List<String> paths =
+        source.listFiles(directory).stream().map(name -> directory + "/" + name).toList();
+    BulkCopy copy = new BulkCopy("backup", source, paths, backup, control);
+    List<Long> checksums =
+        copy.processFiles(
+            path -> {
+              long checksum =
+                  transfer.transferFile(copy, backup, path, FILES_DIRECTORY + "/" + getName(path));
+              // The paced transfer has just brought the file into the page cache.
+              source.verifyCheckpointFile(path);
+              return checksum;
+            });
+    ByteWriter manifest = new ByteWriter(1024);
+    for (int index = 0; index < paths.size(); index++) {
+      manifest.writeString(getName(paths.get(index)));
+      manifest.writeVarint(checksums.get(index));
+    }
+    backup.syncDirectory(FILES_DIRECTORY);
+    backup.replaceSmallFile(MANIFEST_FILE, FORMAT_VERSION, manifest.toByteArray());
+    return paths.stream().mapToLong(path -> BulkCopy.readSizeBytes(source, path)).sum();
   }
 
   /**

@@ -47,6 +47,7 @@ final class BackupsTest {
                       TransferControl.NONE))
           .isInstanceOf(DamagedDataException.class);
       assertThat(directory.resolve("backup/manifest")).doesNotExist();
+      assertThat(directory.resolve("backup/files")).doesNotExist();
     }
   }
 

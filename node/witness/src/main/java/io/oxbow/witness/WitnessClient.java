@@ -35,19 +35,26 @@ public final class WitnessClient {
   private final List<String> names;
   private final List<WitnessCaller> callers = new ArrayList<>();
   private final List<Operation> operations = new ArrayList<>();
+  private List<String> trustedNames;
   private boolean closed;
 
   public WitnessClient(Environment environment, EventLoop loop, List<String> names) {
     this.environment = environment;
     this.loop = loop;
     this.names = List.copyOf(names);
+    trustedNames = this.names;
     names.forEach(name -> callers.add(new WitnessCaller(environment, loop, name, this::advance)));
     runTick();
   }
 
+  /** From now on, the witnesses {@code revokedNames} get no request and count as unreachable. */
+  public void setRevoked(List<String> revokedNames) {
+    trustedNames = names.stream().filter(name -> !revokedNames.contains(name)).toList();
+  }
+
   /** Completes once every witness has answered, or with the answers of {@code waitMillis}. */
   public CompletableFuture<WitnessSurvey> inspect(long waitMillis) {
-    return startPoll(names, null, waitMillis);
+    return startPoll(trustedNames, null, waitMillis);
   }
 
   /**
@@ -59,7 +66,7 @@ public final class WitnessClient {
    */
   public CompletableFuture<WitnessSurvey> claim(int generation, long historyId, long waitMillis) {
     Promise claim = Promise.newBuilder().setGeneration(generation).setHistoryId(historyId).build();
-    Poll first = new Poll(names, claim, true, waitMillis);
+    Poll first = new Poll(trustedNames, claim, true, waitMillis);
     startOperation(first);
     return first.result.thenCompose(
         _ -> startPoll(List.copyOf(first.statuses.keySet()), claim, waitMillis));
@@ -83,7 +90,7 @@ public final class WitnessClient {
   public CompletableFuture<Void> appendStartRecord(
       Lineage lineage, byte[] command, boolean foundsWitnesses) {
     StartRecordAppend append =
-        new StartRecordAppend(environment, loop, names, lineage, command, foundsWitnesses);
+        new StartRecordAppend(environment, loop, trustedNames, lineage, command, foundsWitnesses);
     startOperation(append);
     return append.getResult();
   }

@@ -87,6 +87,11 @@ public final class WitnessSurvey {
         .toList();
   }
 
+  /** Returns the witnesses that have not answered. */
+  public List<String> listSilentNames() {
+    return names.stream().filter(name -> !statuses.containsKey(name)).toList();
+  }
+
   /** Returns whether two intact witnesses that have answered are not full. */
   public boolean hasQuorumWithSpace() {
     return statuses.values().stream()

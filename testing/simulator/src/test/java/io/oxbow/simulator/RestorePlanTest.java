@@ -251,6 +251,33 @@ final class RestorePlanTest {
         .allMatch(name -> fleet.cluster.findWitnessStatus(name).promisedGeneration() == 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revokedWitnessDoesNotCount(boolean isRevokedInBackup) {
+    startFleet();
+    fleet.commitWrite(
+        "hq-2",
+        WriteRequest.createCall(
+            "revocation",
+            1,
+            "revoke",
+            Map.of("principal", "node:witness-1", "all_pending_writes", false)));
+    Path named = isRevokedInBackup ? steps.takeBackup() : backup;
+    steps.addStock("hq-2", 30);
+    steps.destroyGroup();
+    fleet.killNodes(List.of("witness-3"));
+
+    assertThatThrownBy(() -> steps.runRestore(named, null, /* acceptsGap= */ false))
+        .hasMessageContaining("the revoked [witness-1] were not asked");
+
+    fleet.cluster.startNode("witness-3");
+    assertThat(steps.runRestore(named, null, /* acceptsGap= */ false).unusedWitnesses())
+        .containsExactly("witness-1");
+    assertThat(fleet.cluster.findWitnessStatus("witness-1").promisedGeneration()).isZero();
+    steps.startMembers();
+    assertThat(readStock()).isEqualTo(130);
+  }
+
   @Test
   void drillRefusesFullWitnesses() {
     startFleet();

@@ -32,6 +32,7 @@ public final class GapStart {
     this.disk = disk;
     end = StoredPosition.read(disk);
     client = new WitnessClient(environment, environment.getMainLoop(), fleet.witnesses());
+    client.setRevoked(fleet.listRevokedWitnesses(end.catalog()));
   }
 
   /**

@@ -2,6 +2,7 @@ package io.oxbow.commit.restore;
 
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.archive.ArchiveReplay;
+import io.oxbow.engine.catalog.Catalog;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,12 @@ public record RestoreFleet(
   public RestoreFleet(
       List<String> members, List<String> witnesses, Map<String, String> replicaSetsBySite) {
     this(members, witnesses, replicaSetsBySite, null);
+  }
+
+  List<String> listRevokedWitnesses(Catalog catalog) {
+    return witnesses.stream()
+        .filter(name -> catalog.isPrincipalRevoked(Catalog.NODE_PRINCIPAL_PREFIX + name))
+        .toList();
   }
 
   RestoreSources listSources(

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,7 +79,8 @@ final class RestorePlan {
     this.client = client;
     scanner = new LogScanner(environment.getMainLoop(), client);
     replay = new LogReplay(environment, disk, settings, scanner);
-    namedBackup = installBackup(sources.backup());
+    var _ = Backups.installBackup(sources.backup(), disk);
+    namedBackup = StoredPosition.read(disk);
     installed = namedBackup;
   }
 
@@ -90,17 +92,45 @@ final class RestorePlan {
     return replay.getSummary();
   }
 
-  /** The witnesses are read last, so they have all that a protected group has stored elsewhere. */
   CompletableFuture<Result> createPlan(boolean acceptsGap) {
+    return createPlan(acceptsGap, fleet.listRevokedWitnesses(namedBackup.catalog()));
+  }
+
+  /** It starts again if the log revokes a witness that may have supplied it. */
+  private CompletableFuture<Result> createPlan(boolean acceptsGap, List<String> revokedNames) {
+    client.setRevoked(revokedNames);
+    return inspectSources(acceptsGap, revokedNames)
+        .thenCompose(
+            result -> {
+              List<String> revokedAtEnd = fleet.listRevokedWitnesses(result.end().catalog());
+              if (result.log().listSilentNames().containsAll(revokedAtEnd)) {
+                client.setRevoked(revokedAtEnd);
+                return completedFuture(result);
+              }
+              LOG.info("the log revokes {}, so the restore starts again", revokedAtEnd);
+              installBackup(sources.backup());
+              followed = null;
+              return createPlan(
+                  acceptsGap,
+                  Stream.concat(revokedNames.stream(), revokedAtEnd.stream()).distinct().toList());
+            });
+  }
+
+  /** The witnesses are read last, so they have all that a protected group has stored elsewhere. */
+  private CompletableFuture<Result> inspectSources(boolean acceptsGap, List<String> revokedNames) {
     StoredCommits stored = new StoredCommits(sources, namedBackup.historyId());
     return WitnessPolls.pollWitnesses(client::inspect)
         .thenCompose(
             survey -> {
               if (!survey.hasQuorum() && !acceptsGap) {
                 throw new UnusableDirectoryException(
-                    ("a restore needs two witnesses with their disks, but %s. Start them; if they"
+                    ("a restore needs two witnesses with their disks, but %s%s. Start them; if they"
                             + " are lost, restore with --accept-gap, which may lose commits")
-                        .formatted(survey.describe()));
+                        .formatted(
+                            survey.describe(),
+                            revokedNames.isEmpty()
+                                ? ""
+                                : "; the revoked %s were not asked".formatted(revokedNames)));
               }
               if (survey.hasQuorum() && !survey.hasQuorumWithSpace()) {
                 throw new UnusableDirectoryException(
@@ -133,8 +163,7 @@ final class RestorePlan {
               boolean isContinued = followed != null && continuesState(followed, selection);
               if (followed != null && !isContinued) {
                 LOG.info("the witnesses' log has changed, so the restore starts again");
-                installed = installBackup(sources.backup());
-                isBeyondIndex = false;
+                installBackup(sources.backup());
               }
               followed = selection;
               return replayLog(selection, stored, /* isNewState= */ !isContinued)
@@ -185,8 +214,7 @@ final class RestorePlan {
     return completedFuture(newer.path())
         .thenCompose(
             path -> {
-              installed = installBackup(path);
-              isBeyondIndex = false;
+              installBackup(path);
               return replayLog(selection, stored, /* isNewState= */ true);
             })
         .exceptionally(
@@ -233,8 +261,9 @@ final class RestorePlan {
             stored.listUnreadSources()));
   }
 
-  private StoredPosition installBackup(Path backup) {
+  private void installBackup(Path backup) {
     var _ = Backups.installBackup(backup, disk);
-    return StoredPosition.read(disk);
+    installed = StoredPosition.read(disk);
+    isBeyondIndex = false;
   }
 }

@@ -7,6 +7,7 @@ import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.LatestState;
 import io.oxbow.cli.Output;
+import io.oxbow.storage.LocalDisk;
 import java.io.BufferedWriter;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -15,7 +16,6 @@ import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -151,7 +151,7 @@ public final class ExportCommand implements Callable<Integer> {
         recordCount = writeRecords(snapshot, stream, getFormat() == FileFormat.CSV);
         stream.getFD().sync();
       }
-      Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+      LocalDisk.moveDurably(partialFile, file);
       return recordCount;
     } finally {
       Files.deleteIfExists(partialFile);

@@ -4,6 +4,7 @@ import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
 import io.oxbow.engine.acceptance.FirstAcceptance;
 import io.oxbow.engine.acceptance.WriteValidator;
+import io.oxbow.engine.builtin.BuiltInProcedure;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.write.Write;
@@ -207,7 +208,13 @@ public record WriteSubmission(
         firstAcceptance != null
             || attempt == Attempt.AFTER_CONFLICT
             || Protocol.RECORDS_FIELD.equals(refusal.field());
-    if (!submitsOnRefusal || (mayHaveValidCopy && !isOnlyCopy)) {
+    // The refusal of an unattended built-in call would reach nobody, and block the later writes.
+    String procedure = request.procedure();
+    boolean isAttendedBuiltIn =
+        procedure != null
+            && BuiltInProcedure.find(procedure) != null
+            && !conflictPolicy.isUnattended();
+    if (!submitsOnRefusal || isAttendedBuiltIn || (mayHaveValidCopy && !isOnlyCopy)) {
       return null;
     }
     Execution rejection =

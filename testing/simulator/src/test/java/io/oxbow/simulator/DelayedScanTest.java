@@ -7,6 +7,8 @@ import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.write.WriteLink;
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.ConflictPolicy;
+import io.oxbow.service.Refusal;
+import io.oxbow.service.RequestContext;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,6 +99,26 @@ final class DelayedScanTest extends FreightFleetTestBase {
 
     assertThat(conflict.outcome()).isEqualTo(Outcome.CONFLICT);
     assertThat(conflict.hasSiteScope()).isEqualTo(partition.equals(SITE));
+  }
+
+  @Test
+  void deniedBuiltInCallHidesNoLaterScanOfItsDelivery() {
+    List<WriteSubmission> delivery =
+        Stream.of(
+                WriteRequest.createCall("device", 1, "block_device", Map.of("principal", "ben")),
+                createStockCall(2, "receive_stock", "'sku':'A','quantity':1"))
+            .map(request -> new WriteSubmission(request).toSignedDelivery(0))
+            .toList();
+    RequestContext denied =
+        scanner
+            .getContext()
+            .withDenial(new Refusal(ErrorCode.UNAUTHORIZED, "the token is revoked"));
+
+    scanner.<List<WriteResult>>requestValue(
+        NODE_A, (service, responder) -> service.submitWrites(denied, delivery, 0, responder));
+    runFor(2000);
+
+    assertThat(listExceptionCodes()).containsExactly("unauthorized", "unauthorized");
   }
 
   @Test

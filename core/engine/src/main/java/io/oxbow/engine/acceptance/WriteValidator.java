@@ -189,7 +189,7 @@ public final class WriteValidator {
   /**
    * Returns a deferred write for a call that {@link #validate} refuses, so that the commit group
    * rejects it with {@code refusal} and lists it. Returns null unless the caller may write here and
-   * the request is a well-formed call of a stored procedure, which need not be registered.
+   * the request is a well-formed call of a procedure, which need not be registered.
    *
    * @param mayBeRevoked whether a revoked caller's write is listed too
    * @param isOnlyCopy whether no other node holds the write. If false, the result is null for a
@@ -207,12 +207,12 @@ public final class WriteValidator {
     String name = request.procedure();
     if (!catalog.hasFeatureVersion(FeatureVersion.RELEASE_0_7)
         || name == null
-        || isReserved(name)
-        || BuiltInProcedure.find(name) != null) {
+        || isReserved(name)) {
       return null;
     }
     ProcedureRecord record = catalog.getProcedure(name, request.version());
-    int version = record == null ? Math.max(1, request.version()) : record.version();
+    int lowestVersion = BuiltInProcedure.find(name) == null ? 1 : 0;
+    int version = record == null ? Math.max(lowestVersion, request.version()) : record.version();
     try {
       WriteRequest resolved =
           checkRequest(catalog, request, caller, site, mayBeRevoked).withVersion(version);

@@ -5,7 +5,7 @@
 - **Cause.** The highest generation always won, even if it was one start record. Witnesses deleted what conflicted with it. The restore read only the sources that the command line named, and some only after its claim.
 - **Fix.** `RestorePlan` reads all sources and has every refusal, before the claim and again after it. A generation is provisional until it commits or its gap is confirmed, and `LogSelector` may replace it until then. Witnesses copy conflicting entries aside, serve them, and take them back if their lineage returns. The schedule keeps the earlier backups while a gap is unconfirmed. The archive finds a fork point in a start record.
 - **Cost.** Optional fields in `witness.proto` and in a backup's descriptor. A witness copies the conflicting suffix on its main loop, and refuses the join if it has no room. A restore replays twice if a newer backup has unwitnessed commits, or if the chosen log changes at the claim. It lists the backups and reads the archive's last files. If the sites have followed an empty generation that is then set aside, the admin must confirm a gap although nothing is lost. A gap restore now refuses a last witness that it cannot use.
-- **Test.** `RestorePlanTest`, and `FencingTest.replacedEntriesSurviveACrashAndReturnWithTheirLineage`.
+- **Test.** `RestorePlanTest`, and `FencingTest.replacedEntriesSurviveACrashAndReturnWithTheirLineage`. The simulator repeats a restore that has missed a witness (`WitnessLosses`), first at seed 37.
 
 ## Options
 

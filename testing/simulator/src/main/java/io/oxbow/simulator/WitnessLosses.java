@@ -9,6 +9,7 @@ import io.oxbow.storage.UnusableDirectoryException;
 import io.oxbow.testkit.SimulatedNode;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
@@ -31,11 +32,18 @@ final class WitnessLosses {
   /** Those that {@link #restoreGroup} wipes. Equivalence needs the same gap in every restore. */
   private List<String> lostNames = WITNESSES;
 
+  /** A stream of its own, so that recorded seeds keep their other draws. */
+  private final RandomGenerator repetitionRandom;
+
+  /** The witness that outlasted an outage, and that a first restore misses; or empty. */
+  private String lateName = "";
+
   WitnessLosses(RunContext run, BiConsumer<BooleanSupplier, String> waitUntil) {
     this.run = run;
     this.waitUntil = waitUntil;
     cluster = run.cluster();
     random = run.getRandom();
+    repetitionRandom = new SplittableRandom(cluster.getSimulation().getSeed());
   }
 
   /** Draws the fault for the next restore. An outage starts at once. */
@@ -46,6 +54,7 @@ final class WitnessLosses {
       run.trace().accept("outage of " + lostNames);
       lostNames.forEach(name -> getNode(name).crash());
       lostNames = List.of();
+      lateName = repetitionRandom.nextInt(4) > 0 ? spared : "";
     }
   }
 
@@ -59,14 +68,23 @@ final class WitnessLosses {
     WITNESSES.forEach(cluster::startNode);
     boolean acceptsGap = !lostNames.isEmpty();
     SimulatedNode founder = getNode(cluster.getMemberNames().getFirst());
-    CompletableFuture<RestoreReport> result =
-        RestoreTask.startRestore(
-            cluster, new GroupRestore.Request(backup, archive, acceptsGap, 0, SITE_WAIT_MILLIS));
-    waitUntil.accept(result::isDone, "the restore does not end");
-    RestoreTask.endTask(founder);
+    GroupRestore.Request request =
+        new GroupRestore.Request(backup, archive, acceptsGap, 0, SITE_WAIT_MILLIS);
+    if (!lateName.isEmpty()) {
+      run.trace().accept("a first restore misses " + lateName);
+      getNode(lateName).kill();
+      var _ = runRestore(founder, request);
+      founder.getDisk().wipe();
+      cluster.startNode(lateName);
+      lateName = "";
+    }
+    CompletableFuture<RestoreReport> result = runRestore(founder, request);
     try {
       RestoreReport report = result.join();
       run.recorder().incrementCount(getCounterName(acceptsGap, report));
+      if (!report.sources().setAsideGenerations().isEmpty()) {
+        run.recorder().incrementCount("restores_that_set_generations_aside");
+      }
       return report;
     } catch (CompletionException e) {
       if (lostNames.equals(WITNESSES) || !(e.getCause() instanceof UnusableDirectoryException)) {
@@ -79,6 +97,14 @@ final class WitnessLosses {
       lostNames = WITNESSES;
       return restoreGroup(backup, archive);
     }
+  }
+
+  private CompletableFuture<RestoreReport> runRestore(
+      SimulatedNode founder, GroupRestore.Request request) {
+    CompletableFuture<RestoreReport> result = RestoreTask.startRestore(cluster, request);
+    waitUntil.accept(result::isDone, "the restore does not end");
+    RestoreTask.endTask(founder);
+    return result;
   }
 
   private static String getCounterName(boolean acceptsGap, RestoreReport report) {

@@ -19,7 +19,7 @@
 | `PartlyContendedDrainTest.rebaseTakesAllBatchesOfAFullQueue` | The same bounds apply to the mean of seeds 1 to 6, where they applied to seed 1 | The limit of 12,000 lay within the spread of single seeds. Seeds 1 to 6 gave 10,484, 7,609, 8,461, 12,666, 11,507 and 11,291 before the new freight pack, and 13,348, 9,234, 10,842, 8,461, 12,274 and 10,802 with it |
 | `CatchUpCostTest.memberWithAShortLogRedirectsToOneThatHasIt` | The site cannot reach the member with the long log until its first redirection | With the new freight pack, the seed's site needed no redirection |
 | `LoadedStoreTest` | Its reference writes run without audits | A bulk load runs none |
-| The script that repeats `revert --after` | It waits until the site has the stock before it reserves | A predicted conflict now binds, so its set-up failed at a site that lagged |
+| The scripts that repeat `revert --after`, and that revert the change of an early pallet | Their site first waits for the write of headquarters | A predicted conflict now binds, so their set-up failed at a site that lagged |
 | `RevertTest.readRecords` | It ignores the records `undo~SKU` | A revert must leave a trace for pending counts |
 | The freight pack's `UpgradeTest` | It finalizes to feature version 3 | The pack needs program format 7 |
 | The benchmarks' pallet ids, except in the warehouse shape | They start with the partition's initial and number, and are up to 4 bytes longer | The id ranges of two partitions could overlap, which is now a duplicate |

@@ -61,6 +61,15 @@ final class DuplicatePalletTest {
   }
 
   @Test
+  void deferredCopyOfAnOwnersCreationStandsToo() throws Exception {
+    FreightStore lagging = admin.cutSite("b");
+    lagging.deferCall("create_pallet", PALLET + "'b'");
+
+    assertThat(admin.commitWrites(lagging))
+        .containsExactly("APPLIED duplicate_pallet@b duplicate_pallet@a");
+  }
+
+  @Test
   void importIsListed() throws Exception {
     admin.assertVerdict(
         "put_records",

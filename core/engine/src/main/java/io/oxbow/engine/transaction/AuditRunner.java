@@ -144,10 +144,13 @@ public final class AuditRunner {
     return causes.isEmpty() || !execution.isSuccess() ? execution : execution.withCauses(causes);
   }
 
-  /** An owner's prediction must stand, and a superseded version must keep its results. */
+  /**
+   * An owner's prediction must stand, also if a deferred copy of its write commits first. A
+   * superseded version must keep its results.
+   */
   private boolean canReject(Write write, RecordKey key) {
     return !catalog.isSuperseded(write)
-        && (!GuardRunner.hasPrediction(write)
+        && (write.getSite().equals(Catalog.HEADQUARTERS)
             || catalog.getOwners().findOwner(key.getPartition()) == null);
   }
 

@@ -349,7 +349,7 @@ public final class GuardRunner {
   }
 
   /** Returns whether a site has told the client an outcome of {@code write}. */
-  static boolean hasPrediction(Write write) {
+  private static boolean hasPrediction(Write write) {
     Outcome predicted = write.getPredictedOutcome();
     return predicted != null && predicted != Outcome.DEFERRED;
   }

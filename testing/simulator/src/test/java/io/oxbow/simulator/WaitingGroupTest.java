@@ -59,6 +59,8 @@ final class WaitingGroupTest {
   void replacedGroupGivesNoVerdictAndNoLatestRead() {
     startFleet(WitnessSettings.DEFAULTS);
     Path backup = steps.takeBackup();
+    // An entry that waits at the gate, such as a verdict digest, would stop the reads by itself.
+    fleet.simulation.runFor(5_000);
     for (String member : COMMIT_NODES) {
       WITNESSES.forEach(witness -> fleet.simulation.getNetwork().cut(member, witness));
     }

@@ -57,11 +57,14 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
   private final WitnessedReads reads;
   private final WitnessLag lag;
 
-  /** Measures the age of the oldest round of queries that two witnesses have not answered. */
+  /** These measure the time since two witnesses last synced an entry, or answered a round. */
+  private final WitnessLag syncLag;
+
   private final WitnessLag queryLag;
 
   private @Nullable WitnessShipper shipper;
   private Backups backups = Backups.NONE;
+  private long lagMillis;
   private boolean isWaiting;
   private int disconnectedTicks;
   private boolean closed;
@@ -93,6 +96,7 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
     this.gate = gate;
     this.scheduleAdvance = scheduleAdvance;
     this.lag = new WitnessLag(context.getMonotonicMillis());
+    this.syncLag = new WitnessLag(context.getMonotonicMillis());
     this.queryLag = new WitnessLag(context.getMonotonicMillis());
     this.policy = new PolicyMaintainer(context, group, core, log, gate);
     this.reads = new WitnessedReads(core, policy::requiresWitnesses);
@@ -151,7 +155,8 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
       shipper.advance();
       reads.completeReads(shipper.getConfirmedRound());
       long witnessedIndex = shipper.getWitnessedIndex();
-      updateWaiting(shipper.getConfirmedRound());
+      updateWaiting(
+          shipper.getConfirmedRound(), Math.max(witnessedIndex, gate.getWitnessedIndex()));
       updateCatchUp(witnessedIndex);
       decision
           .setWitnessedIndex(witnessedIndex)
@@ -281,21 +286,20 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
     return shipper != null
         && shipper.getConfirmedRound() >= policyRound
         && shipper.getWitnessedIndex() >= policy.getChangeIndex()
-        && measureLagMillis() < RESUME_LAG_MILLIS;
-  }
-
-  private long measureLagMillis() {
-    long witnessedIndex =
-        Math.max(shipper == null ? 0 : shipper.getWitnessedIndex(), gate.getWitnessedIndex());
-    return lag.measureMillis(context.getMonotonicMillis(), getCommitIndex(), witnessedIndex);
+        && lagMillis < RESUME_LAG_MILLIS;
   }
 
   /** A new leader keeps its predecessor's report of a wait until two witnesses have answered. */
-  private void updateWaiting(long confirmedRound) {
+  private void updateWaiting(long confirmedRound, long witnessedIndex) {
+    long nowMillis = context.getMonotonicMillis();
+    lagMillis = lag.measureMillis(nowMillis, getCommitIndex(), witnessedIndex);
+    // Witnesses that are slow, but make progress, delay verdicts and do not stop them.
     long waitMillis =
         Math.max(
-            measureLagMillis(),
-            queryLag.measureMillis(context.getMonotonicMillis(), queryRound, confirmedRound));
+            syncLag.measureMillis(
+                nowMillis, Math.min(getCommitIndex(), witnessedIndex + 1), witnessedIndex),
+            queryLag.measureMillis(
+                nowMillis, Math.min(queryRound, confirmedRound + 1), confirmedRound));
     boolean wasWaiting = isWaiting;
     isWaiting =
         policy.requiresWitnesses()
@@ -307,7 +311,7 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
           describeProtection().witnesses(),
           context.witnesses().getTopology().names());
       context.incrementCounter(
-          "commit_witness_timeouts", "Waits for the witnesses that exceeded one second");
+          "commit_witness_timeouts", "Waits in which two witnesses made no progress for a second");
     } else if (wasWaiting && !isWaiting) {
       LOG.info("the group no longer waits for its witnesses");
     }

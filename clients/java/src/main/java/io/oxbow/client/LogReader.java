@@ -1,5 +1,6 @@
 package io.oxbow.client;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.api.LogReply;
 import io.oxbow.api.Protocol;
 import java.time.Duration;
@@ -20,10 +21,12 @@ public final class LogReader implements AutoCloseable {
 
   /** Requests the first page of the CSNs ({@code afterCsn}, {@code throughCsn}]. */
   interface PageSource {
-    PendingReply<LogReply> requestPage(long afterCsn, long throughCsn, Duration wait);
+    /** With {@code triesAllNodes}, it is {@code expired} only if no node has the CSNs. */
+    PendingReply<LogReply> requestPage(
+        long afterCsn, long throughCsn, Duration wait, boolean triesAllNodes);
   }
 
-  private record Range(long throughCsn, PendingReply<LogReply> reply) {}
+  private record Range(long throughCsn, long requestNanos, PendingReply<LogReply> reply) {}
 
   private final PageSource source;
 
@@ -31,6 +34,7 @@ public final class LogReader implements AutoCloseable {
   private final Deque<Range> ranges = new ArrayDeque<>();
 
   private long csn;
+  private long requestNanos;
 
   LogReader(PageSource source, long afterCsn) {
     this.source = source;
@@ -46,12 +50,13 @@ public final class LogReader implements AutoCloseable {
     Range range = ranges.isEmpty() ? requestRange(csn, Long.MAX_VALUE, wait) : ranges.removeFirst();
     LogReply page;
     try {
-      page = range.reply().awaitReply();
+      page = awaitPage(range, wait);
     } catch (OxbowException e) {
       cancelRanges();
       throw e;
     }
     csn = page.next();
+    requestNanos = range.requestNanos();
     if (csn > range.throughCsn()) {
       // A restore has skipped CSNs, among them those of the pending ranges.
       cancelRanges();
@@ -66,14 +71,39 @@ public final class LogReader implements AutoCloseable {
     return page;
   }
 
+  /**
+   * Returns the {@link System#nanoTime} at which the last page was requested. That page's {@code
+   * csn} covers every commit from before then.
+   */
+  public long getRequestNanos() {
+    return requestNanos;
+  }
+
   /** Cancels the requests in flight. */
   @Override
   public void close() {
     cancelRanges();
   }
 
+  private LogReply awaitPage(Range range, Duration wait) {
+    try {
+      return range.reply().awaitReply();
+    } catch (RefusedException e) {
+      if (!e.hasCode(ErrorCode.EXPIRED)) {
+        throw e;
+      }
+      // The log of a rebuilt member starts later than the others'.
+      return source
+          .requestPage(csn, range.throughCsn(), wait, /* triesAllNodes= */ true)
+          .awaitReply();
+    }
+  }
+
   private Range requestRange(long afterCsn, long throughCsn, Duration wait) {
-    return new Range(throughCsn, source.requestPage(afterCsn, throughCsn, wait));
+    return new Range(
+        throughCsn,
+        System.nanoTime(),
+        source.requestPage(afterCsn, throughCsn, wait, /* triesAllNodes= */ false));
   }
 
   private void cancelRanges() {

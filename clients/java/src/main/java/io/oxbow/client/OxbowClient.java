@@ -240,7 +240,8 @@ public final class OxbowClient {
    * @param afterCsn the previous page's {@code next}, or 0 for the oldest retained write
    */
   public LogReply getLog(long afterCsn, LogFilter filter, int limit, Duration wait) {
-    return requestLogPage(afterCsn, Long.MAX_VALUE, filter, limit, wait).awaitReply();
+    return requestLogPage(afterCsn, Long.MAX_VALUE, filter, limit, wait, /* triesAllNodes= */ false)
+        .awaitReply();
   }
 
   /**
@@ -251,7 +252,8 @@ public final class OxbowClient {
    */
   public LogReader openLog(long afterCsn, LogFilter filter, int pageSize) {
     return new LogReader(
-        (fromCsn, throughCsn, wait) -> requestLogPage(fromCsn, throughCsn, filter, pageSize, wait),
+        (fromCsn, throughCsn, wait, triesAllNodes) ->
+            requestLogPage(fromCsn, throughCsn, filter, pageSize, wait, triesAllNodes),
         afterCsn);
   }
 
@@ -492,7 +494,12 @@ public final class OxbowClient {
   }
 
   private PendingReply<LogReply> requestLogPage(
-      long afterCsn, long throughCsn, LogFilter filter, int limit, Duration wait) {
+      long afterCsn,
+      long throughCsn,
+      LogFilter filter,
+      int limit,
+      Duration wait,
+      boolean triesAllNodes) {
     return new PendingReply<>(
         pool,
         lock,
@@ -504,6 +511,7 @@ public final class OxbowClient {
             .withParameter("site", filter.site())
             .withParameter("principal", filter.principal())
             .withServiceTime(LOG_SERVICE_TIME)
+            .withNodeState(triesAllNodes)
             .withWait(wait));
   }
 

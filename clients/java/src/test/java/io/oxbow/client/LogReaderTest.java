@@ -87,6 +87,24 @@ class LogReaderTest {
     }
   }
 
+  @Test
+  void continuesAtAnotherNodeIfTheFirstLacksThePage() throws IOException {
+    HttpServer rebuiltNode =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    rebuiltNode.createContext("/v1/log", LogReaderTest::sendExpired);
+    rebuiltNode.start();
+    List<URI> urls =
+        List.of(
+            URI.create("http://127.0.0.1:" + rebuiltNode.getAddress().getPort()),
+            URI.create("http://127.0.0.1:" + node.getAddress().getPort()));
+    try (LogReader reader =
+        new OxbowClient(new ClientOptions(urls, "token")).openLog(500, LogFilter.ALL, 20)) {
+      assertThat(readToEnd(reader, 500)).containsExactlyElementsOf(csns.tailSet(500L, false));
+    } finally {
+      rebuiltNode.stop(0);
+    }
+  }
+
   private static List<Long> readToEnd(LogReader reader, long afterCsn) {
     List<Long> readCsns = new ArrayList<>();
     for (long csn = afterCsn; csn < END_CSN; ) {
@@ -106,8 +124,7 @@ class LogReaderTest {
     int limit = Integer.parseInt(url.queryParameter("limit"));
     requestedCsns.add(afterCsn);
     if (afterCsn == refusedCsn || (afterCsn > FORK_CSN && afterCsn < RESTORED_CSN)) {
-      exchange.getResponseHeaders().add("Content-Type", "application/problem+json");
-      sendJson(exchange, 410, Map.of("status", 410, "code", "expired", "detail", "no such cursor"));
+      sendExpired(exchange);
       return;
     }
     List<Long> page = csns.subSet(afterCsn, false, throughCsn, true).stream().limit(limit).toList();
@@ -124,6 +141,11 @@ class LogReaderTest {
             next > FORK_CSN ? Math.max(next, RESTORED_CSN) : next,
             "csn",
             END_CSN));
+  }
+
+  private static void sendExpired(HttpExchange exchange) throws IOException {
+    exchange.getResponseHeaders().add("Content-Type", "application/problem+json");
+    sendJson(exchange, 410, Map.of("status", 410, "code", "expired", "detail", "no such cursor"));
   }
 
   private static void sendJson(HttpExchange exchange, int status, Object body) throws IOException {

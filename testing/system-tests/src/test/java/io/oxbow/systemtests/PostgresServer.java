@@ -54,6 +54,21 @@ final class PostgresServer implements AutoCloseable {
     return findProgram("initdb").isPresent();
   }
 
+  /** Restarts the server with a self-signed certificate. */
+  void enableTls() throws IOException, InterruptedException, SQLException {
+    runAsServerUser(
+        List.of(
+            "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout data/server.key -out data/server.crt"
+                .split(" ")));
+    executeSql("ALTER SYSTEM SET ssl = on");
+    stopServer("fast");
+    startServer();
+  }
+
+  int getPort() {
+    return port;
+  }
+
   String getUrl() {
     return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=oxbow";
   }
@@ -111,10 +126,15 @@ final class PostgresServer implements AutoCloseable {
   private void runProgram(String name, String... arguments)
       throws IOException, InterruptedException {
     List<String> command =
-        new ArrayList<>(isRoot() ? List.of("/sbin/runuser", "-u", "postgres", "--") : List.of());
-    command.add(findProgram(name).orElseThrow().toString());
-    command.add("--pgdata=data");
+        new ArrayList<>(List.of(findProgram(name).orElseThrow().toString(), "--pgdata=data"));
     command.addAll(List.of(arguments));
+    runAsServerUser(command);
+  }
+
+  private void runAsServerUser(List<String> arguments) throws IOException, InterruptedException {
+    List<String> command =
+        new ArrayList<>(isRoot() ? List.of("/sbin/runuser", "-u", "postgres", "--") : List.of());
+    command.addAll(arguments);
     Commands.Result result =
         Commands.runProcess(
             new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true));

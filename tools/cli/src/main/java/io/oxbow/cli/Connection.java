@@ -64,9 +64,22 @@ public final class Connection {
   private Duration timeout = Duration.ofSeconds(10);
 
   private @Nullable LocalCluster cluster;
+  private @Nullable TokenFile renewedToken;
 
   public OxbowClient createClient() {
     return new OxbowClient(createOptions());
+  }
+
+  /** For a command that runs until it is stopped: each later request reads the token file. */
+  public OxbowClient createRenewingClient() {
+    try {
+      if (tokenFile != null && renewedToken == null) {
+        renewedToken = new TokenFile(tokenFile);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return createClient();
   }
 
   /** Returns options for the nodes that the user named. */
@@ -222,7 +235,10 @@ public final class Connection {
 
   private ClientOptions completeOptions(List<URI> nodeUrls) {
     try {
-      ClientOptions options = new ClientOptions(nodeUrls, readToken());
+      ClientOptions options =
+          renewedToken == null
+              ? new ClientOptions(nodeUrls, readToken())
+              : new ClientOptions(nodeUrls, renewedToken);
       if (caCertificateFile != null) {
         options.setCaCertificate(caCertificateFile);
       }

@@ -15,13 +15,13 @@ record Batch(CopyRows rows, @Nullable Boundary boundary) {
    * @param csnSql its expression
    * @param changeSql common table expressions that move the rows of {@code staged} into the table.
    *     They must change nothing unless {@code moved} has a row, which holds the new {@code csn}
-   * @param nodeCsn the member's last CSN when it sent the page
-   * @param receivedNanos when the page arrived
+   * @param nodeCsn a CSN that covers every commit from before {@code requestNanos}
+   * @param requestNanos a time before the request of the page that has {@code nodeCsn}
    */
   record Boundary(
-      @Nullable Long csn, String csnSql, String changeSql, long nodeCsn, long receivedNanos) {
-    Boundary(long csn, String changeSql, long nodeCsn) {
-      this(csn, Long.toString(csn), changeSql, nodeCsn, System.nanoTime());
+      @Nullable Long csn, String csnSql, String changeSql, long nodeCsn, long requestNanos) {
+    Boundary(long csn, String changeSql, long nodeCsn, long requestNanos) {
+      this(csn, Long.toString(csn), changeSql, nodeCsn, requestNanos);
     }
 
     static Boundary createRewind(String csnSql, String changeSql) {

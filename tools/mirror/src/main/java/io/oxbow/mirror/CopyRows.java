@@ -69,11 +69,22 @@ public final class CopyRows {
   }
 
   public CopyRows addJsonb(@Nullable JsonNode value) {
+    json.reset();
+    json.write(JSONB_VERSION);
+    return appendJson(value);
+  }
+
+  /** The type json would store U+0000, but its operators fail on a value that has one. */
+  CopyRows addJson(@Nullable JsonNode value) {
+    json.reset();
+    return appendJson(value);
+  }
+
+  /** Adds a column with the content of {@link #json}, followed by {@code value}. */
+  private CopyRows appendJson(@Nullable JsonNode value) {
     if (value == null) {
       return addBytes(null);
     }
-    json.reset();
-    json.write(JSONB_VERSION);
     try {
       value.serialize(jsonb, serializers);
       jsonb.flush();
@@ -81,11 +92,6 @@ public final class CopyRows {
       throw new UncheckedIOException(e);
     }
     return addBytes(json.toByteArray());
-  }
-
-  /** Unlike jsonb, the type json takes every value of Oxbow's unchanged. */
-  CopyRows addJson(@Nullable JsonNode value) {
-    return addBytes(value == null ? null : value.toString().getBytes(StandardCharsets.UTF_8));
   }
 
   CopyRows addBoolean(boolean value) {

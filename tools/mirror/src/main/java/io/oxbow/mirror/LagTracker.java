@@ -1,6 +1,5 @@
 package io.oxbow.mirror;
 
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,7 @@ final class LagTracker {
   private final Deque<Sample> samples = new ArrayDeque<>();
   private @Nullable Long currentNanos;
 
-  /** Records that a member's last CSN was {@code nodeCsn} at {@code nanos}. */
+  /** Records that {@code nodeCsn} covers every commit from before {@code nanos}. */
   void addSample(long nodeCsn, long nanos) {
     // A lower CSN replaces one of a lost history, or of a member that was further ahead.
     while (!samples.isEmpty()
@@ -25,11 +24,11 @@ final class LagTracker {
     samples.addLast(new Sample(nodeCsn, nanos));
   }
 
-  /** Returns the lag of a table at {@code csn}, or null if no sample shows it. */
-  @Nullable Duration computeLag(long csn) {
+  /** Returns that time for a table at {@code csn}, or null if no sample shows it. */
+  @Nullable Long findCurrentNanos(long csn) {
     while (!samples.isEmpty() && samples.getFirst().nodeCsn() <= csn) {
       currentNanos = samples.removeFirst().nanos();
     }
-    return currentNanos == null ? null : Duration.ofNanos(System.nanoTime() - currentNanos);
+    return currentNanos;
   }
 }

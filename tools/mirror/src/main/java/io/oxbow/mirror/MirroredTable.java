@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** One table of the mirror, and the source of its rows. */
 interface MirroredTable {
   /** How long a request waits for a commit. An idle mirror renews its lag this often. */
-  Duration PAGE_WAIT = Duration.ofSeconds(1);
+  Duration PAGE_WAIT = Duration.ofMillis(500);
 
   /** A mirror that has caught up starts a transaction at most this often. */
   Duration MIN_PAGE_INTERVAL = Duration.ofMillis(50);
@@ -20,10 +20,16 @@ interface MirroredTable {
 
   String getName();
 
-  /**
-   * Returns the statements that create the table and its row in {@code oxbow_mirror}, if needed.
-   */
+  /** Returns the statements that create the table, if needed. */
   String getSchemaSql();
+
+  /** Returns the expression of the cursor for a table whose rows no stored cursor describes. */
+  String getInitialCursorSql();
+
+  /** Returns the statements that take over an earlier release's cursor. */
+  default String getMigrationSql() {
+    return "";
+  }
 
   /** Returns the column definitions of the temporary table {@code staged}. */
   String getStagedColumnsSql();

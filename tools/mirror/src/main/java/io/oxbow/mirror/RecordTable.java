@@ -76,8 +76,12 @@ final class RecordTable implements MirroredTable {
         CREATE TABLE IF NOT EXISTS oxbow_records (
           partition text COLLATE "C", key text COLLATE "C", version bigint NOT NULL, value jsonb NOT NULL,
           PRIMARY KEY (partition, key)) WITH (fillfactor = 80);
-        INSERT INTO oxbow_mirror (table_name) VALUES ('oxbow_records') ON CONFLICT DO NOTHING;
         """;
+  }
+
+  @Override
+  public String getInitialCursorSql() {
+    return "NULL";
   }
 
   @Override
@@ -89,9 +93,12 @@ final class RecordTable implements MirroredTable {
   public void produceBatches(OxbowClient client, @Nullable Long csn, BatchSink sink)
       throws InterruptedException {
     FleetReader reader = client.getFleetReader();
+    long requestNanos = System.nanoTime();
     FleetChangesReply page = csn == null ? null : findFirstPage(client, csn);
     if (page == null) {
-      page = reader.getChanges(copyRecords(client, sink), null, PAGE_WAIT);
+      long copyCsn = copyRecords(client, sink);
+      requestNanos = System.nanoTime();
+      page = reader.getChanges(copyCsn, null, PAGE_WAIT);
     }
     while (true) {
       long startNanos = System.nanoTime();
@@ -99,10 +106,11 @@ final class RecordTable implements MirroredTable {
           new Batch(
               encodeChanges(page),
               page.nextPart() == null
-                  ? new Batch.Boundary(page.toCsn(), APPLY_CHANGES_SQL, page.csn())
+                  ? new Batch.Boundary(page.toCsn(), APPLY_CHANGES_SQL, page.csn(), requestNanos)
                   : null));
       if (page.nextPart() == null) {
         TimeUnit.NANOSECONDS.sleep(startNanos + MIN_PAGE_INTERVAL.toNanos() - System.nanoTime());
+        requestNanos = System.nanoTime();
       }
       page = reader.getChanges(page.toCsn(), page.nextPart(), PAGE_WAIT);
     }
@@ -156,9 +164,11 @@ final class RecordTable implements MirroredTable {
         }
       } while (after != null);
     }
+    long requestNanos = System.nanoTime();
     // A partition that has ceased to exist was empty at a CSN that no page names.
     csn = stageChanges(reader, csn, client.getFleetReader().readLatestCsn(), sink);
-    sink.addBatch(new Batch(new CopyRows(), new Batch.Boundary(csn, REPLACE_ALL_SQL, csn)));
+    sink.addBatch(
+        new Batch(new CopyRows(), new Batch.Boundary(csn, REPLACE_ALL_SQL, csn, requestNanos)));
     return csn;
   }
 

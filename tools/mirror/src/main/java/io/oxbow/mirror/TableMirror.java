@@ -39,7 +39,6 @@ final class TableMirror {
   private final String jdbcUrl;
   private final Supplier<OxbowClient> clients;
   private final Consumer<String> log;
-  private final LagTracker lags = new LagTracker();
   private Duration timeout = MIN_TIMEOUT;
   private boolean hasConnected;
   private volatile PostgresMirror.Progress progress;
@@ -61,11 +60,13 @@ final class TableMirror {
   /** Runs until it is interrupted, or throws {@link MirrorException}. */
   void runMirror() throws InterruptedException {
     while (true) {
+      boolean wasAuthorized = false;
       try (TableConnection database = new TableConnection(jdbcUrl, table, timeout)) {
         hasConnected = true;
         // A new client has no session token from a history that a restore has lost.
         OxbowClient client = clients.get();
         String fleetId = fetchFleetId(client);
+        wasAuthorized = true;
         if (fleetId != null) {
           followSource(client, database, database.prepareTable(fleetId));
         }
@@ -78,7 +79,10 @@ final class TableMirror {
         timeout = e instanceof SQLTimeoutException ? timeout.multipliedBy(2) : timeout;
         log.accept(table.getName() + " reconnects: " + e.getMessage());
       } catch (OxbowException e) {
-        if (e instanceof RefusedException refusal && !isTransient(refusal)) {
+        // A request may have been sent just before its token was renewed.
+        if (e instanceof RefusedException refusal
+            && !isTransient(refusal)
+            && !(wasAuthorized && refusal.hasCode(ErrorCode.UNAUTHORIZED))) {
           throw new MirrorException(String.valueOf(e.getMessage()), e);
         }
         log.accept(table.getName() + " retries: " + e.getMessage());
@@ -112,6 +116,11 @@ final class TableMirror {
   /** Returns if the producer does, or another process has moved the cursor. */
   private void followSource(OxbowClient client, TableConnection database, @Nullable Long startCsn)
       throws SQLException, InterruptedException {
+    // The table may have been replaced or rewound, so no earlier sample describes it.
+    LagTracker lags = new LagTracker();
+    if (progress.csn() != null && (startCsn == null || startCsn < progress.csn())) {
+      progress = new PostgresMirror.Progress(table.getName(), startCsn, null, progress.rowCount());
+    }
     BlockingQueue<Item> queue = new ArrayBlockingQueue<>(MAX_QUEUED_BATCHES);
     Thread producer =
         Thread.ofPlatform()
@@ -126,7 +135,7 @@ final class TableMirror {
         database.stageRows(rows);
         stagedCount += rows.getRowCount();
         if (boundary != null) {
-          csn = commitRows(database, csn, boundary, stagedCount);
+          csn = commitRows(database, lags, csn, boundary, stagedCount);
           stagedCount = 0;
           if (csn == null) {
             return;
@@ -147,15 +156,22 @@ final class TableMirror {
   }
 
   private @Nullable Long commitRows(
-      TableConnection database, @Nullable Long fromCsn, Batch.Boundary boundary, long rowCount)
+      TableConnection database,
+      LagTracker lags,
+      @Nullable Long fromCsn,
+      Batch.Boundary boundary,
+      long rowCount)
       throws SQLException {
-    Duration lag = null;
+    Long currentNanos = null;
     if (boundary.csn() != null) {
-      lags.addSample(boundary.nodeCsn(), boundary.receivedNanos());
-      lag = lags.computeLag(boundary.csn());
+      lags.addSample(boundary.nodeCsn(), boundary.requestNanos());
+      currentNanos = lags.findCurrentNanos(boundary.csn());
     }
-    Instant currentAt = lag == null ? progress.currentAt() : Instant.now().minus(lag);
-    Long csn = database.commitRows(fromCsn, boundary, lag);
+    Instant currentAt =
+        currentNanos == null
+            ? progress.currentAt()
+            : Instant.now().minusNanos(System.nanoTime() - currentNanos);
+    Long csn = database.commitRows(fromCsn, boundary, currentNanos);
     timeout = MIN_TIMEOUT;
     if (csn != null) {
       progress =

@@ -43,22 +43,41 @@ final class WriteTable implements MirroredTable {
     return "oxbow_writes";
   }
 
-  /** It takes over {@code oxbow_cursor}, the cursor of the example program of release 0.6.0. */
+  /**
+   * A published table needs a primary key for deletions. Release 0.7.0 created {@code
+   * oxbow_lost_writes} without one.
+   */
   @Override
   public String getSchemaSql() {
     return """
         CREATE TABLE IF NOT EXISTS oxbow_writes (%s, PRIMARY KEY (csn));
         CREATE TABLE IF NOT EXISTS oxbow_lost_writes (LIKE oxbow_writes);
-        INSERT INTO oxbow_mirror (table_name, csn) SELECT 'oxbow_writes', max(csn) FROM oxbow_writes
-          ON CONFLICT DO NOTHING;
+        DO $$ BEGIN
+          IF NOT EXISTS (
+              SELECT FROM pg_index WHERE indrelid = 'oxbow_lost_writes'::regclass AND indisprimary) THEN
+            ALTER TABLE oxbow_lost_writes ADD PRIMARY KEY (csn);
+          END IF;
+        END $$;
+        """
+        .formatted(getStagedColumnsSql());
+  }
+
+  @Override
+  public String getInitialCursorSql() {
+    return "(SELECT max(csn) FROM oxbow_writes)";
+  }
+
+  /** It takes over {@code oxbow_cursor}, the cursor of the example program of release 0.6.0. */
+  @Override
+  public String getMigrationSql() {
+    return """
         DO $$ BEGIN
           IF to_regclass('oxbow_cursor') IS NOT NULL THEN
             UPDATE oxbow_mirror SET csn = (SELECT csn FROM oxbow_cursor) WHERE table_name = 'oxbow_writes';
             DROP TABLE oxbow_cursor;
           END IF;
         END $$;
-        """
-        .formatted(getStagedColumnsSql());
+        """;
   }
 
   @Override
@@ -78,7 +97,9 @@ final class WriteTable implements MirroredTable {
       LogReply page = findFirstPage(reader, afterCsn, sink);
       while (page != null) {
         sink.addBatch(
-            new Batch(encodeWrites(page), new Batch.Boundary(page.next(), APPEND_SQL, page.csn())));
+            new Batch(
+                encodeWrites(page),
+                new Batch.Boundary(page.next(), APPEND_SQL, page.csn(), reader.getRequestNanos())));
         if (page.next() >= page.csn()) {
           Thread.sleep(MIN_PAGE_INTERVAL);
         }

@@ -59,7 +59,7 @@ public final class LogCommand implements Runnable {
   @Override
   public void run() {
     long remaining = limit.getCount();
-    OxbowClient client = connection.createClient();
+    OxbowClient client = connection.createRenewingClient();
     LogFilter filter = new LogFilter(partition, site, principal);
     PrintWriter writer = output.getWriter();
     int pageSize = (int) Math.min(remaining, Protocol.MAX_PAGE_SIZE);

@@ -67,7 +67,7 @@ public final class MirrorCommand {
     }
 
     private synchronized OxbowClient createClient() {
-      return connection.createClient();
+      return connection.createRenewingClient();
     }
 
     private void printReport(PostgresMirror.Progress progress) {

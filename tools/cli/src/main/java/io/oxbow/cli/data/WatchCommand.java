@@ -41,7 +41,7 @@ public final class WatchCommand implements Runnable {
     if (updateLimit < 1) {
       throw new CommandException("--updates must be at least 1, but is " + updateLimit);
     }
-    RecordWatch watch = connection.createClient().watchRecords(partition, prefix, view);
+    RecordWatch watch = connection.createRenewingClient().watchRecords(partition, prefix, view);
     PrintWriter writer = output.getWriter();
     // checkError flushes, and is true once the reader of a pipe has ended.
     for (long count = 0; !writer.checkError() && count < updateLimit; ) {

@@ -22,7 +22,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
@@ -57,16 +59,19 @@ final class BulkImport {
   }
 
   /**
+   * @param typedColumns the columns that {@code --type} names
    * @param layoutText changes with every option that decides how rows become records
    */
   void loadDirectory(
       Path directory,
       BulkOptions options,
+      Set<String> typedColumns,
       String layoutText,
       @Nullable Topology topology,
       boolean allowsUnknownPartition)
       throws IOException {
     List<Partition> partitions = listPartitions(directory);
+    checkOptionsAreUsed(partitions, options.keysByFileName.keySet(), typedColumns);
     LoadCatalog storedCatalog = options.createCatalog();
     Catalog catalog =
         topology == null ? storedCatalog.getCatalog() : storedCatalog.addSites(topology);
@@ -104,6 +109,48 @@ final class BulkImport {
             count,
             earlierCount.sum(),
             meter.getElapsedSeconds()));
+  }
+
+  /** A misspelled name would otherwise load a file with another key, or a column to be skipped. */
+  private void checkOptionsAreUsed(
+      List<Partition> partitions, Set<String> fileNames, Set<String> typedColumns)
+      throws IOException {
+    Set<String> unusedFileNames = new TreeSet<>(fileNames);
+    partitions.stream()
+        .flatMap(partition -> partition.files().stream())
+        .forEach(file -> unusedFileNames.remove(file.getFileName().toString()));
+    if (!unusedFileNames.isEmpty()) {
+      throw new CommandException(
+          "--file-key names " + String.join(", ", unusedFileNames) + ", but no file has that name");
+    }
+    Set<String> unusedColumns = new TreeSet<>();
+    typedColumns.forEach(name -> unusedColumns.add(CsvHeader.normalizeName(name)));
+    for (Partition partition : partitions) {
+      for (Path file : partition.files()) {
+        if (unusedColumns.isEmpty()) {
+          return;
+        }
+        try {
+          sourceFactory
+              .apply(partition.name(), file)
+              .listTypedColumns()
+              .forEach(unusedColumns::remove);
+        } catch (InputException e) {
+          throw createFileError(file, e);
+        }
+      }
+    }
+    if (!unusedColumns.isEmpty()) {
+      throw new CommandException(
+          "--type names the columns "
+              + String.join(", ", unusedColumns)
+              + ", which no header row of a CSV file with --key or --file-key has");
+    }
+  }
+
+  private static CommandException createFileError(Path file, InputException error) {
+    return new CommandException(
+        file + " " + TextTable.escapeControls(error.getMessage() + ""), error);
   }
 
   /** A partition's error stops no other, so that one run finds an error in each. */
@@ -192,7 +239,7 @@ final class BulkImport {
                 + e.getMessage());
       }
     } catch (InputException e) {
-      throw new CommandException(file + " " + TextTable.escapeControls(e.getMessage() + ""), e);
+      throw createFileError(file, e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -76,6 +76,9 @@ final class CsvRowConverter {
     for (String field : layout.listAddressFields()) {
       indexesByField.put(field, names.indexOf(CsvHeader.normalizeName(field)));
     }
+    if (layout.checksPartition()) {
+      indexesByField.put(ImportLayout.PARTITION_FIELD, names.indexOf(ImportLayout.PARTITION_FIELD));
+    }
     for (int index = 0; index < count; index++) {
       String name = names.get(index);
       isAddress[index] = indexesByField.containsValue(index);
@@ -132,7 +135,7 @@ final class CsvRowConverter {
             : findExportedFields(row, version);
     boolean isExported = version != null && layout.readsExports();
     readCells(row, isExported, /* areFieldsChecked= */ exportedFields == null && !isWholeRecord);
-    String partition = layout.partition().expandFields(lineNumber, this::getCell);
+    String partition = layout.expandPartition(lineNumber, this::getCell);
     String key = layout.getKeyTemplate().expandFields(lineNumber, this::getCell);
     value.reset();
     if (isWholeRecord) {
@@ -273,7 +276,8 @@ final class CsvRowConverter {
   }
 
   private String getCell(String field) {
-    return cells[Objects.requireNonNull(indexesByField.get(field))];
+    int index = Objects.requireNonNull(indexesByField.get(field));
+    return index < 0 ? "" : cells[index];
   }
 
   private void writeCell(long lineNumber, int index, ColumnType type) throws IOException {

@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads records from CSV as spreadsheets save it.
  *
- * <p>The header is the first row that has every column that the layout names. That one rule finds
- * the delimiter and skips title rows, without guessing. A second row with those names is refused,
- * unless it repeats the header.
+ * <p>The header is the first row that has every column that the layout requires, and the most of
+ * those that a bulk load has types for. That one rule finds the delimiter and skips title rows,
+ * without guessing. A second row with those names is refused, unless it repeats the header or is
+ * evidently data.
  */
 final class CsvSource implements RecordSource {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
@@ -38,9 +39,20 @@ final class CsvSource implements RecordSource {
       declaredTypes.put(ImportLayout.EXPORTED_VALUE, ColumnType.JSON);
     }
     layout.listAddressFields().forEach(name -> expectedNames.add(CsvHeader.normalizeName(name)));
+    List<String> optionalNames =
+        layout.optionalColumns().stream().map(CsvHeader::normalizeName).toList();
     declaredTypes.keySet().stream()
-        .filter(name -> !layout.optionalColumns().contains(name))
+        .filter(name -> !optionalNames.contains(name))
         .forEach(expectedNames::add);
+  }
+
+  @Override
+  public List<String> listTypedColumns() throws IOException {
+    try {
+      return findHeader().columnNames().stream().filter(declaredTypes::containsKey).toList();
+    } catch (CharacterCodingException _) {
+      throw file.createDecodingError();
+    }
   }
 
   @Override
@@ -60,43 +72,76 @@ final class CsvSource implements RecordSource {
   }
 
   private void readDataRows(CsvHeader header, Consumer<CsvRows.Row> sink) throws IOException {
+    Set<String> names = listIdentifyingNames(header);
     try (CsvRows rows =
         new CsvRows(file, header.delimiter(), header.isExported() && !layout.isLegacy())) {
       for (CsvRows.Row row = rows.readRow(); row != null; row = rows.readRow()) {
         if (row.lineNumber() > header.lineNumber() && !isBlank(row) && !header.isRepeatedBy(row)) {
-          checkIsNoHeader(header, row);
+          checkIsNoHeader(header, names, row);
           sink.accept(row);
         }
       }
     }
   }
 
+  /** Returns the names that an import of this file alone would require of {@code header}. */
+  private Set<String> listIdentifyingNames(CsvHeader header) {
+    Set<String> names = new LinkedHashSet<>(expectedNames);
+    if (!layout.hasCalls()) {
+      header.columnNames().stream().filter(declaredTypes::containsKey).forEach(names::add);
+    }
+    return names;
+  }
+
   /** A title such as "Sorted by,SKU" passes for the header, and the header then for a row. */
-  private void checkIsNoHeader(CsvHeader header, CsvRows.Row row) {
-    for (String name : expectedNames) {
+  private static void checkIsNoHeader(CsvHeader header, Set<String> names, CsvRows.Row row) {
+    for (String name : names) {
       if (!CsvHeader.hasName(row, name)) {
         return;
       }
     }
-    if (!header.isExported() && !expectedNames.isEmpty()) {
+    if (!header.isExported() && !names.isEmpty() && !isDataRow(header, row)) {
       throw new InputException(
           row.lineNumber(),
-          "this row and line %d both have the column names %s; delete the one that is not the header"
-              .formatted(header.lineNumber(), String.join(", ", expectedNames)));
+          "this row and line %d both have the column names %s; delete the one that is not the header, or name another of the header's columns with --type"
+              .formatted(header.lineNumber(), String.join(", ", names)));
     }
+  }
+
+  /**
+   * A value can equal one column's name, as the owner {@code ID} does. That column then has no name
+   * in the row: it has a digit, or the row is too far down for the header to be its title.
+   */
+  private static boolean isDataRow(CsvHeader header, CsvRows.Row row) {
+    List<String> sharedNames =
+        header.columnNames().stream()
+            .filter(name -> !name.isEmpty() && CsvHeader.hasName(row, name))
+            .toList();
+    if (sharedNames.size() != 1) {
+      return false;
+    }
+    String cell = row.getCell(header.columnNames().indexOf(sharedNames.getFirst()));
+    return !CsvHeader.normalizeName(cell).equals(sharedNames.getFirst())
+        && (row.lineNumber() > MAX_HEADER_LINE_NUMBER || cell.chars().anyMatch(Character::isDigit));
   }
 
   private CsvHeader findHeader() throws IOException {
     CsvHeader best = null;
+    int bestNameCount = -1;
     for (char delimiter : DELIMITERS) {
       try (CsvRows rows = new CsvRows(file, delimiter, /* isExact= */ false)) {
-        long lastLineNumber = best == null ? MAX_HEADER_LINE_NUMBER : best.lineNumber() - 1;
         CsvRows.Row row;
-        while ((row = rows.readRow()) != null && row.lineNumber() <= lastLineNumber) {
+        while ((row = rows.readRow()) != null && row.lineNumber() <= MAX_HEADER_LINE_NUMBER) {
           CsvHeader candidate = CsvHeader.create(delimiter, row);
-          if (candidate.columnNames().containsAll(expectedNames)) {
+          if (!candidate.columnNames().containsAll(expectedNames)) {
+            continue;
+          }
+          int nameCount = listIdentifyingNames(candidate).size();
+          if (best == null
+              || nameCount > bestNameCount
+              || (nameCount == bestNameCount && row.lineNumber() < best.lineNumber())) {
             best = candidate;
-            break;
+            bestNameCount = nameCount;
           }
         }
       } catch (InputException _) {

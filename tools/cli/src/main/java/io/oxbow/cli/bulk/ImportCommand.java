@@ -152,12 +152,16 @@ public final class ImportCommand implements Callable<Integer> {
             (partitionName, path) -> {
               String template =
                   options.keysByFileName.getOrDefault(path.getFileName().toString(), key);
+              boolean hasTypes = template != null && getFormat(path) == FileFormat.CSV;
               return createSource(
-                  path, createRecordLayout(partitionName, template, types.keySet()));
+                  path,
+                  createRecordLayout(partitionName, template, hasTypes ? types : Map.of())
+                      .toBulk());
             })
         .loadDirectory(
             file.toAbsolutePath().normalize(),
             options,
+            types.keySet(),
             Arrays.asList(
                     key, options.keysByFileName, new TreeMap<>(types), localeTag, format, encoding)
                 .toString(),
@@ -167,13 +171,13 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   private ImportLayout createRecordLayout(
-      String partitionTemplate, @Nullable String keyTemplate, Set<String> optionalColumns) {
+      String partitionTemplate, @Nullable String keyTemplate, Map<String, ColumnType> columnTypes) {
     ImportLayout layout =
         new ImportLayout(
             new KeyTemplate(partitionTemplate),
             keyTemplate == null ? null : new KeyTemplate(keyTemplate),
-            types,
-            optionalColumns);
+            columnTypes,
+            Set.of());
     if (layout.hasCalls()) {
       throw new CommandException("--key " + keyTemplate + " names no field, as stock/{sku} does");
     }
@@ -181,7 +185,7 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   private int importRecords() throws IOException, NoSuchAlgorithmException {
-    ImportLayout layout = createRecordLayout(partition, key, Set.of());
+    ImportLayout layout = createRecordLayout(partition, key, types);
     if (dryRun && !connection.namesNodes()) {
       RecordSource source = createSource(file, layout);
       return printRows(

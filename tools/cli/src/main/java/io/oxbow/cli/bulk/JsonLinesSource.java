@@ -72,13 +72,15 @@ final class JsonLinesSource implements RecordSource {
   }
 
   private ImportRecord convertRow(long lineNumber, ObjectNode row) throws IOException {
-    String partition =
-        layout.partition().expandFields(lineNumber, field -> getText(lineNumber, row, field));
+    String partition = layout.expandPartition(lineNumber, field -> getText(lineNumber, row, field));
     String key =
         layout.getKeyTemplate().expandFields(lineNumber, field -> getText(lineNumber, row, field));
     ExportedVersion version =
         ExportedVersion.parseText(lineNumber, getText(lineNumber, row, ExportedVersion.FIELD_NAME));
     row.remove(ExportedVersion.FIELD_NAME);
+    if (layout.checksPartition()) {
+      row.remove(ImportLayout.PARTITION_FIELD);
+    }
     if (version != null && layout.readsExports()) {
       row.remove(ImportLayout.EXPORTED_ADDRESS);
     }

@@ -2,6 +2,7 @@ package io.oxbow.cli.bulk;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -9,6 +10,11 @@ import java.util.function.Consumer;
 interface RecordSource {
   /** Throws {@link InputException} at the first line that cannot be imported. */
   void readRecords(Consumer<ImportRecord> consumer) throws IOException;
+
+  /** Returns the normalized names of the columns to which a declared type applies. */
+  default List<String> listTypedColumns() throws IOException {
+    return List.of();
+  }
 
   /** Reads the whole input, and returns the line of a record that it has. */
   default long findLine(String partition, String key) {

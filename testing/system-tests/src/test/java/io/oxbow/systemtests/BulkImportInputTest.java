@@ -1,0 +1,71 @@
+package io.oxbow.systemtests;
+
+import static io.oxbow.systemtests.Commands.runForError;
+import static io.oxbow.systemtests.Commands.runForJson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code import --bulk} accepts and refuses the files that an ordinary import does. */
+class BulkImportInputTest {
+  private static final String LOAD = "import --bulk %s --allow-unknown-partition";
+
+  @TempDir private Path directory;
+
+  @Test
+  void rowOfAnotherPartitionIsRefused() throws IOException {
+    String row = "{\"partition\":\"%s\",\"key\":\"%s\",\"value\":{}}\n";
+    Path input =
+        writeFile("global.jsonl", row.formatted("global", "a") + row.formatted("leeds", "b"));
+    assertThat(runForError(LOAD, input)).contains("global.jsonl line 2: partition is \"leeds\"");
+    Files.delete(input.resolve("global.jsonl"));
+
+    writeFile("global.csv", "Partition,id\nglobal,a\n,b\nleeds,c\n");
+
+    assertThat(runForError(LOAD + " --key item/{id}", input))
+        .contains("global.csv line 4: partition is \"leeds\"");
+  }
+
+  @Test
+  void optionThatMatchesNothingIsRefused() throws IOException {
+    Path input = writeFile("global.csv", "id,buyer_email\na,buyer@example.com\n");
+
+    assertThat(runForError(LOAD + " --key item/{id} --type buyer_mail=skip", input))
+        .contains("--type names the columns buyer_mail");
+    assertThat(runForError(LOAD + " --key item/{id} --file-key globl.csv=buyer/{id}", input))
+        .contains("--file-key names globl.csv");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,owner,Cases\nBOLT,AB,40\nNUT,ID,36\n",
+        "Sorted by,ID\n\nid;owner;cases\n501;AB;40\n502;CD;36\n"
+      })
+  void bothImportersFindTheSameRows(String content) throws IOException {
+    String options = " --key item/{id} --type Cases=integer";
+    writeFile("leeds.csv", "id,owner\n503,ID\n");
+    Path input = writeFile("global.csv", content);
+
+    assertThat(
+            runForJson(
+                    "import %s --partition global --dry-run" + options, input.resolve("global.csv"))
+                .path("record_count")
+                .asInt())
+        .isEqualTo(2);
+    assertThat(runForJson(LOAD + options, input).path("record_count").asInt()).isEqualTo(3);
+  }
+
+  /** Returns the input directory. */
+  private Path writeFile(String name, String content) throws IOException {
+    Path input = Files.createDirectories(directory.resolve("input"));
+    Files.writeString(input.resolve(name), content);
+    return input;
+  }
+}

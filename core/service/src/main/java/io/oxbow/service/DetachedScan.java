@@ -20,11 +20,17 @@ public final class DetachedScan {
   /** The most tentative records under an index's prefix that are copied. */
   private static final int MAX_INDEXED_RECORDS = 10_000;
 
+  /** Rows of this size fill a page, although a head and its body exceed the record's size. */
+  private static final long MAX_COPIED_BYTES = 2L * CommittedReads.MAX_PAGE_BYTES;
+
   private final ScanRequest request;
   private final List<Effect> scannedRows = new ArrayList<>();
 
   /** The bodies, and the records that index entries may refer to. */
   private final Map<RecordKey, Effect> otherRows = new HashMap<>();
+
+  /** The size of the copied rows, without deletions. */
+  private long copiedBytes;
 
   private DetachedScan(ScanRequest request) {
     this.request = request;
@@ -45,14 +51,16 @@ public final class DetachedScan {
     ScanPlan plan = ScanPlan.create(state, request);
     Iterator<Effect> rows = openOverlay.apply(RecordKey.wrap(plan.range().startKey()));
     int liveCount = 0;
-    // Either count ends the page.
+    // Each of these limits ends the page.
     while (liveCount <= request.limit()
+        && scan.copiedBytes <= MAX_COPIED_BYTES
         && scan.scannedRows.size() - liveCount <= CommittedReads.MAX_SKIPPED_RECORDS) {
       Effect row = CommittedReads.readOverlay(rows, plan.range());
       if (row == null) {
         break;
       }
       scan.scannedRows.add(row);
+      scan.countBytes(row);
       scan.copyBody(row, findOverlayRow);
       liveCount += row.isDeletion() ? 0 : 1;
     }
@@ -60,14 +68,19 @@ public final class DetachedScan {
     if (index == null) {
       return scan;
     }
+    if (scan.copiedBytes > MAX_COPIED_BYTES) {
+      // Index entries can be larger than their records, so they may not fill the page.
+      return null;
+    }
     RecordKey prefix = RecordKey.of(request.partition(), index.prefix());
     KeyRange range = KeyRange.ofPrefix(prefix);
     rows = openOverlay.apply(prefix);
     for (Effect row; (row = CommittedReads.readOverlay(rows, range)) != null; ) {
-      if (scan.otherRows.size() >= MAX_INDEXED_RECORDS) {
+      if (scan.otherRows.size() >= MAX_INDEXED_RECORDS || scan.copiedBytes > MAX_COPIED_BYTES) {
         return null;
       }
       scan.otherRows.put(row.key(), row);
+      scan.countBytes(row);
       scan.copyBody(row, findOverlayRow);
     }
     return scan;
@@ -92,6 +105,12 @@ public final class DetachedScan {
             : null;
     if (body != null) {
       otherRows.put(body.key(), body);
+      countBytes(body);
     }
+  }
+
+  private void countBytes(Effect row) {
+    byte[] value = row.value();
+    copiedBytes += value == null ? 0 : row.key().getEncoded().length + value.length;
   }
 }

@@ -11,4 +11,7 @@ import java.util.List;
 public record SessionStatus(
     long nextSequence, long verdictSequence, long pendingCount, List<WriteStatus> pending) {
   public static final int MAX_PENDING = 1000;
+
+  /** {@code pending} also ends once its results and reasons have this size. */
+  public static final int MAX_PENDING_BYTES = CommittedReads.MAX_PAGE_BYTES;
 }

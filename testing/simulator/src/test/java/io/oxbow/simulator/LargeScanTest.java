@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordPage;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.ScanRequest;
+import io.oxbow.service.SessionStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -37,6 +40,28 @@ final class LargeScanTest extends FreightFleetTestBase {
       assertThat(scanAllPages(view, index, 150)).isEqualTo(expected);
       assertThat(scanAllPages(view, index, 10_000)).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void statusOfASessionWithLargeResultsEndsAtItsByteLimit() {
+    submitCall(
+        "hq-1",
+        "register_procedure",
+        "'definition':{'name':'echo','parameters':{'text':'string'},'update':[{'result':'text'}]}");
+    cutSite();
+    for (int sequence = 1; sequence <= 100; sequence++) {
+      Map<String, ?> arguments = Map.of("text", "x".repeat(60_000));
+      fleet.submitWrite(NODE_A, WriteRequest.createCall("labels", sequence, "echo", arguments), 0);
+    }
+
+    SessionStatus status =
+        fleet.sendRequest(
+            NODE_A,
+            (service, responder) -> service.getSession(NodePair.CONTEXT, "labels", responder));
+
+    assertThat(status.pendingCount()).isEqualTo(100);
+    assertThat(status.pending().size()).isEqualTo(Math.ceilDiv(4 << 20, 60_000));
+    assertThat(status.pending().getFirst().sequence()).isOne();
   }
 
   /** Deletes some records, and gives some a body. */

@@ -47,7 +47,7 @@ final class RequestDispatcher {
             api.threads().getMainLoop(), api.threads().createWorkerPool("page-encoder", 1));
     writes = new WriteEndpoints(api, new KnownCredentials(api, authenticator));
     signedWrites = new SignedWriteEndpoints(api);
-    sessions = new SessionEndpoints(api, authenticator);
+    sessions = new SessionEndpoints(api, authenticator, encoder);
     records = new RecordEndpoints(context, pages, encoder);
     writeLog = new LogEndpoint(api, authenticator, encoder);
     watches = new WatchEndpoint(api, authenticator, encoder);

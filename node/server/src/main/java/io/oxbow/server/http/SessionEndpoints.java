@@ -2,6 +2,7 @@ package io.oxbow.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.engine.write.SessionKey;
+import io.oxbow.replication.Verdict;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.SessionStatus;
 import io.oxbow.service.WriteStatus;
@@ -20,8 +21,10 @@ final class SessionEndpoints {
   private final ApiContext api;
   private final NodeService service;
   private final Authenticator authenticator;
+  private final PageEncoder encoder;
 
-  SessionEndpoints(ApiContext api, Authenticator authenticator) {
+  SessionEndpoints(ApiContext api, Authenticator authenticator, PageEncoder encoder) {
+    this.encoder = encoder;
     this.api = api;
     this.service = api.service();
     this.authenticator = authenticator;
@@ -68,8 +71,12 @@ final class SessionEndpoints {
     exchange.<SessionStatus>callService(
         responder -> service.getSession(exchange.getContext(), session, responder),
         status ->
-            exchange.sendJson(
-                HttpResponseStatus.OK,
+            // A tentative status is encoded without a call of the service, so a worker may do it.
+            encoder.sendPage(
+                exchange,
+                status.pending().stream()
+                    .mapToLong(write -> Verdict.estimateBytes(write.detail()))
+                    .sum(),
                 json -> {
                   json.writeStartObject();
                   json.writeStringField("session", session);

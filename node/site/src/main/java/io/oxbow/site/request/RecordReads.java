@@ -162,7 +162,10 @@ public final class RecordReads {
   /** Reads a small page at once, and a large one on the worker, from the view as it is now. */
   private PendingPage<RecordPage> startScan(ScanRequest request) {
     RecordPage smallPage = scanLocally(request.withMaxLimit(MAX_SMALL_PAGE_RECORDS));
-    if (smallPage.next() == null || request.limit() <= MAX_SMALL_PAGE_RECORDS) {
+    // A page that another limit has ended early would be the same with any record limit.
+    if (smallPage.next() == null
+        || smallPage.records().size() < MAX_SMALL_PAGE_RECORDS
+        || request.limit() <= MAX_SMALL_PAGE_RECORDS) {
       return new PendingPage<>(smallPage);
     }
     CommittedPrefix prefix = published.getPrefix();

@@ -364,10 +364,15 @@ public final class SessionReads {
     int firstIndex = session.countPendingThrough(verdictSequence);
     int pendingCount = session.getPendingCount() - firstIndex;
     List<Long> sequences = session.listPendingSequences(firstIndex + SessionStatus.MAX_PENDING);
+    long detailBytes = 0;
     for (long sequence : sequences.subList(firstIndex, sequences.size())) {
+      if (detailBytes >= SessionStatus.MAX_PENDING_BYTES) {
+        break;
+      }
       WriteStatus status = support.lookup().findPrediction(context.caller(), session, sequence);
       if (status != null) {
         pending.add(context.getOwnStatus(status));
+        detailBytes += status.detail() == null ? 0 : status.detail().length;
       }
     }
     return new SessionStatus(

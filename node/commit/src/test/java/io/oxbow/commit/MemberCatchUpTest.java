@@ -187,6 +187,42 @@ final class MemberCatchUpTest {
     assertEqualsOtherMembers();
   }
 
+  /** The changes take about 2.5 MB, and their installation as much again. */
+  @ParameterizedTest
+  @ValueSource(ints = {3_000_000, 4_000_000, 5_000_000})
+  void memberWithoutRoomToInstallTheChangesTakesAFullCopy(int freeBytes) {
+    missLargeRecords();
+    node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes("") + freeBytes);
+
+    group.startMember(MEMBER);
+
+    assertEqualsOtherMembers();
+    assertThat(getCount(INCREMENTAL)).isZero();
+  }
+
+  @Test
+  void memberThatRestartsWithoutRoomToFinishAnInstallationTakesAFullCopy() {
+    missLargeRecords();
+    group.startMember(MEMBER);
+    group.simulation.runUntil(() -> getCount(IMPORTED) > 0, TestGroup.TIMEOUT_MILLIS);
+    node.crash();
+    node.getDisk().setCapacityBytes(node.getDisk().getUsedBytes("") + 1_000_000);
+
+    group.startMember(MEMBER);
+
+    assertEqualsOtherMembers();
+    assertThat(getCount(FETCHED)).isEqualTo(getCount(INCREMENTAL) + 1);
+  }
+
+  private void missLargeRecords() {
+    settings.writeLog = new WriteLogSettings(Long.MAX_VALUE, Long.MAX_VALUE, 0);
+    startGroup(10);
+    node.crash();
+    putRecords(1_000);
+    addReceipts(1_000);
+    group.simulation.runFor(5_000);
+  }
+
   private void startGroup(long seed) {
     group = new TestGroup(seed, settings);
     site = group.addSite("site-1");

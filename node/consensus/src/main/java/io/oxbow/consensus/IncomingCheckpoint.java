@@ -35,6 +35,12 @@ final class IncomingCheckpoint {
 
   private static final long MAX_UNSAVED_BYTES = 128 << 20;
 
+  /**
+   * A full copy is renamed into place. An incremental one takes its size three times: as the
+   * download, in the member's logs and in its store.
+   */
+  private static final int INCREMENTAL_SPACE_FACTOR = 3;
+
   private final MemberContext context;
   private final String peer;
   private final Manifest manifest;
@@ -79,14 +85,17 @@ final class IncomingCheckpoint {
   /**
    * Keeps an earlier download of this checkpoint, and deletes one of any other.
    *
-   * @param onPrepared gets the position at which the download starts, if the rest fits on the disk
+   * @param onPrepared gets the position at which the download starts, if the rest and the
+   *     installation fit on the disk
    * @param onShortage otherwise gets the free bytes that are missing
    */
   void prepareDirectory(Consumer<DownloadProgress> onPrepared, LongConsumer onShortage) {
     runOnVerificationLoop(
         () -> {
           DownloadProgress start = recoverProgress();
-          long missingBytes = sizeBytes - start.getSavedBytes() - context.disk().getFreeBytes();
+          long neededBytes =
+              manifest.getAfterPosition() == 0 ? sizeBytes : INCREMENTAL_SPACE_FACTOR * sizeBytes;
+          long missingBytes = neededBytes - start.getSavedBytes() - context.disk().getFreeBytes();
           runOnCheckpointLoop(
               () -> {
                 writtenBytes.set(start.getSavedBytes());

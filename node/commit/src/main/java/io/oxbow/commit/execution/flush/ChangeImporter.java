@@ -90,6 +90,13 @@ public final class ChangeImporter {
         checkpoint =
             new IncrementalCheckpoint(
                 disk, directory, descriptor, state.getWriteLogSettings(), metrics);
+        // A full disk would stop every start. The next fetch takes the rest, or a full copy.
+        if (disk.getFreeBytes() < checkpoint.getSizeBytes()) {
+          LOG.warn(
+              "the disk has no room to install an incremental checkpoint after CSN {}", afterCsn);
+          endImport(0);
+          return;
+        }
       }
       Step step = checkpoint.readStep(afterCsn);
       loop.execute(() -> applyStep(step));

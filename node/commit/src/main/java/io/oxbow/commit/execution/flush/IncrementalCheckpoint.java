@@ -113,6 +113,10 @@ public final class IncrementalCheckpoint implements AutoCloseable {
     return OptionalLong.of(index);
   }
 
+  long getSizeBytes() {
+    return changes.getSizeBytes() + writes.getSizeBytes();
+  }
+
   /** Returns the step that follows {@code afterCsn}, which is below the checkpoint's CSN. */
   Step readStep(long afterCsn) {
     IndexedLog.Batch batch = changes.findBatchAfter(afterCsn);

@@ -19,6 +19,7 @@ import io.oxbow.engine.write.Write;
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
+import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -28,6 +29,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,7 @@ final class PlanBuilder {
   private final CsnSelection selection;
   private final long maxPlanBytes;
   private final RevertPlanner planner;
+  private final Consumer<DamagedDataException> onDamage;
 
   /** Newest first. */
   private final ArrayDeque<PlannedRevert> reverts = new ArrayDeque<>();
@@ -55,7 +59,14 @@ final class PlanBuilder {
   private long byteCount;
   private long remainingThroughCsn;
 
-  PlanBuilder(CommitState state, CsnSelection selection, long afterCsn, long maxPlanBytes) {
+  /** {@code onDamage} gets damage to {@code state}, but not that to a backup or its copy. */
+  PlanBuilder(
+      CommitState state,
+      CsnSelection selection,
+      long afterCsn,
+      long maxPlanBytes,
+      Consumer<DamagedDataException> onDamage) {
+    this.onDamage = onDamage;
     this.afterCsn = afterCsn;
     this.state = state;
     this.selection = selection;
@@ -70,7 +81,8 @@ final class PlanBuilder {
     while (replayer.getCsn() < selection.getLastCsn()) {
       ScratchSpace.checkFreeBytes(scratch, 0);
       long csn = replayer.getCsn();
-      WriteLog.EncodedRecord record = state.useStore(_ -> state.getWriteLog().readRecordAfter(csn));
+      WriteLog.EncodedRecord record =
+          readOwnData(() -> state.useStore(_ -> state.getWriteLog().readRecordAfter(csn)));
       if (record == null || record.getFromCsn() > csn) {
         throw new RevertException(
             "this member's write log lacks the commits after CSN %d; use a later backup, or another member"
@@ -100,6 +112,19 @@ final class PlanBuilder {
   }
 
   RevertPlan predictOutcomes(Caller caller, long nowMillis) {
+    return readOwnData(() -> runCompensations(caller, nowMillis));
+  }
+
+  private <T extends @Nullable Object> T readOwnData(Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (DamagedDataException e) {
+      onDamage.accept(e);
+      throw e;
+    }
+  }
+
+  private RevertPlan runCompensations(Caller caller, long nowMillis) {
     return state.readView(
         view -> {
           Catalog catalog = state.getApplied().catalog();

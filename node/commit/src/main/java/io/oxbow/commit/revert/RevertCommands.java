@@ -174,7 +174,11 @@ public final class RevertCommands {
         () -> {
           PlanBuilder builder =
               new PlanBuilder(
-                  components.state(), selection, afterCsn, settings.maxRevertPlanBytes());
+                  components.state(),
+                  selection,
+                  afterCsn,
+                  settings.maxRevertPlanBytes(),
+                  damage -> environment.getMainLoop().execute(() -> environment.stopNode(damage)));
           try (Disk scratch = new ScratchDisk(components.disk(), SCRATCH_DIRECTORY)) {
             components
                 .bases()

@@ -1,4 +1,5 @@
-# Example alerts. They expect every node as a target with the labels `site` and `instance`.
+# Example alerts. They expect every node as a target with the labels `site` and `instance`,
+# in a job with `honor_labels: true`, so that a commit node's gauges keep the site that they describe.
 # A scrape needs a reader's token (authorization.credentials_file) and the
 # fleet CA (tls_config.ca_file).
 groups:
@@ -118,7 +119,8 @@ groups:
       # A repair happens at a start, so the counter is already 1 at the first scrape and never increases.
       - alert: OxbowNodeRepaired
         expr: >
-          (oxbow_site_repairs_total > 0 or oxbow_commit_repairs_total > 0 or oxbow_consensus_damaged_logs_total > 0)
+          (oxbow_site_repairs_total > 0 or oxbow_commit_repairs_total > 0 or oxbow_witness_repairs_total > 0
+          or oxbow_consensus_damaged_logs_total > 0)
           and on (instance) process_uptime_seconds < 86400
         labels: {severity: ticket}
         annotations:

@@ -33,3 +33,14 @@ Two browser checks had been relaxed, and are as strict as at first again. `check
 | A pallet "is at" a location that it had left | A reason describes the moment of its verdict | `move_pallet` says "was at", and the card says when a reason held. Changing the tense of any procedure's text would also change users' values | The same |
 | A search stayed inside the open group | The group remained a filter | Typing leaves the group | `check-dashboard.ts` |
 | Raw JSON | A retry's result and the details were not formatted | Both are in words | The same |
+
+## A third review, by an independent tester (a model)
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A write of two seconds "has waited 5 min" | The browser's clock was fast | The status has the node's clock |
+| "History, newest first" began with an older move | A cut site's moves commit late | The heading names the commit order, and a remark the reason |
+| Headquarters showed a cut site's old location with the current time | It has only uploaded changes | The result says so, though not which sites are cut |
+| A site's history dropped a shipment after its receipt | The site may not read the sender's partition | The result says that other partitions are missing |
+
+`check-record-search.ts` checks all four.

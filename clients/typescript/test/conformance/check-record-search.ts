@@ -12,6 +12,7 @@ import {
   injectFaults,
   openDashboard,
   PHONE_WIDTH,
+  signIn,
   startBrowser,
   waitForText,
 } from "./dashboard-driver.js";
@@ -132,6 +133,7 @@ async function checkReceivedPallet(): Promise<void> {
   // site-002 may not read the partition site-001.
   await findText(sitePage, PALLET_ID, "In site-002");
   assert.deepEqual(await readHistory(sitePage), ["receive pallet ben at site-002"]);
+  assert.match(await sitePage.innerText("#records"), /history in other partitions are not shown/);
 }
 
 /** The older partition's writes must not appear before the newer partition's second page. */
@@ -199,6 +201,18 @@ async function checkSiteToken(): Promise<void> {
   assert.doesNotMatch(await page.innerText("#records"), /site-001/);
 }
 
+async function checkWaitWithFastBrowserClock(): Promise<void> {
+  const page = await browser.newPage();
+  await page.addInitScript(() => {
+    const readClock = Date.now;
+    Date.now = () => readClock() + 10 * 3_600_000;
+  });
+  await page.goto(siteUrl);
+  await signIn(page);
+  await waitForText([page], ".tile", /^Oldest pending write(< )?\d+ (s|min)$/);
+  await page.close();
+}
+
 async function checkCutSite(): Promise<void> {
   await injectFaults("cut site-002");
   const move = {
@@ -214,6 +228,9 @@ async function checkCutSite(): Promise<void> {
     /Headquarters cannot be reached.*Not yet at headquarters.*C-1.*The history is kept at headquarters/,
   );
   await saveScreenshots(sitePage, "cut");
+  await findText(headquartersPage, PALLET_ID, /disconnected site has not uploaded are missing/);
+  await waitForText([headquartersPage], ".history", /reverse commit order.*compare the times/);
+  await checkWaitWithFastBrowserClock();
   await injectFaults("heal site-002");
   await findText(sitePage, PALLET_ID, /^In the partitions.*move pallet.*C-1/);
 }

@@ -74,6 +74,7 @@ final class OperatorEndpoints {
     Map<String, Object> details = new LinkedHashMap<>(status.details());
     details.put("keys", describeKeys());
     details.put("software_version", Release.VERSION);
+    details.put("clock_millis", System.currentTimeMillis());
     details.put("supported_feature_version", FeatureVersion.CURRENT);
     details.put("member_urls", api.getCommitUrls());
     details.put("site_urls", api.getSiteUrls());

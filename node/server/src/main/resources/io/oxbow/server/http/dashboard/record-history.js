@@ -78,8 +78,9 @@ export function createHistory(callApi, records) {
   return createElement(
     "div",
     { className: "history" },
-    createElement("h4", { className: "muted" }, "History, newest first"),
+    createElement("h4", { className: "muted" }, "History, in reverse commit order"),
     isTentative ? createRemark("Changes that are not yet at headquarters are not listed.") : null,
+    createRemark("A site that was disconnected commits its changes late, so compare the times."),
     list,
     footer,
   );

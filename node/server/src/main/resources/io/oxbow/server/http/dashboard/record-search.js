@@ -7,6 +7,9 @@ import { fetchFleetRecords, fetchLocalRecords, isUnreachable } from "./record-so
 /** How long a site waits for headquarters before it shows its own copy alone. */
 const LOCAL_RESULT_DELAY_MILLIS = 1000;
 
+const UNSENT_CHANGES_REMARK = "Changes that a disconnected site has not uploaded are missing.";
+const PARTIAL_RESULT_REMARK = `Records and history in other partitions are not shown. ${UNSENT_CHANGES_REMARK}`;
+
 /**
  * Reads each kind's own key before its related keys. In the other order, a pallet that is shipped
  * between two reads would be in neither.
@@ -58,7 +61,7 @@ export class RecordSearch {
     try {
       if (this.#getLocalPartitions === null) {
         const records = await fleetRead;
-        showResult(() => this.#createResult(id, records, "all partitions"));
+        showResult(() => this.#createResult(id, records, "all partitions", UNSENT_CHANGES_REMARK));
       } else {
         await this.#findAtSite(id, fleetRead.catch((error) => error), showResult);
       }
@@ -82,14 +85,14 @@ export class RecordSearch {
       showLocalResult(isUnreachable(fleetRecords) ? "Headquarters cannot be reached." : `Headquarters did not answer (${fleetRecords.message}).`);
     } else {
       const records = [...localRecords, ...fleetRecords.filter((record) => !partitions.includes(record.partition))];
-      showResult(() => this.#createResult(id, records, "the partitions that this site may read"));
+      showResult(() => this.#createResult(id, records, "the partitions that this site may read", PARTIAL_RESULT_REMARK));
     }
   }
 
-  #createResult(id, records, scope) {
+  #createResult(id, records, scope, remark = "") {
     const cards = createRecordCards(this.#callApi, id, records);
     return [
-      createElement("p", { className: "muted" }, `In ${scope}, at ${formatTime(new Date().toISOString())}.`),
+      createElement("p", { className: "muted" }, `In ${scope}, at ${formatTime(new Date().toISOString())}. ${remark}`),
       ...(cards.length > 0 ? cards : [createNotice("neutral", "No pallet, SKU, booking or reservation there has the id ", createElement("bdi", {}, id), ". Ids are case-sensitive.")]),
       this.#createDeletedRecordForm(id),
     ];

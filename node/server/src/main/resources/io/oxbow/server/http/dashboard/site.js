@@ -66,7 +66,8 @@ export class SiteView {
   async refreshView() {
     const status = (this.#status = await this.#fetchStatus());
     const { details } = status;
-    const waitMillis = details.oldest_accept_time_millis ? Date.now() - details.oldest_accept_time_millis : undefined;
+    // The browser's clock may differ from the site's. A peer of an earlier release reports no clock.
+    const waitMillis = details.oldest_accept_time_millis && details.clock_millis ? details.clock_millis - details.oldest_accept_time_millis : undefined;
     const self = { name: status.name, alive: true, ready: status.ready, software_version: details.software_version };
     const nodeBadges = [self, ...details.peers].map((node) => createNodeBadge(node, details.site_urls));
     updateChildren(

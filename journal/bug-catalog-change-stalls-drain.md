@@ -30,3 +30,5 @@ The machine was busy with other jobs. The short window ended while the upload wa
 - Abandoning the rebase would need no estimate of its rate, but a pass changes the view's pages in place.
 
 `PartlyContendedDrainTest` checks the fast drain, the slow one and the revocation.
+
+`CatalogReplayTest.revocationOfAnotherPrincipalReplaysNoWrite` is expected to fail until the catalog has a read set. A later tester (a model) saw a draining site show no verdict for 48 of 70 s.

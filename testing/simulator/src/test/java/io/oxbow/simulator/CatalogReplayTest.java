@@ -11,6 +11,7 @@ import io.oxbow.service.Responders;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.node.SiteNode;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -66,6 +67,23 @@ final class CatalogReplayTest extends SessionTestBase {
     for (String node : SITE_NODES) {
       assertThat(scanner.readRecord(node, PARTITION, "stock/A")).isNull();
     }
+  }
+
+  @Test
+  void revocationOfAnotherPrincipalReplaysNoWrite() {
+    blockUploads();
+    for (int sequence = 1; sequence <= 20; sequence++) {
+      scanner.logWrite(NODE_A, createReceipt("s", sequence, 1));
+    }
+    SiteNode node = (SiteNode) cluster.findService(NODE_A);
+    long initialCount = node.readPublishedView().view().getCounters().replayCount();
+
+    commitAtHeadquarters("revoke", Map.of("principal", "ben", "all_pending_writes", true));
+
+    assertThat(readStock(NODE_A)).isEqualTo(20L);
+    long replayCount = node.readPublishedView().view().getCounters().replayCount() - initialCount;
+    ExpectedFailure.expectFailure(
+        "catalog-change-stalls-drain", () -> assertThat(replayCount).isZero());
   }
 
   @Test

@@ -12,7 +12,10 @@ import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.node.SiteNode;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -97,6 +100,45 @@ class CostlyBatchTest {
     fleet.waitUntil(() -> !results.isEmpty());
     assertThat(results).hasSize(WRITE_COUNT).hasOnlyElementsOfType(WriteStatus.class);
     assertThat(fleet.readStock("hq-1", ReadView.COMMITTED)).isEqualTo(WRITE_COUNT + 100);
+  }
+
+  @Test
+  void blockOfCostlyWritesIsLoggedOnce() {
+    int noteBytes = 3000;
+    Map<String, Object> definition =
+        new HashMap<>(
+            Values.toJavaMap(
+                Values.fromJava(
+                    Values.toJavaMap(Values.fromJson(REGISTRATION)).get("definition"))));
+    definition.putAll(Map.of("name", "costly_note", "parameters", Map.of("note", "string")));
+    fleet.commitWrite(
+        "hq-1",
+        WriteRequest.createCall(
+            "setup", 2, "register_procedure", Map.of("definition", definition)));
+    fleet.simulation.runFor(5000);
+    fleet.cutSite(SITE);
+    fleet.simulation.runFor(10_000);
+    for (int sequence = 1; sequence <= WRITE_COUNT; sequence++) {
+      byte[] note = new byte[noteBytes];
+      fleet.simulation.getRandom().nextBytes(note);
+      Map<String, ?> arguments = Map.of("note", Base64.getEncoder().encodeToString(note));
+      fleet.submitWrite(
+          NODE_A, WriteRequest.createCall("s", sequence, "costly_note", arguments), 0);
+    }
+    long initialBytes = readWriteLogBytes();
+
+    fleet.simulation.getNetwork().healAll();
+    fleet.waitUntil(() -> fleet.getStatus(NODE_A).tentativeCount() == 0);
+    fleet.simulation.runFor(5000);
+
+    assertThat(fleet.readStock(NODE_A, ReadView.COMMITTED)).isEqualTo(WRITE_COUNT);
+    double copyCount = (double) (readWriteLogBytes() - initialBytes) / (WRITE_COUNT * noteBytes);
+    ExpectedFailure.expectFailure(
+        "costly-block-is-logged-repeatedly", () -> assertThat(copyCount).isLessThan(2));
+  }
+
+  private long readWriteLogBytes() {
+    return (long) fleet.simulation.getNode("hq-1").getMetrics().readGauge("commit_write_log_bytes");
   }
 
   private void assertThatReceiptOvertakesBatch() {

@@ -21,6 +21,7 @@ import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.SiteSettings;
+import io.oxbow.testkit.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +79,18 @@ final class OneWriteSessionTest {
   }
 
   @Test
+  void namedSessionsLeaveNoRecordsOnceTheirVerdictsHaveExpired() {
+    for (int number = 1; number <= 20; number++) {
+      fleet.commitWrite(NODE_A, createReceipt("opening-" + number, 1, 1));
+    }
+    fleet.simulation.runFor(60_000);
+    long recordCount = countRecords("opening-");
+
+    ExpectedFailure.expectFailure(
+        "session-records-never-expire", () -> assertThat(recordCount).isLessThan(20));
+  }
+
+  @Test
   void earlierIdThatArrivesLateRuns() {
     fleet.commitWrite(NODE_A, createReceipt(formatId(0), 1, 5));
 
@@ -101,6 +114,10 @@ final class OneWriteSessionTest {
 
   /** Counts the records whose keys name the series. */
   private long countRecords() {
+    return countRecords("once-");
+  }
+
+  private long countRecords(String sessionPrefix) {
     return ((CommitNode) fleet.cluster.findService("hq-1"))
         .readState(
             view ->
@@ -114,7 +131,7 @@ final class OneWriteSessionTest {
                     .map(
                         record ->
                             new String(record.key().getEncoded(), StandardCharsets.ISO_8859_1))
-                    .filter(key -> key.contains("once-"))
+                    .filter(key -> key.contains(sessionPrefix))
                     .count());
   }
 }

@@ -6,13 +6,20 @@ import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.acceptance.FirstAcceptance;
+import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.AcceptanceKey;
+import io.oxbow.engine.write.Write;
 import io.oxbow.engine.write.WriteRequest;
+import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.service.ReadView;
+import io.oxbow.service.RecordResult;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
+import io.oxbow.testkit.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
@@ -60,6 +67,51 @@ final class RevocationTimeTest {
             });
 
     assertThat(stock).isEqualTo(5);
+  }
+
+  @Test
+  void keyFromAStolenDiskBackdatesNoWrite() {
+    fleet.waitUntil(() -> fleet.cluster.isReady("hq-1"));
+    RecordKey key = RecordKey.of(Catalog.SYSTEM_PARTITION, AcceptanceKey.RECORD_NAME);
+    RecordResult stolenKey =
+        fleet.sendRequest(
+            "hq-1",
+            (service, responder) ->
+                service.getRecord(NodePair.CONTEXT, key, ReadView.LATEST, responder));
+
+    long stock =
+        readStockAfterRevocation(
+            _ -> {
+              WriteRequest request = RecoveryCluster.createReceipt("thief", 1, 500);
+              FirstAcceptance forged = submitReceipt(NODE_A, new WriteSubmission(request));
+              byte[] proof =
+                  AcceptanceKey.decodeRecord(stolenKey.value())
+                      .createProof(Write.create(request, CONTEXT.caller(), SITE, 1));
+              ByteBuffer.wrap(forged.proof()).put(proof);
+              resendReceipt("thief", 1, 500, forged);
+            });
+
+    ExpectedFailure.expectFailure(
+        "stolen-node-passes-revocation", () -> assertThat(stock).isEqualTo(5));
+  }
+
+  @Test
+  void pendingWriteOfARevokedNodeIsListed() {
+    fleet.startSite(SITE);
+    fleet.cutSite(SITE);
+    fleet.submitWrite(RecoveryCluster.NODE_C, RecoveryCluster.createReceipt("thief", 1, 500), 0);
+    Map<String, ?> revocation = Map.of("principal", "node:" + RecoveryCluster.NODE_C);
+    fleet.commitWrite("hq-1", WriteRequest.createCall("admin", 1, "revoke", revocation));
+    fleet.simulation.getNetwork().healAll();
+    fleet.waitUntil(() -> fleet.getStatus(NODE_A).tentativeCount() == 0);
+
+    List<ExceptionRecord> exceptions =
+        fleet.sendRequest(
+            NODE_A,
+            (service, responder) -> service.listExceptions(NodePair.CONTEXT, 0, 10, responder));
+
+    ExpectedFailure.expectFailure(
+        "stolen-node-passes-revocation", () -> assertThat(exceptions).hasSize(1));
   }
 
   @Test

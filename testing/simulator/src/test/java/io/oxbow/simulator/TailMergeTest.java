@@ -131,6 +131,28 @@ final class TailMergeTest extends SessionTestBase {
   }
 
   @Test
+  void nodeThatWasSplitOffAcknowledgesWritesWhileItsTailIsSent() {
+    acceptTailsAndRejoin(SIDE_WRITE_COUNT);
+    for (String node : List.of(NODE_A, NODE_B)) {
+      cluster.getSimulation().getNetwork().setBandwidth(NODE_C, node, 300_000);
+    }
+    cluster.getSimulation().runFor(3000);
+    assertThat(cluster.isReady(NODE_C)).isTrue();
+
+    List<WriteSubmission> batch = List.of(new WriteSubmission(createReceipt("live", 1, 1)));
+    SimulatedCluster.Answer<List<WriteResult>> answer =
+        scanner.sendRequest(
+            NODE_C,
+            (service, responder) -> service.submitWrites(NodePair.CONTEXT, batch, 0, responder));
+    cluster.getSimulation().runFor(20_000);
+
+    assertThat(readStock(NODE_A)).isEqualTo(2L * SIDE_WRITE_COUNT + 1);
+    WriteResult result = answer.refusal() != null ? answer.refusal() : answer.value().getFirst();
+    ExpectedFailure.expectFailure(
+        "split-heal-stalls-writes", () -> assertThat(result).isInstanceOf(WriteStatus.class));
+  }
+
+  @Test
   void writeIsAcceptedOnceAlthoughThePeerThatTookItDoesNotAnswer() {
     startSlowMerge();
     acceptConcurrentWrites();

@@ -12,8 +12,10 @@ import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.WriteStatus;
+import io.oxbow.testkit.ExpectedFailure;
 import io.oxbow.testkit.SimulatedNetwork;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,29 @@ final class UplinkProgressTest {
   void startSite() {
     fleet.startSite(SITE);
     assertThat(fleet.getStatus(NODE_A).details()).containsEntry("has_uplink", true);
+  }
+
+  @Test
+  void nodeWithASlowPathLeavesTheUplinkToAPeer() {
+    SimulatedCluster.COMMIT_NODES.forEach(member -> network.setBandwidth(NODE_A, member, 4000));
+    for (int sequence = 1; sequence <= 50; sequence++) {
+      byte[] label = new byte[RANDOM_BYTES_PER_RECORD];
+      fleet.simulation.getRandom().nextBytes(label);
+      Map<String, ?> records =
+          Map.of("item/" + sequence, Map.of("label", Base64.getEncoder().encodeToString(label)));
+      Map<String, ?> arguments = Map.of("partition", SITE, "records", records);
+      fleet.submitWrite(
+          NODE_B, WriteRequest.createCall("s", sequence, "put_records", arguments), 0);
+    }
+    fleet.simulation.runFor(60_000);
+    long tentativeCount = fleet.getStatus(NODE_B).tentativeCount();
+
+    fleet.killNodes(List.of(NODE_A));
+    fleet.simulation.runFor(10_000);
+
+    assertThat(fleet.getStatus(NODE_B).tentativeCount()).isZero();
+    ExpectedFailure.expectFailure(
+        "slow-node-keeps-uplink", () -> assertThat(tentativeCount).isZero());
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package io.oxbow.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -78,6 +79,19 @@ final class SegmentLogFaultTest {
       assertThatThrownBy(() -> SegmentLog.open(disk, "log", options))
           .isInstanceOf(DamagedDataException.class);
     }
+  }
+
+  @Test
+  void detectsAMissingNewestSegment() {
+    SimulatedDisk disk = new SimulatedDisk(1);
+    writeRecords(disk);
+    disk.delete(disk.getFileSizes("").lastKey());
+
+    Throwable failure = catchThrowable(() -> SegmentLog.open(disk, "log", OPTIONS));
+
+    ExpectedFailure.expectFailure(
+        "damage-passes-for-old-disk",
+        () -> assertThat(failure).isInstanceOf(DamagedDataException.class));
   }
 
   @Test

@@ -9,4 +9,4 @@
 - **Cost.** One status request for each part, only above those limits.
 - **What remains.** A node cannot shorten the marks of writes that it lacks. If the tokens name such writes of some hundred sessions, the merged token is too long until a node has them or `dropReadGuarantees` is called.
 - **Why the checks missed it.** Every test client had one or two sessions.
-- **Test.** `TokenMergeTest` and `token-merge.test.ts`.
+- **Test.** `TokenMergeTest` and `token-merge.test.ts`. For what remains, `LongSessionTokenTest` is expected to fail.

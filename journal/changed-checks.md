@@ -28,6 +28,12 @@
 | `WitnessLosses` | It also empties a last witness that the restore refuses, and restores again | A gap restore used to ignore a witness that it could not use |
 | `ExactRestoreTest.backupOfLostCommitsIsRefusedBeforeAnyClaim` | It confirms the gap before it expects the refusal | [Until then the backup's commits are taken](bug-repeated-restore-loses-commits.md), which `RestorePlanTest` checks |
 | `ExactRestoreTest.archiveLeadsFromABackupToTheWitnessesLogAndAcrossRestores`, and the mode `BACKUP` of `RecoveryEquivalence` | They move the archive away during the restore that must do without it | A restore now reads the configured archive without `--archive` |
+| `DeviceScenarios.queuedCallsRunAnOpenVersionOrAreListed`, `JavaClientTest.oversizedHeadersDiscardNoWrite` | The calls are submitted with the worker's own token. A stopped proxy keeps them in the outbox, or only their request has the oversized token | They relied on [a forged or unreadable token](bug-unverified-token-acts-as-worker.md) |
+| `CopyScenarios.copyDropsRejectedAndDeletedRecordsAfterARestartAtAnotherNode` | The offline restart reuses its token | A new token reads no copy before a node has verified it |
+| `session.test.ts` | The count of syncs starts after the token's verification. A resend is compared without `attempt` and `on_predicted_conflict` | One sync for each new token, and the fields of [one send](bug-device-hides-failed-scans.md) |
+| `check-example.ts` | The second scanner has its own browser profile | A device has one session name |
+| `WriteIdentityTest.restartRemembersWhichWritesWereNeverSent` | The refusal is `invalid`, not `forbidden` | A resumed, forbidden write now waits for its own site, which `QueuedWriteTest` checks |
+| `QueuedWriteTest.acknowledgedWriteIsLeftToItsFirstSite` | The scripted site refuses the resend with `on_refusal`, as another site's node does | The node now makes that decision |
 
 ## Release 0.7.0: the replaced recovery
 

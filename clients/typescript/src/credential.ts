@@ -119,11 +119,17 @@ export function encodeBase64Url(bytes: Uint8Array): string {
 }
 
 export function findSubject(bearerToken: string): string | undefined {
+  const sub = readClaims(bearerToken)?.sub;
+  return typeof sub === "string" ? sub : undefined;
+}
+
+/** Returns the unverified claims, or undefined if `bearerToken` is unreadable. */
+export function readClaims(bearerToken: string): Record<string, unknown> | undefined {
   try {
     const parts = bearerToken.split(".");
-    const claims = decodeBase64Url(parts.length === 3 ? parts[1]! : "");
-    const { sub } = JSON.parse(new TextDecoder().decode(claims)) as { sub?: unknown };
-    return typeof sub === "string" ? sub : undefined;
+    return JSON.parse(
+      new TextDecoder().decode(decodeBase64Url(parts.length === 3 ? parts[1]! : "")),
+    );
   } catch {
     return undefined;
   }

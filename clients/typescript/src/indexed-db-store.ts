@@ -1,12 +1,18 @@
-import { createDeferred } from "./concurrency.js";
+import { createDeferred, sleep } from "./concurrency.js";
 import { OutboxInUseError, OxbowError, PersistenceDeniedError } from "./errors.js";
-import { OutboxContent, checkFreeSpace } from "./outbox-content.js";
+import { OutboxContent } from "./outbox-content.js";
 import type { OutboxChange, OutboxStore, StoredOutbox } from "./outbox-store.js";
 
 const DATABASE_VERSION = 1;
 const OBJECT_STORE = "outbox";
 /** Writes have their sequence as key, and sequences start at 1. */
 const STATE_KEY = 0;
+/** Holds the space that local copies leave to the outboxes. A browser does not reveal its free space. */
+const RESERVE_DATABASE = "oxbow-reserve";
+const MAX_RANDOM_BYTES = 65_536;
+/** Chromium frees the files of a deleted database some time after it has reported the deletion. */
+const RELEASE_TIMEOUT_MILLIS = 10_000;
+const RELEASE_POLL_MILLIS = 50;
 
 /**
  * Keeps each session's outbox in an IndexedDB database, with strict durability. A Web Lock gives
@@ -77,17 +83,18 @@ class OutboxDatabase implements StoredOutbox {
 
   async commitChange(change: OutboxChange): Promise<void> {
     if (change.reservedBytes !== undefined && change.addedWrites.length > 0) {
-      const { quota = Infinity, usage = 0 } = await navigator.storage.estimate();
-      const addedBytes = change.addedWrites.reduce((sum, [, text]) => sum + text.length, 0);
-      checkFreeSpace(this.name, quota - usage, addedBytes, change.reservedBytes);
+      await reserveSpace(change.reservedBytes);
     }
     try {
       await commitChanges(this.#database!, [change]);
     } catch (error) {
-      if ((error as DOMException | null)?.name === "QuotaExceededError") {
+      if (!isQuotaError(error)) {
+        await this.#reopenDatabase(change);
+      } else if (change.reservedBytes === undefined && (await releaseReserve())) {
+        await this.#commitAfterRelease(change);
+      } else {
         throw error;
       }
-      await this.#reopenDatabase(change);
     }
     this.#content.applyChange(change);
   }
@@ -95,6 +102,20 @@ class OutboxDatabase implements StoredOutbox {
   close(): Promise<void> {
     this.#database?.close();
     return this.releaseLock();
+  }
+
+  async #commitAfterRelease(change: OutboxChange): Promise<void> {
+    const deadlineMillis = performance.now() + RELEASE_TIMEOUT_MILLIS;
+    for (;;) {
+      try {
+        return await commitChanges(this.#database!, [change]);
+      } catch (error) {
+        if (!isQuotaError(error) || performance.now() > deadlineMillis) {
+          throw error;
+        }
+        await sleep(undefined, RELEASE_POLL_MILLIS);
+      }
+    }
   }
 
   /** If this fails, the connection stays closed, so that the next change repeats it. */
@@ -126,6 +147,35 @@ function openDatabase(name: string): Promise<IDBDatabase> {
   return getResult(opening);
 }
 
+function isQuotaError(error: unknown): boolean {
+  return (error as DOMException | null)?.name === "QuotaExceededError";
+}
+
+/** Returns whether there was a reserve. */
+async function releaseReserve(): Promise<boolean> {
+  const hasReserve = (await indexedDB.databases()).some(({ name }) => name === RESERVE_DATABASE);
+  await getResult(indexedDB.deleteDatabase(RESERVE_DATABASE));
+  return hasReserve;
+}
+
+/** Rejects unless the reserve holds `byteCount` bytes, which are random so that none are compressed. */
+async function reserveSpace(byteCount: number): Promise<void> {
+  const database = await openDatabase(RESERVE_DATABASE);
+  try {
+    if (
+      (await getResult(database.transaction(OBJECT_STORE).objectStore(OBJECT_STORE).count())) === 0
+    ) {
+      const filler = new Uint8Array(byteCount);
+      for (let offset = 0; offset < byteCount; offset += MAX_RANDOM_BYTES) {
+        crypto.getRandomValues(filler.subarray(offset, offset + MAX_RANDOM_BYTES));
+      }
+      await runTransaction(database, (store) => store.put(filler, STATE_KEY));
+    }
+  } finally {
+    database.close();
+  }
+}
+
 /** Returns the function that releases the lock. */
 function acquireLock(name: string, timeoutMillis: number): Promise<() => Promise<void>> {
   if (!globalThis.navigator?.locks) {
@@ -148,18 +198,26 @@ function acquireLock(name: string, timeoutMillis: number): Promise<() => Promise
 }
 
 function commitChanges(database: IDBDatabase, changes: OutboxChange[]): Promise<void> {
-  return new Promise((resolve, reject) => {
-    // The default durability completes a transaction before it is synced.
-    const transaction = database.transaction(OBJECT_STORE, "readwrite", { durability: "strict" });
-    transaction.oncomplete = () => resolve();
-    transaction.onabort = () => reject(transaction.error);
-    const store = transaction.objectStore(OBJECT_STORE);
+  return runTransaction(database, (store) => {
     for (const change of changes) {
       change.removedSequences?.forEach((sequence) => store.delete(sequence));
       store.delete(IDBKeyRange.upperBound(change.finishedSequence));
       store.put(change.state, STATE_KEY);
       change.addedWrites.forEach(([sequence, write]) => store.put(write, sequence));
     }
+  });
+}
+
+function runTransaction(
+  database: IDBDatabase,
+  addRequests: (store: IDBObjectStore) => void,
+): Promise<void> {
+  return new Promise((resolve, reject) => {
+    // The default durability completes a transaction before it is synced.
+    const transaction = database.transaction(OBJECT_STORE, "readwrite", { durability: "strict" });
+    transaction.oncomplete = () => resolve();
+    transaction.onabort = () => reject(transaction.error);
+    addRequests(transaction.objectStore(OBJECT_STORE));
     transaction.commit();
   });
 }

@@ -88,6 +88,11 @@ export class NodePool {
     return this.#currentIndex;
   }
 
+  /** The site in the current node's last validation scope. */
+  get currentSite(): string | undefined {
+    return this.validationScopes.get(this.#currentIndex)?.split(":")[0];
+  }
+
   /** Does nothing if a concurrent request has left `previousIndex` already. */
   switchNode(previousIndex: number, nextIndex: number): void {
     if (this.#currentIndex === previousIndex && previousIndex !== nextIndex) {

@@ -26,6 +26,8 @@ export interface StoredOutbox {
   readonly warning?: Promise<Error | undefined>;
   /** Resolves once all of `change` survives a power loss. If it rejects, nothing has changed. */
   commitChange(change: OutboxChange): Promise<void>;
+  /** Frees any space that it has reserved for the signed copy of its writes. */
+  releaseSigningSpace?(): Promise<void>;
   close(): Promise<void>;
 }
 

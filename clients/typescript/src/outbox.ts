@@ -31,6 +31,8 @@ export class Outbox {
 
   /** Returns whether the current principal must let earlier principals' writes go first. */
   awaitsDelivery = (): boolean => false;
+  /** Returns whether a signed write was delivered to another site than the current node's. */
+  isHeldElsewhere: (principal: string, write: PendingWrite) => boolean = () => false;
 
   /** Precedes each submission, so that no key signs what another token has submitted. */
   prepareSubmission: ((credential: Credential) => Promise<void>) | undefined;
@@ -134,6 +136,11 @@ export class Outbox {
         credential,
       );
     });
+  }
+
+  /** The caller is inside `runExclusively`. */
+  async releaseSigningSpace(): Promise<void> {
+    await this.stored.releaseSigningSpace?.();
   }
 
   /** Saves the session tokens, and releases the outbox. */

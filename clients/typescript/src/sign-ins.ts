@@ -73,6 +73,7 @@ export class SignIns {
       return this.#checkToken(credential);
     };
     outbox.awaitsDelivery = () => this.#awaitsDelivery();
+    outbox.isHeldElsewhere = (principal, write) => this.#isHeldElsewhere(principal, write);
     void this.#repeatStep(() => this.#pollToken());
     void this.#repeatStep(() => this.#certifyKey());
     void this.#repeatStep(() => this.#deliverBatches(), this.#tokenChanges);
@@ -134,7 +135,7 @@ export class SignIns {
       if (principal === undefined || this.state.key) {
         return false;
       }
-      const key = await generateKey(principal, latest.tokenHash);
+      const key = await generateKey(principal, latest);
       await this.state.replaceState(key, this.#listPendingBatches());
       return true;
     });
@@ -159,13 +160,9 @@ export class SignIns {
     }
   }
 
-  #findSite(): string | undefined {
-    return this.pool.validationScopes.get(this.pool.currentIndex)?.split(":")[0];
-  }
-
   async #certifyKey(): Promise<void> {
     const { key } = this.state;
-    const site = this.#findSite();
+    const site = this.pool.currentSite;
     if (site && this.#lastSite && site !== this.#lastSite) {
       this.#nextCertificationMillis = 0;
     }
@@ -189,7 +186,7 @@ export class SignIns {
           const isLasting = error instanceof RefusedError && !error.problem.retry_safe;
           delayMillis = isLasting ? REFUSED_RETRY_MILLIS : 0;
         });
-      const certifyingSite = this.#findSite();
+      const certifyingSite = this.pool.currentSite;
       await this.outbox.runExclusively(async () => {
         if (reply && this.state.key === key) {
           const { certificate } = reply;
@@ -225,11 +222,14 @@ export class SignIns {
           batches = batches.concat(await this.#signChain(key, queue, chain));
         }
       }
-      await this.state.replaceState(undefined, batches);
+      await this.state.replaceState(undefined, batches).catch(async () => {
+        await this.outbox.releaseSigningSpace();
+        await this.state.replaceState(undefined, batches);
+      });
     } catch (error) {
-      // The writes can wait for their principal, but the key must go.
+      // The key must go. After a restart, the writes wait for their principal.
       this.onError(error);
-      await this.state.replaceState(undefined, []);
+      await this.state.eraseStore(batches);
     }
     this.#nextCertificationMillis = 0;
   }
@@ -269,6 +269,9 @@ export class SignIns {
           signedAtMillis: Date.now(),
           content: { certificate: key.certificate!, payload, signature },
           otherCertificates: others.length > 0 ? Object.fromEntries(others) : undefined,
+          signer: writes.every((write) => write.wasEverAcknowledged())
+            ? undefined
+            : { tokenHash: key.tokenHash, expiresAtMillis: key.expiresAtMillis ?? 0 },
         };
         this.#signingMillis.set(batch, performance.now());
         return batch;
@@ -305,7 +308,10 @@ export class SignIns {
       if (reply instanceof RefusedError || reply.code) {
         stoppedChains.add(chain);
       } else if (reply.durability === "replicated") {
-        await this.outbox.runExclusively(() => this.state.storeDelivery(batch));
+        const site = this.pool.currentSite;
+        await this.outbox.runExclusively(() =>
+          this.state.storeDelivery(batch, site).catch(this.onError),
+        );
       }
     }
     this.#hasFinishedRound ||= wasAnswered && bearerToken === this.#keyToken;
@@ -319,7 +325,7 @@ export class SignIns {
   ): Promise<DeliveryReply | RefusedError | undefined> {
     const content = batch.content!;
     const selectCertificate = () =>
-      batch.otherCertificates?.[this.#findSite() ?? ""] ?? content.certificate;
+      batch.otherCertificates?.[this.pool.currentSite ?? ""] ?? content.certificate;
     const certificate = selectCertificate();
     const signingMillis = this.#signingMillis.get(batch);
     const ageMillis =
@@ -358,22 +364,54 @@ export class SignIns {
     return true;
   }
 
+  /** A delivered write lacks its observations, so a copy at another site would act for that site. */
+  #isHeldElsewhere(principal: string, { sequence, observations }: PendingWrite): boolean {
+    return (
+      observations === undefined &&
+      this.state
+        .listBatches()
+        .some(
+          (batch) =>
+            batch.principal === principal &&
+            batch.firstSequence <= sequence &&
+            sequence <= batch.lastSequence &&
+            batch.holdingSite !== undefined &&
+            batch.holdingSite !== this.pool.currentSite &&
+            this.outbox.queues.get(principal)?.findSession(batch.lastSequence) === batch.session,
+        )
+    );
+  }
+
   /** Returns whether the current principal's writes must let earlier principals' go first. */
   #awaitsDelivery(): boolean {
-    const { principal, suppliedToken } = this.pool.credentials;
-    // The next poll signs with another principal's key.
+    const { principal, suppliedToken, latest } = this.pool.credentials;
+    // The next poll signs with another token's key.
     return (
-      (this.state.key?.principal ?? principal) !== principal ||
+      (this.state.key?.tokenHash ?? latest.tokenHash) !== latest.tokenHash ||
       (!this.#hasFinishedRound &&
         suppliedToken !== this.#signedOutToken &&
         this.#listDeliverableBatches(principal).length > 0)
     );
   }
 
-  /** A principal's own batches are among them only to keep their order with another's. */
+  /**
+   * Only its certificate shows a node that a write was submitted with a token that is now revoked. A node
+   * would also reject the writes of an expired token, so those are left to their principal's next one.
+   */
+  #needsDelivery({ principal, signer }: SignedBatch, currentPrincipal: string): boolean {
+    const { tokenHash } = this.pool.credentials.latest;
+    return (
+      principal !== currentPrincipal ||
+      (signer !== undefined &&
+        signer.tokenHash !== tokenHash &&
+        Date.now() < signer.expiresAtMillis)
+    );
+  }
+
+  /** A principal's own batches are among them only if they need it, or to keep their order. */
   #listDeliverableBatches(principal: string | undefined): SignedBatch[] {
     const batches = this.#listPendingBatches().filter((batch) => batch.content);
-    return principal !== undefined && batches.some((batch) => batch.principal !== principal)
+    return principal !== undefined && batches.some((batch) => this.#needsDelivery(batch, principal))
       ? batches
       : [];
   }

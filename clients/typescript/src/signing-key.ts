@@ -1,4 +1,4 @@
-import { decodeBase64Url, encodeBase64Url } from "./credential.js";
+import { decodeBase64Url, encodeBase64Url, readClaims, type Credential } from "./credential.js";
 
 const ALGORITHM = { name: "ECDSA", namedCurve: "P-256", hash: "SHA-256" };
 
@@ -10,6 +10,8 @@ export interface SigningKey {
   principal: string;
   /** A client cannot verify a token, so any other may be forged, whichever principal it names. */
   tokenHash: string;
+  /** The expiry of that token, unless an earlier release stored the key. */
+  expiresAtMillis?: number;
   privateKey: string;
   publicKey: string;
   /** Absent until a node has certified the key. */
@@ -18,11 +20,15 @@ export interface SigningKey {
   certificatesBySite?: Record<string, string>;
 }
 
-export async function generateKey(principal: string, tokenHash: string): Promise<SigningKey> {
+export async function generateKey(
+  principal: string,
+  { bearerToken, tokenHash }: Credential,
+): Promise<SigningKey> {
   const pair = await crypto.subtle.generateKey(ALGORITHM, true, ["sign"]);
   return {
     principal,
     tokenHash,
+    expiresAtMillis: 1000 * Number(readClaims(bearerToken)?.exp ?? 0),
     privateKey: await encodeResult(crypto.subtle.exportKey("pkcs8", pair.privateKey)),
     publicKey: await encodeResult(crypto.subtle.exportKey("spki", pair.publicKey)),
   };

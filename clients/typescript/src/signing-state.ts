@@ -18,6 +18,10 @@ export interface SignedBatch {
   content?: { certificate: string; payload: string; signature: string };
   /** By site, the certificates that replace the one in `content`. */
   otherCertificates?: Record<string, string>;
+  /** The bearer token whose key has signed it, if no node had acknowledged one of its writes. */
+  signer?: { tokenHash: string; expiresAtMillis: number };
+  /** The site that holds the writes. */
+  holdingSite?: string;
 }
 
 /** The store's state. Its numbered strings are batches, of which later ones prevail. */
@@ -52,19 +56,24 @@ export class SigningState {
   }
 
   /** Does nothing if `batch` has been replaced. */
-  async storeDelivery(batch: SignedBatch): Promise<void> {
+  async storeDelivery(batch: SignedBatch, holdingSite: string | undefined): Promise<void> {
     if (this.#batches.get(formatId(batch)) === batch) {
-      await this.#commitChange(
-        this.key,
-        [{ ...batch, content: undefined, otherCertificates: undefined }],
-        false,
-      );
+      const delivered = { ...batch, content: undefined, otherCertificates: undefined, holdingSite };
+      // On a full disk, only a restart repeats the delivery.
+      this.#putBatch(delivered);
+      await this.#commitChange(this.key, [delivered], false);
     }
   }
 
   /** Rewrites the store, so that it keeps no earlier key. */
   replaceState(key: SigningKey | undefined, batches: SignedBatch[]): Promise<void> {
     return this.#commitChange(key, batches, true);
+  }
+
+  /** Erases the store, and keeps `batches` in memory. */
+  async eraseStore(batches: SignedBatch[]): Promise<void> {
+    await this.replaceState(undefined, []);
+    batches.forEach((batch) => this.#putBatch(batch));
   }
 
   close(): Promise<void> {

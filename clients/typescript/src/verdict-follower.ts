@@ -175,6 +175,9 @@ export class VerdictFollower {
       }
       // With `session_ahead`, the token names a write that the node lacks.
       if (hasErrorCode(error, "not_found") || hasErrorCode(error, "session_ahead")) {
+        if (error.problem.code === "not_found") {
+          await this.window.applyAbsence(write);
+        }
         this.window.resendFrom(write.sequence);
         return false;
       }

@@ -32,6 +32,7 @@ export interface QueueStorage {
   readonly name: string;
   readonly nextKey: number;
   awaitsDelivery(): boolean;
+  isHeldElsewhere(principal: string, write: PendingWrite): boolean;
   runExclusively<T>(task: () => Promise<T>): Promise<T>;
   commitChange(
     changed: QueueState,
@@ -63,6 +64,10 @@ export class WriteQueue {
 
   get awaitsDelivery(): boolean {
     return this.outbox.awaitsDelivery();
+  }
+
+  isHeldElsewhere(write: PendingWrite): boolean {
+    return this.outbox.isHeldElsewhere(this.principal, write);
   }
 
   get lastChain(): ChainState {
@@ -206,6 +211,32 @@ export class WriteQueue {
     next.chains.forEach((chain) => (chain.attemptedSequence = chain.lastSequence));
     await this.#commitState(next, []);
     this.writes.forEach((write) => (write.possiblyAccepted = true));
+  }
+
+  /**
+   * Lets this opening's writes go ahead of `blocked`, a write of an earlier opening, as if they had been
+   * submitted after its block. It does nothing if a node may hold one, or if one requires an earlier write.
+   */
+  splitChain(blocked: PendingWrite): Promise<void> {
+    return this.#changeState((next) => {
+      const chain = next.chains.at(-1)!;
+      const [firstSequence] = next.sessions.at(-1)!;
+      const isMovable = (write: PendingWrite) =>
+        !write.mayBeHeld() &&
+        (write.body.requires ?? []).every((required) => typeof required === "number");
+      if (
+        this.#ownsLastSession &&
+        chain.firstSequence <= blocked.sequence &&
+        blocked.sequence < firstSequence &&
+        [...this.writes.values()].every(
+          (write) => write.sequence < firstSequence || isMovable(write),
+        )
+      ) {
+        const { lastSequence, attemptedSequence } = chain;
+        next.chains.push({ ...createChainState(firstSequence), lastSequence, attemptedSequence });
+        chain.lastSequence = firstSequence - 1;
+      }
+    });
   }
 
   /** Changes the chain that holds `sequence`, unless all its writes have left the outbox. */

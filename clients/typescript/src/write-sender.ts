@@ -56,7 +56,9 @@ export class WriteSender {
       }
       try {
         await (foreignWrite
-          ? this.#verifySubmitter(foreignWrite)
+          ? this.window.queue.isHeldElsewhere(foreignWrite)
+            ? this.#leaveToHoldingSite(foreignWrite)
+            : this.#verifySubmitter(foreignWrite)
           : this.#sendBatch([...batch.keys()], [...batch.values()], credential.bearerToken));
         backoff = new Backoff();
       } catch (error) {
@@ -68,6 +70,15 @@ export class WriteSender {
         }
         await sleep(this.signal, backoff.getNextDelayMillis());
       }
+    }
+  }
+
+  /** Blocks `write`, unless a node now turns out to be of the site that holds it. */
+  async #leaveToHoldingSite(write: PendingWrite): Promise<void> {
+    await Exchange.verifyToken(this.pool, this.pool.credentials.latest, this.signal);
+    if (this.window.queue.isHeldElsewhere(write) && !write.outcome) {
+      const detail = "the write was delivered to another site, and waits for its verdict";
+      await this.#blockWrite(write, { status: 403, code: "forbidden", detail, retry_safe: false });
     }
   }
 
@@ -177,6 +188,9 @@ export class WriteSender {
           ((this.#confirmingNodes.at(-1) ?? currentIndex) + 1) % origins.length,
         );
       } else {
+        if (!this.window.isBlocked()) {
+          await this.window.queue.splitChain(write);
+        }
         await this.#blockWrite(write, problem);
       }
     }

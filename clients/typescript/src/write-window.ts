@@ -121,14 +121,17 @@ export class WriteWindow {
     return chain !== undefined && this.queue.isBlocked(chain);
   }
 
-  /** Returns the next write to send, if an unverified token other than `tokenHash` submitted it. */
+  /** Returns the next write to send, if it belongs to another site or to another, unverified token. */
   findForeignWrite(tokenHash: string): PendingWrite | undefined {
     const write = this.listOpenWrites(this.#nextSequenceToSend).next().value;
     return write && this.#isForeign(write, tokenHash) ? write : undefined;
   }
 
-  #isForeign({ sequence }: PendingWrite, tokenHash: string): boolean {
-    return (this.queue.findUnverifiedHash(sequence) ?? tokenHash) !== tokenHash;
+  #isForeign(write: PendingWrite, tokenHash: string): boolean {
+    return (
+      (this.queue.findUnverifiedHash(write.sequence) ?? tokenHash) !== tokenHash ||
+      this.queue.isHeldElsewhere(write)
+    );
   }
 
   /** Returns the next writes to send, with their JSON. Only the first may exceed `maxLength`. */
@@ -268,6 +271,18 @@ export class WriteWindow {
       ? "resend"
       : await this.#applyProblem(write, problem, answeringDestination, isOlderNode);
     return { write, problem, action };
+  }
+
+  /** Takes a node's answer that it lacks `write`. A size limit or a 403 for its records must not hold up the later writes. */
+  async applyAbsence(write: PendingWrite): Promise<void> {
+    const problem = this.queue.findBlockingProblem(write.sequence);
+    if (
+      (problem?.code === "too_large" || problem?.field === "records") &&
+      !write.wasEverAcknowledged() &&
+      write.sequence < this.chain!.lastSequence
+    ) {
+      await this.refuseWrite(write, "abandoned", problem);
+    }
   }
 
   /** Keeps `write` and its successors pending. New writes then start a chain of their own. */

@@ -7,7 +7,9 @@ import {
   realpath,
   rename,
   rm,
+  stat,
   statfs,
+  truncate,
   type FileHandle,
 } from "node:fs/promises";
 import { dirname, join } from "node:path";
@@ -21,6 +23,8 @@ const CHECKSUM_LENGTH = 16;
 const MIN_COMPACTION_BYTES = 256 << 10;
 /** The step in which the spare file grows, and its least excess over the outbox. */
 const SPARE_STEP_BYTES = 16 << 10;
+/** Signed writes are escaped once more than stored ones, and have their ordering fields. */
+const SIGNED_SIZE_FACTOR = 2;
 const MAX_FILE_NAME_LENGTH = 255;
 
 /** Keeps each session's outbox in a subdirectory of `directory`. For Node.js on a POSIX system. */
@@ -28,14 +32,19 @@ export class FileStore implements OutboxStore {
   constructor(private readonly directory: string) {}
 
   openSigningStore(session: string): Promise<StoredOutbox> {
-    return this.openOutbox(`${session}#signing`);
+    return this.#openFile(`${session}#signing`, 0);
   }
 
-  async openOutbox(session: string): Promise<StoredOutbox> {
+  openOutbox(session: string): Promise<StoredOutbox> {
+    return this.#openFile(session, 1 + SIGNED_SIZE_FACTOR);
+  }
+
+  /** The spare file is kept at `spareFactor` times the size of the content. */
+  async #openFile(session: string, spareFactor: number): Promise<StoredOutbox> {
     const directory = await createDirectory(join(this.directory, formatDirectoryName(session)));
     const unlock = await lockDirectory(directory);
     try {
-      const outbox = new OutboxFile(join(directory, "outbox"), unlock);
+      const outbox = new OutboxFile(join(directory, "outbox"), unlock, spareFactor);
       await outbox.loadFile();
       return outbox;
     } catch (error) {
@@ -48,7 +57,7 @@ export class FileStore implements OutboxStore {
 /**
  * A header, a snapshot, then one checksummed line per change. Only the last change can be torn by a
  * crash. A second file, into which the content is rewritten, is kept at least as large, so the outbox
- * can free its own space on a full disk.
+ * can free its own space on a full disk. It also holds space for the writes that a sign-out signs.
  */
 class OutboxFile implements StoredOutbox {
   initialState: string | undefined;
@@ -65,6 +74,7 @@ class OutboxFile implements StoredOutbox {
   constructor(
     private readonly path: string,
     private readonly unlock: () => Promise<void>,
+    private readonly spareFactor: number,
   ) {}
 
   async loadFile(): Promise<void> {
@@ -117,6 +127,12 @@ class OutboxFile implements StoredOutbox {
       }
     }
     this.#content.applyChange(change);
+  }
+
+  async releaseSigningSpace(): Promise<void> {
+    const [outbox, spare] = await Promise.all([stat(this.path), stat(`${this.path}.new`)]);
+    this.#spareBytes = 0;
+    await truncate(`${this.path}.new`, Math.min(spare.size, outbox.size + SPARE_STEP_BYTES));
   }
 
   async close(): Promise<void> {
@@ -181,12 +197,12 @@ class OutboxFile implements StoredOutbox {
     }
   }
 
-  /** Makes the spare file large enough for the content and `addedBytes` more. */
+  /** Grows the spare file for the content with `addedBytes` more. */
   async #reserveSpace(addedBytes: number): Promise<void> {
     if (this.#reservedBytes !== undefined) {
       return this.#checkFreeSpace(addedBytes);
     }
-    const neededBytes = this.#sizeBytes + addedBytes + SPARE_STEP_BYTES;
+    const neededBytes = this.spareFactor * (this.#sizeBytes + addedBytes) + SPARE_STEP_BYTES;
     if (this.#spareBytes >= neededBytes) {
       return;
     }

@@ -54,6 +54,18 @@ for (const field of ["observations", "field_of_a_later_release", "min_copies"]) 
   });
 }
 
+test("a write that precedes the refusal of a resumed one goes ahead", async (context) => {
+  const site = new MockSite(context);
+  const store = await acknowledgeWrites(site, 1);
+  site.answerBatch = (writes) =>
+    answerWrites(writes, (write) => write.sequence === 1 && refuseField("observations"));
+  const { session, events } = await site.openSession({ store });
+  await (
+    await session.submitWrite(CALL)
+  ).verdict;
+  assert.deepEqual(events, ["2 committed"]);
+});
+
 test("a queued call of a new procedure waits for the upgrade", async (context) => {
   const site = new MockSite(context);
   site.answerBatch = () => createRefusal(createProblem(503, "not_ready"));

@@ -1,13 +1,9 @@
 package io.oxbow.client;
 
-import io.oxbow.api.ApiJson;
 import io.oxbow.client.core.BearerCredential;
 import io.oxbow.client.core.MalformedTokenException;
-import java.io.IOException;
-import java.util.Base64;
 import java.util.Objects;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the principal of the application's current token. Thread-safe. */
 final class BearerTokens implements Supplier<BearerCredential> {
@@ -39,7 +35,8 @@ final class BearerTokens implements Supplier<BearerCredential> {
         latest = NONE;
         throw new MalformedTokenException();
       }
-      latest = new BearerCredential(findSubject(token), token);
+      latest =
+          new BearerCredential(BearerCredential.readClaims(token).path("sub").textValue(), token);
     }
     return latest;
   }
@@ -55,16 +52,5 @@ final class BearerTokens implements Supplier<BearerCredential> {
 
   synchronized void markSignedOut() {
     isSignedOut = true;
-  }
-
-  private static @Nullable String findSubject(String token) {
-    String[] parts = token.split("\\.", -1);
-    try {
-      return parts.length == 3
-          ? ApiJson.MAPPER.readTree(Base64.getUrlDecoder().decode(parts[1])).path("sub").textValue()
-          : null;
-    } catch (IOException | IllegalArgumentException e) {
-      return null;
-    }
   }
 }

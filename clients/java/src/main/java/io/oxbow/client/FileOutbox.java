@@ -62,6 +62,11 @@ final class FileOutbox implements OutboxStorage, Closeable {
     file.replaceContent(records.stream().map(Json::encodeValue).collect(Collectors.toList()));
   }
 
+  @Override
+  public void releaseSigningSpace() throws IOException {
+    file.releaseSigningSpace();
+  }
+
   /** Returns the path of a file that belongs to this outbox. */
   Path getSiblingPath(String suffix) {
     return path.resolveSibling(path.getFileName() + suffix);

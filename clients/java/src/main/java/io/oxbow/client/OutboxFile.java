@@ -24,7 +24,8 @@ import java.util.zip.CRC32;
  * line is synced before the next is written, so a crash can tear only the last. Not thread-safe.
  *
  * <p>A second file, into which the content is rewritten, is kept at least as large. So the outbox
- * can free its own space on a full disk.
+ * can free its own space on a full disk. It holds as much again for the writes that a sign-out
+ * signs.
  *
  * <p>Appends avoid {@link FileChannel}, which an interrupt of the caller's thread would close.
  */
@@ -221,9 +222,17 @@ final class OutboxFile implements Closeable {
     return path.getFileSystem().supportedFileAttributeViews().contains("posix");
   }
 
-  /** Makes the spare file large enough for the content and {@code addedBytes} more. */
+  /** Frees the part of the spare file that a rewrite does not need. */
+  void releaseSigningSpace() throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(getSparePath().toFile(), "rw")) {
+      spareBytes = 0;
+      file.setLength(Math.min(file.length(), sizeBytes + SPARE_STEP_BYTES));
+    }
+  }
+
+  /** Makes the spare file large enough for twice the content with {@code addedBytes} more. */
   void reserveSpace(int addedBytes) throws IOException {
-    long neededBytes = sizeBytes + addedBytes + SPARE_STEP_BYTES;
+    long neededBytes = 2 * (sizeBytes + addedBytes + SPARE_STEP_BYTES);
     if (spareBytes >= neededBytes) {
       return;
     }

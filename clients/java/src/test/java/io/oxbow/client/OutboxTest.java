@@ -216,6 +216,21 @@ class OutboxTest {
   }
 
   @Test
+  void spaceForSignedWritesIsReservedAndReleased() throws IOException {
+    Path spare = file.resolveSibling(file.getFileName() + ".tmp");
+    try (Session session = openSession("ana")) {
+      session.submitWrites(Collections.nCopies(500, FREIGHT.receiveStock("A", 1)));
+    }
+    long reservedBytes = Files.size(spare);
+    try (FileOutbox outbox = new FileOutbox(file, null, null)) {
+      outbox.readRecords();
+      outbox.releaseSigningSpace();
+    }
+    assertThat(Files.size(spare)).isGreaterThan(Files.size(file));
+    assertThat(reservedBytes - Files.size(spare)).isGreaterThan(Files.size(file) / 2);
+  }
+
+  @Test
   void outcomesOfAnEarlierShiftWaitForItsReturn() throws Exception {
     commitWrites();
     verdictAction =

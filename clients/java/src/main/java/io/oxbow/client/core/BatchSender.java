@@ -118,6 +118,8 @@ final class BatchSender {
       Batch batch = takeBatch(credential);
       if (!batch.writes().isEmpty() && !maySend(batch.getFirst(), credential)) {
         verifySubmitter(batch.getFirst());
+      } else if (!batch.writes().isEmpty() && isHeldElsewhere(batch.getFirst())) {
+        leaveToHoldingSite(batch.getFirst(), credential);
       } else if (!batch.writes().isEmpty()) {
         queue.storeAttempt(batch.getLastSequence());
         sendBatch(batch, credential);
@@ -153,6 +155,43 @@ final class BatchSender {
   private boolean maySend(ChainedWrite write, BearerCredential credential) {
     String hash = queue.findUnverifiedHash(write.sequence);
     return hash == null || hash.equals(SigningKey.computeTokenHash(credential.bearerToken()));
+  }
+
+  /**
+   * A delivered write lacks its observations, so a copy at another site would act for that site.
+   */
+  private boolean isHeldElsewhere(ChainedWrite write) {
+    String site = queue.core.findHoldingSite(write.stored);
+    return site != null && !site.equals(pool.findSite(pool.getCurrentIndex()));
+  }
+
+  /** Blocks {@code write}, unless a node now turns out to be of the site that holds it. */
+  private void leaveToHoldingSite(ChainedWrite write, BearerCredential credential) {
+    state = State.SENDING;
+    nextStep =
+        pool.sendRequest(
+            new Request.GetStatus(false),
+            credential,
+            pool.getCurrentIndex(),
+            result -> {
+              state = State.IDLE;
+              ErrorCode code = ErrorCode.FORBIDDEN;
+              try {
+                if (result.failure() != null) {
+                  retryLater(result.failure());
+                } else if (isHeldElsewhere(write) && !write.isResolved) {
+                  String detail =
+                      "the write was delivered to another site, and waits for its verdict";
+                  blockWrite(
+                      write,
+                      new Problem(code.getHttpStatus(), code.getCode(), detail, null, false, null));
+                  chain.follower.followWrites();
+                }
+              } catch (IOException e) {
+                retryLater(Failure.ofCause(e));
+              }
+              sendNextBatch();
+            });
   }
 
   /** Asks a node about the earlier token that submitted {@code write}, which may be forged. */
@@ -227,7 +266,9 @@ final class BatchSender {
       }
       int writeBytes = write.stored.body().length();
       if (!writes.isEmpty()
-          && (bytes + writeBytes > budget.getLimitBytes() || !maySend(write, credential))) {
+          && (bytes + writeBytes > budget.getLimitBytes()
+              || !maySend(write, credential)
+              || isHeldElsewhere(write))) {
         break;
       }
       writes.add(write);
@@ -451,9 +492,7 @@ final class BatchSender {
   private void handleProblem(ChainedWrite write, Problem problem, Result<BatchReply> result)
       throws IOException {
     String field = String.valueOf(problem.field());
-    if (problem.hasCode(ErrorCode.INVALID)
-        && OutgoingWrite.OPTIONAL_FIELDS.contains(field)
-        && !omittedFields.contains(field)) {
+    if (OutgoingWrite.isOptionalFieldRefusal(problem) && !omittedFields.contains(field)) {
       pool.unsupportedFields.add(field);
     } else if (Refusals.isAboutWrite(problem)
         && Refusals.isUnsupportedField(problem)
@@ -481,6 +520,7 @@ final class BatchSender {
       chain.markWritesDelayed();
       startBackoff(MAX_BACKOFF_NANOS);
     } else {
+      queue.splitChain(write.stored);
       blockWrite(write, problem);
     }
   }

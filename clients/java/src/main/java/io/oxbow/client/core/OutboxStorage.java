@@ -14,5 +14,8 @@ public interface OutboxStorage {
     appendRecord(record);
   }
 
+  /** Frees the space that {@link #appendSubmission} has reserved for signed writes. */
+  default void releaseSigningSpace() throws IOException {}
+
   void replaceRecords(List<OutboxRecord> records) throws IOException;
 }

@@ -2,6 +2,8 @@ package io.oxbow.client.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.oxbow.api.ErrorCode;
+import io.oxbow.api.Problem;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReference;
 import java.util.List;
@@ -27,7 +29,7 @@ public record OutgoingWrite(
   /**
    * A write is sent without one of these if a node refuses it, unless its outcome depends on it.
    */
-  static final List<String> OPTIONAL_FIELDS =
+  private static final List<String> OPTIONAL_FIELDS =
       List.of("resend_age_ms", BindingConflicts.ATTEMPT_FIELD, BindingConflicts.POLICY_FIELD);
 
   /** When an attempt has {@code "on_predicted_conflict": "list"}. */
@@ -44,6 +46,13 @@ public record OutgoingWrite(
       boolean submitsOnRefusal,
       long resendAgeMillis) {
     this(write, acknowledgedSequence, attempt, submitsOnRefusal, resendAgeMillis, Listing.NEVER);
+  }
+
+  /** Returns whether {@code problem} is an older node's refusal of one of the optional fields. */
+  public static boolean isOptionalFieldRefusal(Problem problem) {
+    return problem.hasCode(ErrorCode.INVALID)
+        && problem.field() != null
+        && OPTIONAL_FIELDS.contains(problem.field());
   }
 
   boolean isFirstAttempt() {

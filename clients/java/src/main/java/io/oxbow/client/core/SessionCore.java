@@ -230,6 +230,14 @@ public final class SessionCore {
     return signIns != null && signIns.awaitsDelivery(credential);
   }
 
+  void releaseSigningSpace() throws IOException {
+    storage.releaseSigningSpace();
+  }
+
+  @Nullable String findHoldingSite(StoredWrite write) {
+    return signIns == null ? null : signIns.findHoldingSite(write);
+  }
+
   boolean isClosed() {
     return isClosed;
   }

@@ -84,8 +84,10 @@ final class SignIns {
   /** Returns whether the writes of {@code credential} must let earlier principals' go first. */
   boolean awaitsDelivery(BearerCredential credential) {
     SigningKey key = state.findKey();
-    // The next poll signs with another principal's key.
-    return (key != null && !key.principal().equals(credential.principal()))
+    // The next poll signs with another token's key.
+    return (key != null
+            && !credential.bearerToken().equals(keyToken)
+            && !key.tokenHash().equals(SigningKey.computeTokenHash(credential.bearerToken())))
         || (!credential.bearerToken().equals(signedOutToken) && delivery.isAwaited(credential));
   }
 
@@ -95,6 +97,14 @@ final class SignIns {
         && batch.content() == null
         && write.refusal() == null
         && core.hasWriteOf(batch);
+  }
+
+  /** Returns the site that holds {@code write}, if only another token's delivery has shown that. */
+  @Nullable String findHoldingSite(StoredWrite write) {
+    SignedBatch batch = state.findBatch(write.principal(), write.sequence());
+    return batch != null && write.observations() == null && core.hasWriteOf(batch)
+        ? batch.holdingSite()
+        : null;
   }
 
   void stop() {
@@ -213,18 +223,28 @@ final class SignIns {
     List<SignedBatch> batches = listPendingBatches();
     try {
       if (queue != null && key.certificate() != null) {
+        List<List<OutgoingWrite>> chains = queue.releaseWrites();
         batches.removeIf(batch -> batch.principal().equals(key.principal()));
-        for (List<OutgoingWrite> writes : queue.releaseWrites()) {
+        for (List<OutgoingWrite> writes : chains) {
           signChain(key, queue, writes, batches);
         }
       }
-      state.replaceState(null, batches);
+      storeBatches(batches);
     } catch (IOException e) {
-      // The writes can wait for their principal, but the key must go.
+      // The key must go. After a restart, the writes wait for their principal.
       core.observer.onError(Failure.ofCause(e));
-      state.replaceState(null, List.of());
+      state.eraseLog(batches);
     }
     delivery.restartDelivery();
+  }
+
+  private void storeBatches(List<SignedBatch> batches) throws IOException {
+    try {
+      state.replaceState(null, batches);
+    } catch (IOException e) {
+      core.releaseSigningSpace();
+      state.replaceState(null, batches);
+    }
   }
 
   private void signChain(
@@ -254,7 +274,12 @@ final class SignIns {
               last.session(),
               pool.scheduler.getWallClockMillis(),
               new SignedWrites(certificate, text, signature, 0),
-              key.findOtherCertificates()));
+              key.findOtherCertificates(),
+              writes.subList(start, end).stream()
+                      .allMatch(write -> queue.wasAcknowledged(write.write()))
+                  ? null
+                  : new SignedBatch.Signer(key.tokenHash(), key.expiresAtMillis()),
+              null));
     }
   }
 

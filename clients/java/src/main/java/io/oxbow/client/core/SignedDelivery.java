@@ -78,13 +78,26 @@ final class SignedDelivery {
     return !hasFinishedRound && !listDeliverableBatches(credential).isEmpty();
   }
 
-  /** A principal's own batches are among them only to keep their order with another's. */
+  /** A principal's own batches are among them only if they need it, or to keep their order. */
   private List<SignedBatch> listDeliverableBatches(BearerCredential credential) {
     List<SignedBatch> batches = state.listBatches();
     batches.removeIf(batch -> batch.content() == null || !core.hasWriteOf(batch));
-    return batches.stream().allMatch(batch -> batch.principal().equals(credential.principal()))
-        ? List.of()
-        : batches;
+    return batches.stream().anyMatch(batch -> needsDelivery(batch, credential))
+        ? batches
+        : List.of();
+  }
+
+  /**
+   * Only its certificate shows a node that a write was submitted with a token that is now revoked.
+   * A node would also reject the writes of an expired token, so those are left to their principal's
+   * next one.
+   */
+  private boolean needsDelivery(SignedBatch batch, BearerCredential credential) {
+    SignedBatch.Signer signer = batch.signer();
+    return !batch.principal().equals(credential.principal())
+        || (signer != null
+            && pool.scheduler.getWallClockMillis() < signer.expiresAtMillis()
+            && !signer.tokenHash().equals(SigningKey.computeTokenHash(credential.bearerToken())));
   }
 
   /** Ends the round, whose token or batches are out of date. */
@@ -141,7 +154,7 @@ final class SignedDelivery {
                       batch.selectCertificate(pool.findSite(result.nodeIndex())))) {
                 round.addFirst(batch);
               } else {
-                handleAnswer(batch, result.value());
+                handleAnswer(batch, result.value(), pool.findSite(result.nodeIndex()));
               }
               hasFinishedRound |= round.isEmpty();
               sendNextBatch(credential);
@@ -179,14 +192,15 @@ final class SignedDelivery {
     }
   }
 
-  private void handleAnswer(SignedBatch batch, @Nullable DeliveryReply reply) {
+  private void handleAnswer(
+      SignedBatch batch, @Nullable DeliveryReply reply, @Nullable String site) {
     nextRoundNanos = pool.scheduler.getNanos() + ROUND_INTERVAL_NANOS;
     if (reply == null || reply.code() != null) {
       round.removeIf(
           later -> later.principal().equals(batch.principal()) && later.chain() == batch.chain());
     } else if (reply.durability() == WriteReply.Durability.REPLICATED) {
       try {
-        state.storeDelivery(batch);
+        state.storeDelivery(batch, site);
         signingNanos.remove(Objects.requireNonNull(batch.content()).signature());
       } catch (IOException e) {
         core.observer.onError(Failure.ofCause(e));

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     forged, whichever principal it names
  * @param certificate null until a node has certified the key
  * @param certificatesBySite the newest of each site, which accepts no other site's
+ * @param expiresAtMillis that token's expiry; 0 in an earlier release's file
  */
 public record SigningKey(
     String principal,
@@ -31,7 +32,8 @@ public record SigningKey(
     String privateKey,
     String publicKey,
     @Nullable CertificateReply certificate,
-    @Nullable Map<String, String> certificatesBySite) {
+    @Nullable Map<String, String> certificatesBySite,
+    long expiresAtMillis) {
   static SigningKey generate(String principal, String bearerToken) {
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
@@ -43,7 +45,8 @@ public record SigningKey(
           encodeBytes(pair.getPrivate().getEncoded()),
           encodeBytes(pair.getPublic().getEncoded()),
           null,
-          null);
+          null,
+          1000 * BearerCredential.readClaims(bearerToken).path("exp").asLong());
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the platform cannot generate a P-256 key", e);
     }
@@ -62,7 +65,8 @@ public record SigningKey(
     if (site != null) {
       certificates.put(site, reply.certificate());
     }
-    return new SigningKey(principal, tokenHash, privateKey, publicKey, reply, certificates);
+    return new SigningKey(
+        principal, tokenHash, privateKey, publicKey, reply, certificates, expiresAtMillis);
   }
 
   /** Returns the certificates of the sites that did not issue {@link #certificate}, or null. */

@@ -44,10 +44,17 @@ final class SigningState {
     return entry == null || entry.getValue().lastSequence() < sequence ? null : entry.getValue();
   }
 
-  void storeDelivery(SignedBatch batch) throws IOException {
-    SigningRecord record = new SigningRecord(key, List.of(batch.toDelivered()));
-    log.appendRecord(record);
+  void storeDelivery(SignedBatch batch, @Nullable String site) throws IOException {
+    SigningRecord record = new SigningRecord(key, List.of(batch.toDelivered(site)));
+    // On a full disk, only a restart repeats the delivery.
     applyRecord(record);
+    log.appendRecord(record);
+  }
+
+  /** Erases the log, which needs no space, and keeps {@code newBatches} in memory. */
+  void eraseLog(List<SignedBatch> newBatches) throws IOException {
+    replaceState(null, List.of());
+    applyRecord(new SigningRecord(null, newBatches));
   }
 
   /** Rewrites the log, so that it keeps no earlier key. */

@@ -2,7 +2,9 @@ package io.oxbow.client.core;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
+import io.oxbow.api.Protocol;
 import io.oxbow.api.WriteReply;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -116,6 +118,13 @@ final class VerdictFollower {
       chain.applyStatus(result.value());
     } else if (result.hasCode(ErrorCode.EXPIRED)) {
       chain.applyExpiry(write, Objects.requireNonNull(result.findProblem()));
+    } else if (result.hasCode(ErrorCode.NOT_FOUND) && isPermanentObstacle(write)) {
+      try {
+        queue.abandonWrite(write.sequence);
+      } catch (IOException e) {
+        queue.core.observer.onError(Failure.ofCause(e));
+      }
+      return;
     } else if (result.hasCode(ErrorCode.NOT_FOUND) || result.hasCode(ErrorCode.SESSION_AHEAD)) {
       chain.sender.resendFrom(write.sequence);
       return;
@@ -135,6 +144,18 @@ final class VerdictFollower {
     } else {
       refreshPredictions();
     }
+  }
+
+  /**
+   * Returns whether a size limit or its records block {@code write}, and later writes wait behind
+   * it.
+   */
+  private boolean isPermanentObstacle(ChainedWrite write) {
+    return write.blockingProblem != null
+        && (write.blockingProblem.hasCode(ErrorCode.TOO_LARGE)
+            || Protocol.RECORDS_FIELD.equals(write.blockingProblem.field()))
+        && !write.wasEverAcknowledged()
+        && chain.findWriteAfter(write.sequence) != null;
   }
 
   /** Fetches the predictions that changed while a stream was not open. */

@@ -237,6 +237,52 @@ final class WriteQueue {
     }
   }
 
+  /**
+   * Lets this opening's writes go ahead of {@code blocked}, a write of an earlier opening, as if
+   * they had been submitted after its block. It does nothing if a node may hold one, or if one
+   * requires an earlier write.
+   */
+  void splitChain(StoredWrite blocked) throws IOException {
+    WriteChain chain = getChain(blocked.link());
+    List<ChainedWrite> moved = new ArrayList<>();
+    for (ChainedWrite write = chain.findWriteAfter(blocked.sequence());
+        write != null;
+        write = chain.findWriteAfter(write.sequence)) {
+      if (write.stored.session().equals(session)) {
+        moved.add(write);
+      }
+    }
+    if (moved.isEmpty() || blocked.session().equals(session)) {
+      return;
+    }
+    long chainId = moved.get(0).sequence;
+    List<StoredWrite> relinked = new ArrayList<>();
+    for (ChainedWrite write : moved) {
+      if (write.mayBeHeld()
+          || write.stored.requires().stream().anyMatch(required -> required < chainId)) {
+        return;
+      }
+      ChainPosition link = write.stored.link();
+      relinked.add(
+          write.stored.withLink(
+              relinked.isEmpty()
+                  ? ChainPosition.startChain(chainId)
+                  : new ChainPosition(chainId, link.previous(), link.skip())));
+    }
+    ChainPosition nextLink =
+        new ChainPosition(chainId, state.getNextLink().previous(), state.getNextLink().skip());
+    storeChange(state.getNextSequence(), nextLink, 0, relinked, List.of());
+    WriteChain newChain = getChain(nextLink);
+    for (int index = 0; index < moved.size(); index++) {
+      ChainedWrite write = moved.get(index);
+      write.stored = relinked.get(index);
+      chain.removeWrite(write.sequence);
+      newChain.addWrite(write);
+    }
+    newChain.markWritesDelayed();
+    core.scheduleTask(0, newChain.sender::sendNextBatch);
+  }
+
   void abandonWrite(long sequence) throws IOException {
     StoredWrite write = state.findWrite(sequence);
     Problem problem = write == null ? null : findBlockingProblem(write);

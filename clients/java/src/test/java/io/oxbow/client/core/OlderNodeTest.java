@@ -56,6 +56,24 @@ class OlderNodeTest {
   }
 
   @Test
+  void writeThatPrecedesTheRefusalOfAResumedOneGoesAhead() throws IOException {
+    site.observations = "seen";
+    device.submitWrite("book");
+    site.log.clear();
+    site.fieldRefusals =
+        write ->
+            write.write().sequence() == 1 ? createProblem(ErrorCode.INVALID, "observations") : null;
+    device.restartWith(device.outbox);
+    device.submitWrite("receive");
+    site.runMillis(1000);
+    device.submitWrite("move");
+    assertThat(site.log.values())
+        .extracting(WriteBody::procedure)
+        .containsExactly("receive", "move");
+    assertThat(site.log.values()).extracting(WriteBody::first).containsExactly(true, null);
+  }
+
+  @Test
   void queuedCallOfANewProcedureWaitsForTheUpgrade() throws IOException {
     site.isReachable = false;
     device.submitWrite("added");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,6 +78,38 @@ class SignedDeliveryTest {
     site.isReachable = true;
     site.runMillis(3000);
     assertThat(site.deliveries.get(0).ageMs()).isLessThan(60_000);
+  }
+
+  @Test
+  void batchesThatCannotBeStoredAreDelivered() throws IOException {
+    boolean[] isFull = {false};
+    device.restartWith(device.outbox);
+    device.core.startSigning(
+        new RecordLog<>() {
+          @Override
+          public List<SigningRecord> readRecords() {
+            return List.of();
+          }
+
+          @Override
+          public void appendRecord(SigningRecord record) throws IOException {
+            replaceRecords(List.of(record));
+          }
+
+          @Override
+          public void replaceRecords(List<SigningRecord> records) throws IOException {
+            if (isFull[0] && !records.isEmpty()) {
+              throw new IOException("No space left on device");
+            }
+          }
+        },
+        Worker.DIRECT);
+    site.runMillis(2000);
+    isFull[0] = true;
+    changeShiftOffline();
+    site.isReachable = true;
+    site.runMillis(30_000);
+    assertThat(site.deliveries).hasSize(1);
   }
 
   private void changeShiftOffline() throws IOException {

@@ -21,6 +21,7 @@ import io.oxbow.client.ProcedureCall;
 import io.oxbow.cluster.ClusterNode;
 import io.oxbow.fleet.Polling;
 import io.oxbow.systemtests.Commands;
+import io.oxbow.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -305,6 +306,14 @@ class ClientConformanceTest extends ClientScenarios {
   @Test
   void browserSessionsShareConnectionsAndReopenTheirDatabase() throws Exception {
     runBrowserCheck("check-browser.js");
+  }
+
+  @Test
+  void browserCopyLeavesSpaceForTheOutboxAndIsErased() throws Exception {
+    runBrowserCheck("check-browser-storage.js");
+    Path finding = directory.resolve("check-browser-storage.js/erased-record-found");
+    ExpectedFailure.expectFailure(
+        "browser-erase-leaves-records", () -> assertThat(finding).doesNotExist());
   }
 
   @Test

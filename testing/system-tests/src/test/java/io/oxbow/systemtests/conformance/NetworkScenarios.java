@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -110,6 +111,30 @@ abstract class NetworkScenarios extends ClientScenarios {
               .contains("101 too_large", "102 committed");
           assertThat(readAvailable(driver, name, "latest")).isEqualTo(101);
         });
+  }
+
+  @Test
+  void sizeLimitAfterAnUnansweredAttemptHoldsUpNoLaterWrite() {
+    FaultyProxy.Answer badGateway = new FaultyProxy.Answer(502, "text/html", "");
+    FaultyProxy.Answer refusal = new FaultyProxy.Answer(413, "text/html", "");
+    runForEachClient(
+        (driver, name) -> {
+          AtomicBoolean isFirst = new AtomicBoolean(true);
+          openThroughProxy(
+              driver,
+              name,
+              (_, _, body) ->
+                  body.length <= 4000 ? null : isFirst.getAndSet(false) ? badGateway : refusal);
+          driver.runCommand(
+              createWriteCommand(
+                  "submit",
+                  List.of(
+                      createPut(name, Map.of("text", "x".repeat(20_000))),
+                      createReceipt(name, 1))));
+        });
+    runForEachClient(
+        (driver, _) ->
+            assertThat(drainEvents(driver)).containsExactlyInAnyOrder("1 unknown", "2 committed"));
   }
 
   /** A slow node causes hedges too, so each client's unit tests count copies, in virtual time. */

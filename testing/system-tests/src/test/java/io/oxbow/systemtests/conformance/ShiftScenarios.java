@@ -11,8 +11,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.client.ExceptionFilter;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
+import io.oxbow.client.core.BearerCredential;
 import io.oxbow.engine.write.Role;
 import io.oxbow.fleet.Polling;
+import io.oxbow.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -76,6 +78,57 @@ abstract class ShiftScenarios extends ClientScenarios {
   }
 
   @Test
+  void writesOfARevokedTokenAreRejectedUnderTheWorkersNextOne() {
+    runForEachClient(
+        (driver, name) -> {
+          String lostToken = cluster.issueToken("ana", SITE);
+          queueOffline(driver, name, lostToken, List.of(createReceipt(name, 500)));
+          revokeToken(lostToken);
+          driver.runCommand(createOpenCommand(cluster.issueToken("ana", SITE), name));
+          assertThat(drainEvents(driver)).containsExactly("1 rejected");
+        });
+  }
+
+  @Test
+  void writesOfARevokedTokenWithoutAKeyDoNotCommit() {
+    runForEachClient(
+        (driver, name) -> {
+          String lostToken = cluster.issueToken("ana", SITE);
+          driver.runCommand(createOpenCommand(lostToken, name));
+          driver.runCommand("await-key");
+          driver.runCommand("sign-out");
+          driver.runCommand("close");
+          revokeToken(lostToken);
+          openSessionOffline(driver, lostToken, name);
+          driver.runCommand(createWriteCommand("submit", List.of(createReceipt(name, 500))));
+          driver.runCommand(createOpenCommand(cluster.issueToken("ana", SITE), name));
+          List<String> events = drainEvents(driver);
+          ExpectedFailure.expectFailure(
+              "revoked-token-scans-commit", () -> assertThat(events).doesNotContain("1 committed"));
+        });
+  }
+
+  @Test
+  void deliveredWriteIsNotSentToAnotherSite() {
+    String token = cluster.getKeys().issueToken("ana", Role.SCANNER, List.of(SITE, OTHER_SITE));
+    cluster.cut(SITE);
+    runForEachClient(
+        (driver, name) -> {
+          queueOffline(driver, name, token, List.of(createReceipt("region-01", name, 5)));
+          driver.runCommand(createOpenCommand(cluster.issueToken("bo", SITE), name));
+          assertThat(Polling.waitUntil(TIMEOUT, () -> driver.runCommand("unsent").asInt() == 0))
+              .isTrue();
+          driver.runCommand(
+              ClientDriver.createOpenCommand(cluster.getNodes(OTHER_SITE), token, name, TIMEOUT));
+          Polling.waitUntil(
+              TIMEOUT, () -> !runListCommand(driver, "list").contains("ana 1 pending"));
+          assertThat(runListCommand(driver, "list")).containsExactly("ana 1 forbidden");
+        });
+    cluster.heal(SITE);
+    runForEachClient((driver, _) -> assertThat(drainEvents(driver)).containsExactly("1 committed"));
+  }
+
+  @Test
   void earlierWorkersWritesGoFirst() {
     runForEachClient(
         (driver, name) -> {
@@ -134,6 +187,17 @@ abstract class ShiftScenarios extends ClientScenarios {
           assertThat(driver.runCommand("unsent").asInt()).isEqualTo(1);
           assertThat(readAvailable(driver, name, "latest")).isEqualTo(6);
         });
+  }
+
+  private static void revokeToken(String token) {
+    String id = BearerCredential.readClaims(token).path("jti").asText();
+    Map<String, ?> arguments =
+        Map.of("credential_id", id, "all_pending_writes", true, "force", true);
+    waitUntilSiteHas(
+        cluster
+            .createAdminClient()
+            .sendWrite(ProcedureCall.of("revoke", arguments), Duration.ofMinutes(1))
+            .csn());
   }
 
   private static void queueOffline(ClientDriver driver, String name, String token, List<?> calls)

@@ -8,6 +8,7 @@ import io.oxbow.bench.measure.LatencyKind;
 import io.oxbow.bench.measure.LoadCounter;
 import io.oxbow.bench.measure.WallClock;
 import io.oxbow.checker.history.HistoryEvent;
+import io.oxbow.client.core.OutgoingWrite;
 import java.util.List;
 
 /**
@@ -45,6 +46,10 @@ record SiteContext(
 
   /** Records a node's refusal, and ends the run if no retry of the write can succeed. */
   void recordRefusal(int nodeIndex, String session, long sequence, Problem problem) {
+    if (OutgoingWrite.isOptionalFieldRefusal(problem)) {
+      // The client sends the write again without the field.
+      return;
+    }
     String node = nodes.get(nodeIndex).name();
     worker.incrementCount(LoadCounter.REFUSED_WRITES);
     recordEvent(new HistoryEvent.Refusal(node, session, sequence, problem.code()));

@@ -1,0 +1,91 @@
+// Checks what a local copy leaves of a browser's quota, and of its own records. It is run like
+// check-example.ts. It creates the file `erased-record-found` if the profile has an erased record.
+
+import { randomUUID } from "node:crypto";
+import { readFile, readdir, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { Freight, OxbowClient } from "../../src/index.js";
+import type * as Oxbow from "../../src/index.js";
+import { FileStore } from "../../src/node/file-store.js";
+import { launchChromium, startBrowserCheck } from "./chromium.js";
+
+const SCAN_COUNT = 500;
+const { browser, directory, pageUrl, nodeUrls, token } = await startBrowserCheck();
+const options = { nodeUrls: nodeUrls.split(","), bearerToken: token };
+
+const marker = randomUUID();
+const writer = await new OxbowClient({ ...options, failoverTimeoutMillis: 60_000 }).openSession(
+  "storage",
+  new FileStore(directory),
+  { onVerdict: () => {} },
+);
+await (
+  await writer.submitWrite(
+    new Freight("site-001").receiveStock({ sku: `erased-${marker}`, quantity: 1 }),
+  )
+).acknowledgement;
+const page = await browser.newPage();
+await page.goto(pageUrl);
+await page.evaluate(eraseCopy, options);
+await browser.close();
+const profile = join(directory, "profile");
+for (const entry of await readdir(profile, { recursive: true })) {
+  const content =
+    entry.includes("IndexedDB") && (await readFile(join(profile, entry)).catch(() => undefined));
+  if (content && content.includes(marker)) {
+    await writeFile(join(directory, "erased-record-found"), entry);
+  }
+}
+
+const fullBrowser = await launchChromium(join(directory, "full-profile"));
+const fullPage = await fullBrowser.newPage();
+await fullPage.goto(pageUrl);
+const devtools = await fullBrowser.newCDPSession(fullPage);
+await devtools.send("Storage.overrideQuotaForOrigin", {
+  origin: new URL(pageUrl).origin,
+  quotaSize: 4 << 20,
+});
+await fullPage.evaluate(fillQuotaAndScan, SCAN_COUNT);
+await fullBrowser.close();
+process.exit();
+
+/** Runs in the page. */
+async function eraseCopy(clientOptions: Oxbow.ClientOptions): Promise<void> {
+  const moduleUrl = "/dist/src/index.js";
+  const { IndexedDbStore, OxbowClient }: typeof Oxbow = await import(moduleUrl);
+  const session = await new OxbowClient(clientOptions).openSession("erase", new IndexedDbStore(), {
+    onVerdict: () => {},
+    onError: () => {},
+  });
+  const copy = await session.openCopy("site-001", { prefix: "stock/erased-" });
+  do {
+    await copy.waitForRefresh();
+  } while (!(await copy.scanRecords()).record);
+  await copy.erase();
+  await session.close();
+}
+
+/** Runs in the page. It stores changes as a copy does until one fails, and then as an outbox does. */
+async function fillQuotaAndScan(scanCount: number): Promise<void> {
+  const moduleUrl = "/dist/src/index.js";
+  const { IndexedDbStore }: typeof Oxbow = await import(moduleUrl);
+  const copy = await new IndexedDbStore().openOutbox("copy");
+  const outbox = await new IndexedDbStore().openOutbox("outbox");
+  const createChange = (key: number, uuidCount: number): Oxbow.OutboxChange => ({
+    state: "{}",
+    addedWrites: [[key, Array.from({ length: uuidCount }, () => crypto.randomUUID()).join("")]],
+    finishedSequence: 0,
+  });
+  let failure: unknown;
+  for (let key = 1; key < 2000 && !failure; key++) {
+    failure = await copy
+      .commitChange({ ...createChange(key, 600), reservedBytes: 1 << 20 })
+      .catch((error: unknown) => error);
+  }
+  if ((failure as Error | undefined)?.name !== "QuotaExceededError") {
+    throw new Error(`the copy ended with ${failure}, expected QuotaExceededError`);
+  }
+  for (let key = 1; key <= scanCount; key++) {
+    await outbox.commitChange(createChange(key, 10));
+  }
+}

@@ -8,6 +8,10 @@
 | The testers' scripts that commit without witnesses | They run `admin suspend-protection` after the cut. The script of the silent loss now requires that the default gives no verdict. Those of the outdated topology and of the reinstated leader let that leader resign, and keep their final assertions | [The group waits by default](bug-commits-without-witnesses.md) |
 | `WitnessGateTest`, `WitnessedVerdictTest`, `UnwitnessedCommitTest`, `ExactRestoreTest`, `RestartRuleOverrideTest`, `WitnessDeploymentTest` | A test that commits without witnesses first runs `suspend-protection`. Where one expected a verdict after 1 s, it now requires that there is none. `pauseOfLeaderIsNoTimeout` pauses all members for 1.4 s, since the limit is now fixed at 1 s | [The group waits by default](bug-commits-without-witnesses.md) |
 | The simulator's `WitnessAudit` | The seeds that drew a timeout now draw an operator who suspends protection. Execution without witnesses is a violation in every seed until that operator has acted. It is allowed, with the mark, while witnesses are being added, which the synchronous seeds did not allow | Adding witnesses stops nothing, and no setting makes it wait |
+| `HintValidationTest`'s three audits, and `SuppliedValuesTest`'s two | They expected the auditor to stop, or counted its samples. They now require a reported difference and the records of a member without hints, or that the value is not passed on. `aMemberThatAuditsEveryRecordUsesNone` passes the capacity 0, which that setting now means | The auditor may be the healthy member |
+| The hints of `HintValidationTest`, `ProvisionalPassTest` and `WorkerHandOffTest`, and the simulator's `HintFaults` | The tests also deliver confirmations, and `HintFaults` disturbs the new messages. A seed fails on any `commit_peer_differences`. Seeds keep their settings, but their message schedules change | A hint needs a second reader |
+| `AdmissionTest.earlyBacklogsEndLongBeforeLaterOnes` | The later backlogs start 500 ms after the first twenty. The limits are unchanged, and it runs three seeds in place of one | It took the order of its list for the order of arrival, which a site whose link is being moved misses. Confirmations changed the schedule of seed 7. The code before them failed the seeds 8 to 11 too |
+| `AdmissionTest.leaderShedsItsSitesInAStorm` | **Looser in time.** The leader must have fewer than three uploads before 40% of any backlog has committed, which takes about 3.5 s, and not at 2 s. It runs four seeds in place of one, and counts a moving site as the leader's | The last move raced with the 2 s. Of the seeds 7 to 18, two failed before confirmations (8 and 10) and two with them (7 and 10) |
 | `torture`'s `ProgressProbe` | Half of the outages of two or three witnesses get `suspend-protection` and keep the limit of 10 s. In the others the probe pauses | Verdicts then wait by design |
 | `PredictionCheck` | After a `deferred` reply to a selecting call, it checks `changed` as after a lost reply: the reported prediction must differ from the verdict, but need not be one that a reply had | The node may have [withheld](bug-resend-names-another-choice.md) a logged choice |
 | `SimulatedScanner`, the benchmarks' `ApiMessages`, and `torture`'s `DepotWriter`, `RevertChecks` and `TotalChecks` | They send `"on_predicted_conflict": "submit"`. `indexes.py` sends `"attempt": "first"`. `DepotWriter` and a second `BindingWriter` add writes with the default | They keep their workload under the [new default](bug-refused-scan-commits-later.md) |

@@ -123,6 +123,6 @@ A link's next block is prepared before the previous one is applied only if the o
 Workers start on a block whose hint has arrived as soon as it is in their member's log, while it is being replicated. `commit_previewed_commands` counts these. Nothing is applied before its commit.
 
 A member never waits for a hint, so one that is lost, late, damaged or outdated costs time and changes no answer. It trusts that the hinted results follow from the expected values.
-For one hint in `pipeline.hint_audit_interval` it also executes the whole command, compares every record, and stops on a difference. That delays the live writes behind it, so by default 4 s pass before the next audit. With 1, every member executes everything.
+For one hint in `pipeline.hint_audit_interval` it also executes the whole command, compares every record, and [reports a difference](bug-wrong-value-spreads-through-hints.md). That delays the live writes behind it, so by default 4 s pass before the next audit. With 1, every member executes everything.
 
 Hints await their blocks in a sixteenth of `pipeline.cache_bytes`. A member that lags keeps the others in a scratch file of up to twice the cache's size, if its disk has that much free space.

@@ -60,5 +60,4 @@ counted in `digest_mismatches`, and the other members are asked. A node that dif
 
 Detection is not immediate. At the defaults a node covers 1.4 GiB a day, each partition takes at least one comparison, and a restart resumes
 at a random partition. A site without an uplink compares nothing. Commit nodes compare every partition.
-A repaired site node may [copy from a peer that has diverged too](bug-repair-copies-diverged-peer.md); if repairs repeat, empty the directories of the site's nodes together,
-once they have no tentative writes.
+A diverged node [copies only from a source that agrees with the group](bug-repair-copies-diverged-peer.md) on the range that differed.

@@ -45,11 +45,13 @@ final class CommitCheckpoints implements CheckpointStore {
     this.pipeline = pipeline;
   }
 
+  /** A member that may have diverged is no source for a rebuild until the group has voted. */
   @Override
   public CompletableFuture<Long> createCheckpoint(String directory) {
-    return pipeline
-        .get()
-        .createCheckpoint(directory)
+    return state
+        .getPeerDifferences()
+        .awaitVotes()
+        .thenCompose(_ -> pipeline.get().createCheckpoint(directory))
         .thenApply(ExecutionPipeline.CheckpointPosition::index);
   }
 

@@ -11,6 +11,7 @@ import io.oxbow.replication.digest.DigestServer;
 import io.oxbow.replication.digest.DigestSettings;
 import io.oxbow.replication.digest.DigestSource;
 import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.Environment;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a member from serving damaged or diverged state. Any thread may use it. */
 final class CommitIntegrity implements DigestSource {
@@ -38,18 +40,33 @@ final class CommitIntegrity implements DigestSource {
   /**
    * Starts to answer other nodes' comparisons, and to compare with the other members, seldom while
    * {@code isDraining}.
+   *
+   * @param divergedRange the range that caused this start's repair, which is compared first
    */
   void startDigests(
       Environment environment,
       DigestSettings settings,
       String nodeName,
       Supplier<List<String>> commitNodeNames,
-      BooleanSupplier isDraining) {
-    DigestServer.start(environment, settings, this, this::mayCompare);
+      BooleanSupplier isDraining,
+      @Nullable KeyRange divergedRange) {
     DigestAuditor.Subject subject =
         new DigestAuditor.Subject(
             nodeName, this, _ -> listPartitions(), () -> !isDraining.getAsBoolean());
-    new DigestAuditor(environment, settings, subject, commitNodeNames).scheduleComparison();
+    DigestAuditor auditor = new DigestAuditor(environment, settings, subject, commitNodeNames);
+    DigestServer.start(
+        environment,
+        settings,
+        this,
+        this::mayCompare,
+        range -> {
+          var _ = auditor.verifyRange(range);
+        });
+    auditor.scheduleComparison();
+    state.getPeerDifferences().setAuditor(auditor);
+    if (divergedRange != null) {
+      CommitRepair.runWhenReady(environment, readiness, () -> auditor.reportRange(divergedRange));
+    }
   }
 
   @Override

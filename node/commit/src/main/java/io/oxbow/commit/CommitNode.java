@@ -7,6 +7,7 @@ import io.oxbow.commit.admission.VerdictExpiry;
 import io.oxbow.commit.archive.Archiver;
 import io.oxbow.commit.execution.CommandResult;
 import io.oxbow.commit.execution.pipeline.ExecutionPipeline;
+import io.oxbow.commit.execution.supply.StoreVerifier;
 import io.oxbow.commit.feed.FeedLog;
 import io.oxbow.commit.feed.FeedServer;
 import io.oxbow.commit.hints.HintExchange;
@@ -37,6 +38,7 @@ import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.ExceptionScan;
+import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.FeedReport;
 import io.oxbow.runtime.Environment;
@@ -136,7 +138,7 @@ public final class CommitNode implements NodeService {
       CallerVerifier callerVerifier) {
     Backups.checkNoIncompleteRestore(disk);
     CommitRepair.claimDirectory(disk, nodeName);
-    CommitRepair.setDamagedFilesAside(disk, environment.getMetrics());
+    KeyRange divergedRange = CommitRepair.setDamagedFilesAside(disk, environment.getMetrics());
     this.environment = environment;
     EventLoop executorLoop = environment.createLoop("commit-executor");
     Executor readers =
@@ -199,7 +201,8 @@ public final class CommitNode implements NodeService {
                         nodeName,
                         log,
                         settings.pipeline(),
-                        state),
+                        state,
+                        StoreVerifier.create(environment, state, settings.pipeline())),
                     environment.getMetrics()),
                 stateMachine::reportResult));
     admission =
@@ -275,7 +278,12 @@ public final class CommitNode implements NodeService {
         .start();
     new CommitIntegrity(state, feedLog, readiness, readers)
         .startDigests(
-            environment, settings.digest(), nodeName, commitNodeNames, pipeline::isDraining);
+            environment,
+            settings.digest(),
+            nodeName,
+            commitNodeNames,
+            pipeline::isDraining,
+            divergedRange);
     CommitRepair.deleteDamagedFilesWhenReady(environment, disk, readiness, readers);
     status =
         new MemberStatus(

@@ -5,6 +5,8 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.MemberReadiness;
 import io.oxbow.consensus.RaftGroup;
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.replication.digest.DivergedRanges;
+import io.oxbow.replication.state.KeyRange;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.storage.DamageMarker;
@@ -15,6 +17,7 @@ import io.oxbow.storage.StoreDirectories;
 import io.oxbow.storage.UnusableDirectoryException;
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,13 +52,16 @@ final class CommitRepair {
     }
   }
 
-  /** Runs before the member opens any file. It blocks on the disk. */
-  static void setDamagedFilesAside(Disk disk, Metrics metrics) {
+  /**
+   * Runs before the member opens any file, and returns the range on which it had diverged, if any.
+   * It blocks on the disk.
+   */
+  static @Nullable KeyRange setDamagedFilesAside(Disk disk, Metrics metrics) {
     Metrics.Counter repairs =
         metrics.getCounter("commit_repairs", "Starts that replaced damaged or diverged data");
     String reason = DamageMarker.readReason(disk);
     if (reason == null) {
-      return;
+      return null;
     }
     LOG.error("the node's data is damaged ({}); rebuilding the damaged part", reason);
     if (!RaftGroup.isLogDamage(reason)) {
@@ -68,6 +74,7 @@ final class CommitRepair {
     }
     DamageMarker.deleteMarker(disk);
     repairs.increment();
+    return DivergedRanges.parseRange(reason);
   }
 
   /** Keeps a damaged store until the member has executed every commit that the store can hold. */
@@ -89,8 +96,7 @@ final class CommitRepair {
     }
   }
 
-  private static void runWhenReady(
-      Environment environment, MemberReadiness readiness, Runnable action) {
+  static void runWhenReady(Environment environment, MemberReadiness readiness, Runnable action) {
     if (readiness.isReady()) {
       action.run();
     } else {

@@ -50,18 +50,20 @@ final class AdmissionTest {
         .isGreaterThan(2 * BACKLOG_WRITE_COUNT);
   }
 
-  @Test
-  void earlyBacklogsEndLongBeforeLaterOnes() {
+  @ParameterizedTest
+  @ValueSource(longs = {7, 8, 9})
+  void earlyBacklogsEndLongBeforeLaterOnes(long seed) {
     int writeCount = BACKLOG_WRITE_COUNT / 2;
     settings.maxPreparedBlockBytes = 1;
-    group = new TestGroup(7, settings);
+    group = new TestGroup(seed, settings);
     for (int index = 0; index < 120; index++) {
       backlogSites.add(group.addSite("site-" + index));
     }
     TestGroup.MEMBERS.forEach(name -> group.simulation.getNode(name).setBackgroundDelayMillis(1));
     for (ScriptedSite site : backlogSites) {
       site.addBacklog(writeCount);
-      group.simulation.runFor(1);
+      // An early site whose link is being moved must still arrive before the later ones.
+      group.simulation.runFor(site.equals(backlogSites.get(19)) ? 500 : 1);
     }
 
     group.waitUntil(() -> backlogSites.subList(0, 20).stream().allMatch(ScriptedSite::isDrained));
@@ -153,9 +155,10 @@ final class AdmissionTest {
     }
   }
 
-  @Test
-  void leaderShedsItsSitesInAStorm() {
-    group = new TestGroup(7, settings);
+  @ParameterizedTest
+  @ValueSource(longs = {7, 8, 9, 10})
+  void leaderShedsItsSitesInAStorm(long seed) {
+    group = new TestGroup(seed, settings);
     String leader = group.getLeader();
     liveSite = group.addSite("live");
     liveSite.moveUpload(leader);
@@ -170,10 +173,17 @@ final class AdmissionTest {
 
     assertThat(List.of(liveSite.getUploadMember(), liveSite.getFeedMember()))
         .doesNotContain(leader);
-    assertThat(backlogSites).noneMatch(ScriptedSite::isDrained);
+    // A site that is moving has no member.
+    group.waitUntil(
+        () ->
+            backlogSites.stream()
+                    .map(ScriptedSite::getUploadMember)
+                    .filter(member -> member == null || member.equals(leader))
+                    .count()
+                < 3);
     assertThat(backlogSites)
-        .filteredOn(site -> site.getUploadMember().equals(leader))
-        .hasSizeLessThan(3);
+        .as("before 40% of any backlog has committed")
+        .allMatch(site -> site.getCommittedTimestamp() < 2 * BACKLOG_WRITE_COUNT * 2 / 5);
   }
 
   @Test

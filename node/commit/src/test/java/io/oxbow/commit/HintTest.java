@@ -55,6 +55,23 @@ final class HintTest {
   }
 
   @Test
+  void allMembersAuditTheSameHintsAndGetTheOthersConfirmed() {
+    startGroup(4);
+    for (String first : TestGroup.MEMBERS) {
+      for (String second : TestGroup.MEMBERS) {
+        group.simulation.getNetwork().setDelayMillis(first, second, 50);
+      }
+    }
+    addBacklogs();
+    assertBacklogsRanOnce();
+
+    assertThat(listCounts("commit_audited_hints").stream().distinct())
+        .singleElement()
+        .matches(count -> count > 0);
+    assertThat(listCounts("commit_unconfirmed_hints")).containsOnly(0L);
+  }
+
+  @Test
   void backlogsDrainWhenEveryHintIsLost() {
     startGroup(4);
     group.simulation.getNetwork().interceptMessages(Channel.HINTS, (_, _) -> {});

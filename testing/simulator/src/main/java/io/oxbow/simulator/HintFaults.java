@@ -65,7 +65,10 @@ final class HintFaults implements MessageInterceptor {
   private static boolean isHint(byte[] message) {
     try {
       Envelope envelope = Envelope.parseFrom(message);
-      return envelope.hasHint() || envelope.hasSuppliedValues();
+      return envelope.hasHint()
+          || envelope.hasHintConfirmation()
+          || envelope.hasUnconfirmedValues()
+          || envelope.hasConfirmedValues();
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("a member sent a malformed envelope on a hint link", e);
     }

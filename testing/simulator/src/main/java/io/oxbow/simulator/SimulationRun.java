@@ -200,6 +200,11 @@ public final class SimulationRun {
       if (differingCount > 0) {
         recorder.addViolation(Check.IDENTICAL_PREFIX, differingCount + " verdict digests differed");
       }
+      long contradictionCount = run.simulation.getCounterTotal("commit_peer_differences");
+      if (contradictionCount > 0) {
+        recorder.addViolation(
+            Check.IDENTICAL_PREFIX, contradictionCount + " hints or supplied batches differed");
+      }
       // The first election of a run is not a change.
       long electionCount = run.simulation.getCounterTotal("consensus_elections_won");
       recorder.getCounts().put("leader_changes", Math.max(0, electionCount - 1));

@@ -23,7 +23,6 @@ import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.StoreOptions;
 import io.oxbow.storage.UnusableDirectoryException;
-import io.oxbow.testkit.ExpectedFailure;
 import io.oxbow.testkit.SimulatedNode;
 import io.oxbow.testkit.Simulation;
 import java.util.ArrayList;
@@ -31,9 +30,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage and divergence, each in a cluster that has no other fault. */
@@ -160,12 +161,62 @@ class RepairTest {
         .hasSizeGreaterThanOrEqualTo(names.size())
         .allSatisfy(failure -> assertThat(failure).hasMessageContaining("partition site-001"));
     List<Map<String, Object>> stocks = names.stream().map(this::readStock).toList();
-    ExpectedFailure.expectFailure(
-        "repair-copies-diverged-peer",
-        () -> {
-          assertThat(stocks).allSatisfy(stock -> assertThat(stock).containsEntry("available", 1L));
-          assertThat(failures).hasSameSizeAs(names);
-        });
+    assertThat(stocks).allSatisfy(stock -> assertThat(stock).containsEntry("available", 1L));
+    assertThat(failures).hasSameSizeAs(names);
+  }
+
+  @Test
+  void repairsADivergedNodeFromAPeerThatAgreesWithTheGroup() {
+    node.kill();
+    node.getDisk().wipe();
+    reconnectNode();
+    recordFailures(node);
+    alterStock(node, RepairTest::addBolts);
+    cluster.startNode(NODE);
+    simulation.runUntil(() -> !failures.isEmpty(), ROTATION_MILLIS);
+    simulation.getNetwork().isolate(SimulatedCluster.getNodeNames(SITE));
+
+    cluster.startNode(NODE);
+    simulation.runFor(20_000);
+    assertThat(cluster.isReady(NODE)).as("while no peer can ask the group").isFalse();
+    simulation.getNetwork().healAll();
+    simulation.runUntil(() -> cluster.isReady(NODE), 30_000);
+
+    assertThat(readStock(NODE)).containsEntry("available", 1L);
+    assertThat(failures).hasSize(1);
+  }
+
+  @Test
+  void repairsChecksumDamageFromAPeerWhileTheSiteIsCutOff() {
+    simulation.getNetwork().isolate(SimulatedCluster.getNodeNames(SITE));
+    node.kill();
+    DamageMarker.writeMarker(node.getDisk(), new DamagedDataException("a block of the store"));
+
+    cluster.startNode(NODE);
+    simulation.runUntil(() -> cluster.isReady(NODE), 10_000);
+
+    assertThat(readStock(NODE)).containsEntry("available", 1L);
+  }
+
+  @Test
+  void rebuildsEachOfTwoEquallyDivergedCommitNodesOnce() {
+    List<String> names = List.of("hq-1", "hq-2");
+    simulation.runFor(2L * CommitSettings.DEFAULTS.pipeline().durableMillis());
+    for (String name : names) {
+      recordFailures(simulation.getNode(name));
+      alterStock(simulation.getNode(name), RepairTest::addBolts);
+      cluster.startNode(name);
+      simulation.runUntil(() -> cluster.isReady(name), 30_000);
+    }
+
+    simulation.runUntil(() -> !failures.isEmpty(), ROTATION_MILLIS);
+    for (int second = 0; second < 30; second++) {
+      names.forEach(cluster::startNode);
+      simulation.runFor(1000);
+    }
+
+    assertThat(failures).hasSameSizeAs(names);
+    names.forEach(name -> assertThat(readStock(name)).containsEntry("available", 1L));
   }
 
   @Test
@@ -198,6 +249,45 @@ class RepairTest {
     assertThat(readStock("hq-2")).containsEntry("available", 1L);
     assertThat(member.getMetrics().getCount("commit_repairs")).isOne();
     assertThat(member.getDisk().listFiles("")).noneMatch(name -> name.contains("damaged"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, false", "500, true", "1, true"})
+  void stopsOnlyTheDivergedMemberThatReceivesAnUpload(int writeCount, boolean isCold) {
+    SimulatedNode member = simulation.getNode("hq-2");
+    recordFailures(member);
+    simulation.runFor(2L * CommitSettings.DEFAULTS.pipeline().durableMillis());
+    List<String> siteNames = SimulatedCluster.getNodeNames(SITE);
+    simulation.getNetwork().isolate(siteNames);
+    receiveBolts(writeCount);
+    List<String> others =
+        SimulatedCluster.COMMIT_NODES.stream().filter(name -> !name.equals("hq-2")).toList();
+    for (String name : isCold ? others : List.<String>of()) {
+      simulation.getNode(name).kill();
+      cluster.startNode(name);
+      simulation.runUntil(() -> cluster.isReady(name), 30_000);
+    }
+    alterStock(member, RepairTest::addBolts);
+    cluster.startNode("hq-2");
+    simulation.runUntil(() -> cluster.isReady("hq-2"), 30_000);
+    simulation.runFor(1000);
+
+    long startCsn = cluster.findService("hq-1").getStatus().csn();
+    siteNames.forEach(name -> simulation.getNetwork().heal(name, "hq-2"));
+    simulation.runUntil(
+        () -> cluster.findService("hq-1").getStatus().csn() >= startCsn + writeCount, 30_000);
+    simulation.runFor(10_000);
+    assertThat(simulation.getCounterTotal("commit_used_hints") > 0).isEqualTo(writeCount > 1);
+    assertThat(readStock("hq-1")).containsEntry("available", writeCount + 1L);
+    assertThat(failures).singleElement().asString().contains("partition site-001");
+    simulation.getNetwork().healAll();
+    cluster.startNode("hq-2");
+    simulation.runFor(20_000);
+
+    assertThat(SimulatedCluster.COMMIT_NODES)
+        .allSatisfy(
+            name -> assertThat(readStock(name)).containsEntry("available", writeCount + 1L));
+    assertThat(failures).hasSize(1);
   }
 
   @ParameterizedTest
@@ -288,18 +378,21 @@ class RepairTest {
   }
 
   private void receiveOneBolt() {
-    WriteRequest request =
-        WriteRequest.createCall(
-            "scanner",
-            ++lastSequence,
-            "receive_stock",
-            Map.of("partition", SITE, "sku", "bolt", "quantity", 1L));
+    receiveBolts(1);
+  }
+
+  private void receiveBolts(int writeCount) {
+    Map<String, ?> args = Map.of("partition", SITE, "sku", "bolt", "quantity", 1L);
+    List<WriteSubmission> submissions =
+        Stream.generate(
+                () -> WriteRequest.createCall("scanner", ++lastSequence, "receive_stock", args))
+            .limit(writeCount)
+            .map(WriteSubmission::new)
+            .toList();
     List<WriteResult> results =
         sendRequest(
-            NODE,
-            (service, responder) ->
-                service.submitWrites(CONTEXT, List.of(new WriteSubmission(request)), 0, responder));
-    assertThat(results).singleElement().isInstanceOf(WriteStatus.class);
+            NODE, (service, responder) -> service.submitWrites(CONTEXT, submissions, 0, responder));
+    assertThat(results).hasSize(writeCount).hasOnlyElementsOfType(WriteStatus.class);
   }
 
   private Map<String, Object> readStock(String name) {

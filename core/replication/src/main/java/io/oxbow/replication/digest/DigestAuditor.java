@@ -15,11 +15,13 @@ import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.storage.DamagedDataException;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -33,8 +35,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>No view is pinned. The member, which is at this replica's CSN or later, names the keys that
  * have changed since that CSN, and all the others must be identical. One mismatch does not say
- * which side is wrong, so the node stops as damaged only once a majority of the group differs from
- * it.
+ * which side is wrong, so it starts a {@link RangeVote}, and the node stops as damaged only once a
+ * majority of the group differs from it. Every member is told to hold a vote of its own.
  */
 public final class DigestAuditor {
   private static final Logger LOG = LoggerFactory.getLogger(DigestAuditor.class);
@@ -49,6 +51,9 @@ public final class DigestAuditor {
 
   /** A link that never has room still carries a comparison after this many intervals. */
   private static final int MAX_SKIPPED_COUNT = 20;
+
+  /** Further suspected ranges are left to their next report, or to the rotation. */
+  private static final int MAX_VOTE_COUNT = 16;
 
   /**
    * The replica to audit.
@@ -71,14 +76,18 @@ public final class DigestAuditor {
   private final Metrics.Counter mismatches;
   private final Metrics.Counter comparedRecords;
 
-  /** The members that differ from this replica on the range that starts at {@link #nextKey}. */
-  private final Set<String> differingMembers = new TreeSet<>();
+  /** The open votes, oldest first. They precede the rotation. */
+  private final Queue<RangeVote> votes = new ArrayDeque<>();
 
   /** Where the next range starts. Null before the first, which starts at a random partition. */
   private byte @Nullable [] nextKey;
 
   private int memberIndex;
   private int skippedCount;
+  private boolean isComparing;
+
+  /** Only the latest timer starts a comparison. */
+  private long timerCount;
 
   /** The mean delay before the next comparison. A match shortens it in a large store. */
   private long delayMillis;
@@ -104,22 +113,104 @@ public final class DigestAuditor {
 
   /** Schedules the next comparison, with jitter so that nodes which start together spread out. */
   public void scheduleComparison() {
+    isComparing = false;
     long meanMillis =
-        differingMembers.isEmpty()
+        votes.isEmpty()
             ? delayMillis
             : Math.min(settings.intervalMillis(), CONFIRMATION_INTERVAL_MILLIS);
+    long timerNumber = ++timerCount;
     loop.schedule(
-        meanMillis / 2 + environment.getRandom().nextLong(meanMillis + 1), this::scanNextRange);
+        meanMillis / 2 + environment.getRandom().nextLong(meanMillis + 1),
+        () -> {
+          if (timerNumber == timerCount) {
+            scanNextRange();
+          }
+        });
+  }
+
+  /**
+   * Compares {@code range}, which lies in one partition, with the members next. The result is true
+   * once a majority of the group agrees, and false if the vote stays undecided. If a majority
+   * differs, the node stops. Main loop only.
+   */
+  public CompletableFuture<Boolean> verifyRange(KeyRange range) {
+    RangeVote vote = openVote(range, /* notifiesMembers= */ false);
+    return vote == null ? CompletableFuture.completedFuture(false) : vote.result;
+  }
+
+  /** Like {@link #verifyRange}, and makes every member verify {@code range} too. Any thread. */
+  public void reportRange(KeyRange range) {
+    loop.execute(
+        () -> {
+          var _ = openVote(range, /* notifiesMembers= */ true);
+        });
+  }
+
+  /** Completes once the votes that are open now have ended. Any thread may call this. */
+  public CompletableFuture<Void> awaitVotes() {
+    return CompletableFuture.supplyAsync(
+            () -> votes.stream().map(vote -> vote.result).toArray(CompletableFuture<?>[]::new),
+            loop)
+        .thenCompose(CompletableFuture::allOf);
+  }
+
+  /** Returns the vote on {@code range}, or null if too many are open. */
+  private @Nullable RangeVote openVote(KeyRange range, boolean notifiesMembers) {
+    RangeVote vote = votes.stream().filter(open -> open.hasRange(range)).findFirst().orElse(null);
+    if (vote != null || votes.size() >= MAX_VOTE_COUNT) {
+      return vote;
+    }
+    vote = new RangeVote(range);
+    votes.add(vote);
+    if (notifiesMembers) {
+      listOtherMembers().forEach(name -> connectToMember(name, new SuspicionNotice(range)));
+    }
+    if (!isComparing && votes.size() == 1) {
+      scheduleComparison();
+    }
+    return vote;
+  }
+
+  private void closeVote(RangeVote vote, boolean isAgreed) {
+    if (isAgreed && Arrays.equals(nextKey, vote.range.startKey())) {
+      nextKey = vote.range.endKey();
+    }
+    votes.remove(vote);
+    vote.result.complete(isAgreed);
+  }
+
+  private List<String> listOtherMembers() {
+    return memberNames.get().stream().filter(name -> !name.equals(subject.nodeName())).toList();
+  }
+
+  private void connectToMember(String memberName, MessageLink.Handler handler) {
+    MessageLink.connect(
+        environment, loop, MessageLink.Timeouts.DEFAULT, memberName, Channel.DIGEST, handler);
+  }
+
+  private void sendRequest(MessageLink link, DigestRequest.Builder request, KeyRange range) {
+    loop.schedule(REPLY_TIMEOUT_MILLIS + link.getExtraTimeoutMillis(), link::close);
+    link.send(
+        Envelope.newBuilder()
+            .setDigestRequest(
+                request
+                    .setStartKey(ByteString.copyFrom(range.startKey()))
+                    .setEndKey(ByteString.copyFrom(range.endKey()))));
   }
 
   private void scanNextRange() {
-    if (!subject.hasSpareCapacity().getAsBoolean() && ++skippedCount <= MAX_SKIPPED_COUNT) {
+    RangeVote vote = votes.peek();
+    if (vote == null
+        && !subject.hasSpareCapacity().getAsBoolean()
+        && ++skippedCount <= MAX_SKIPPED_COUNT) {
       delayMillis = settings.intervalMillis();
       scheduleComparison();
       return;
     }
     skippedCount = 0;
+    isComparing = true;
     byte[] startKey = nextKey;
+    KeyRange votedRange = vote == null ? null : vote.getRemainingRange();
     long startMillis = environment.getClock().getMonotonicMillis();
     subject
         .source()
@@ -128,14 +219,19 @@ public final class DigestAuditor {
               Position position = view.getPosition();
               List<String> partitions = subject.listPartitions().apply(view);
               if (position.getHistoryId() == 0 || partitions.isEmpty()) {
-                loop.execute(this::scheduleComparison);
+                loop.execute(
+                    () -> {
+                      List.copyOf(votes).forEach(open -> closeVote(open, /* isAgreed= */ false));
+                      scheduleComparison();
+                    });
                 return;
               }
-              KeyRange range = selectRange(partitions, startKey);
+              KeyRange range = votedRange == null ? selectRange(partitions, startKey) : votedRange;
               RangeScan scan =
                   RangeScan.scanRange(view, range, position.getCsn(), settings.rangeBytes());
               long storedCount = subject.source().estimateRecordCount();
-              loop.execute(() -> new Comparison(position, scan, storedCount, startMillis).start());
+              loop.execute(
+                  () -> new Comparison(vote, position, scan, storedCount, startMillis).start());
             });
   }
 
@@ -153,15 +249,46 @@ public final class DigestAuditor {
         .orElse(KeyRange.ofPartition(partitions.getFirst()));
   }
 
+  /** Tells one member that {@code range} may have diverged there. It needs no reply. */
+  private final class SuspicionNotice implements MessageLink.Handler {
+    private final KeyRange range;
+
+    SuspicionNotice(KeyRange range) {
+      this.range = range;
+    }
+
+    @Override
+    public void onOpen(MessageLink link) {
+      sendRequest(link, DigestRequest.newBuilder().setIsSuspected(true), range);
+    }
+
+    @Override
+    public void onMessage(MessageLink link, Envelope message) {
+      link.close();
+    }
+
+    @Override
+    public void onClose(MessageLink link) {}
+  }
+
   /** One request, on a link of its own. Every outcome ends with the link's close. */
   private final class Comparison implements MessageLink.Handler {
+    /** Null for a comparison of the rotation. */
+    private final @Nullable RangeVote vote;
+
     private final Position position;
     private final RangeScan scan;
     private final RecordKey startKey;
     private final long storedCount;
     private final long startMillis;
 
-    Comparison(Position position, RangeScan scan, long storedCount, long startMillis) {
+    Comparison(
+        @Nullable RangeVote vote,
+        Position position,
+        RangeScan scan,
+        long storedCount,
+        long startMillis) {
+      this.vote = vote;
       this.storedCount = storedCount;
       this.startMillis = startMillis;
       this.position = position;
@@ -172,24 +299,38 @@ public final class DigestAuditor {
     void start() {
       // Backs off while members refuse or are down, without losing much of the pass to one refusal.
       delayMillis = Math.min(settings.intervalMillis(), 2 * delayMillis);
-      List<String> others =
-          memberNames.get().stream().filter(name -> !name.equals(subject.nodeName())).toList();
-      if (others.isEmpty()) {
+      List<String> others = listOtherMembers();
+      if (vote != null) {
+        requestVote(vote, others);
+      } else if (others.isEmpty()) {
+        scheduleComparison();
+      } else {
+        nextKey = startKey.getEncoded();
+        connectToMember(selectNextMember(others), this);
+      }
+    }
+
+    private void requestVote(RangeVote open, List<String> others) {
+      // A site node that has dropped the partition holds no wrong record of it.
+      boolean lacksPartition =
+          position.getPartitionsCount() > 0
+              && !position.getPartitionsList().contains(startKey.getPartition());
+      if (lacksPartition || open.isExhausted() || others.stream().allMatch(open::hasAnswered)) {
+        closeVote(open, /* isAgreed= */ lacksPartition);
         scheduleComparison();
         return;
       }
-      if (!Arrays.equals(startKey.getEncoded(), nextKey)) {
-        nextKey = startKey.getEncoded();
-        differingMembers.clear();
-      }
+      String memberName;
+      do {
+        memberName = selectNextMember(others);
+      } while (open.hasAnswered(memberName));
+      String selectedName = memberName;
+      loop.schedule(open.countRequest(), () -> connectToMember(selectedName, this));
+    }
+
+    private String selectNextMember(List<String> others) {
       memberIndex = (memberIndex + 1) % others.size();
-      MessageLink.connect(
-          environment,
-          loop,
-          MessageLink.Timeouts.DEFAULT,
-          others.get(memberIndex),
-          Channel.DIGEST,
-          this);
+      return others.get(memberIndex);
     }
 
     @Override
@@ -199,15 +340,12 @@ public final class DigestAuditor {
 
     @Override
     public void onOpen(MessageLink link) {
-      loop.schedule(REPLY_TIMEOUT_MILLIS + link.getExtraTimeoutMillis(), link::close);
-      link.send(
-          Envelope.newBuilder()
-              .setDigestRequest(
-                  DigestRequest.newBuilder()
-                      .setHistoryId(position.getHistoryId())
-                      .setCsn(position.getCsn())
-                      .setStartKey(ByteString.copyFrom(scan.range().startKey()))
-                      .setEndKey(ByteString.copyFrom(scan.range().endKey()))));
+      sendRequest(
+          link,
+          DigestRequest.newBuilder()
+              .setHistoryId(position.getHistoryId())
+              .setCsn(position.getCsn()),
+          scan.range());
     }
 
     @Override
@@ -236,11 +374,18 @@ public final class DigestAuditor {
           scan.computeDigest(
               key -> compared.contains(key) && RangeScan.isUnchanged(key, changedKeys));
       if (digest != reply.getDigest()) {
-        handleMismatch(memberName);
+        handleMismatch(memberName, compared);
         return;
       }
       matches.increment();
-      differingMembers.clear();
+      if (vote != null) {
+        // A reply that leaves out the only record says nothing about that record.
+        boolean isConclusive = changedKeys.isEmpty() || scan.hashes().size() > 1;
+        if (isConclusive && vote.addAgreement(memberName, compared, countRequiredAgreements())) {
+          closeVote(vote, /* isAgreed= */ true);
+        }
+        return;
+      }
       nextKey = compared.endKey();
       long comparedCount =
           scan.hashes().keySet().stream().filter(compared::contains).count() + changedKeys.size();
@@ -253,14 +398,28 @@ public final class DigestAuditor {
               : Math.max(MIN_DELAY_MILLIS, shareMillis - elapsedMillis);
     }
 
-    private void handleMismatch(String memberName) {
+    /** Returns how many other members make a majority, with this node if that is a member. */
+    private int countRequiredAgreements() {
+      List<String> names = memberNames.get();
+      return names.size() / 2 + (names.contains(subject.nodeName()) ? 0 : 1);
+    }
+
+    private void handleMismatch(String memberName, KeyRange compared) {
       mismatches.increment();
-      differingMembers.add(memberName);
+      RangeVote open = vote == null ? openVote(compared, /* notifiesMembers= */ true) : vote;
+      if (open == null) {
+        return;
+      }
+      open.differingMembers.add(memberName);
       String description =
-          "the records of partition %s at CSN %d differ from those of %s"
-              .formatted(startKey.getPartition(), position.getCsn(), differingMembers);
+          "the records of partition %s at CSN %d differ from those of %s %s"
+              .formatted(
+                  startKey.getPartition(),
+                  position.getCsn(),
+                  open.differingMembers,
+                  DivergedRanges.formatRange(open.range));
       LOG.error("{}", description);
-      if (differingMembers.size() > memberNames.get().size() / 2) {
+      if (open.differingMembers.size() > memberNames.get().size() / 2) {
         environment.stopNode(new DamagedDataException(description));
       }
     }

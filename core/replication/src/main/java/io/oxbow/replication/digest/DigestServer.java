@@ -13,6 +13,7 @@ import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 
 /** Answers the requests of {@link DigestAuditor}s at a commit node. Owned by the main loop. */
 public final class DigestServer implements MessageLink.Handler {
@@ -22,31 +23,36 @@ public final class DigestServer implements MessageLink.Handler {
   private final DigestSettings settings;
   private final DigestSource source;
   private final BiPredicate<String, String> mayCompare;
+  private final Consumer<KeyRange> onSuspected;
   private int scanCount;
 
   private DigestServer(
       EventLoop loop,
       DigestSettings settings,
       DigestSource source,
-      BiPredicate<String, String> mayCompare) {
+      BiPredicate<String, String> mayCompare,
+      Consumer<KeyRange> onSuspected) {
     this.loop = loop;
     this.settings = settings;
     this.source = source;
     this.mayCompare = mayCompare;
+    this.onSuspected = onSuspected;
   }
 
   /**
    * Starts to accept links.
    *
    * @param mayCompare takes a site and a partition, and says whether to answer
+   * @param onSuspected takes a range on which another node has found a difference
    */
   public static void start(
       Environment environment,
       DigestSettings settings,
       DigestSource source,
-      BiPredicate<String, String> mayCompare) {
+      BiPredicate<String, String> mayCompare,
+      Consumer<KeyRange> onSuspected) {
     EventLoop loop = environment.getMainLoop();
-    DigestServer server = new DigestServer(loop, settings, source, mayCompare);
+    DigestServer server = new DigestServer(loop, settings, source, mayCompare, onSuspected);
     MessageLink.listen(
         environment, loop, MessageLink.Timeouts.DEFAULT, Channel.DIGEST, _ -> server);
   }
@@ -61,7 +67,7 @@ public final class DigestServer implements MessageLink.Handler {
     }
     DigestRequest request = message.getDigestRequest();
     RecordKey startKey = RecordKey.wrap(request.getStartKey().toByteArray());
-    if (scanCount >= MAX_CONCURRENT_SCANS
+    if ((scanCount >= MAX_CONCURRENT_SCANS && !request.getIsSuspected())
         || !mayCompare.test(link.getPeerSite(), startKey.getPartition())) {
       link.close();
       return;
@@ -69,6 +75,13 @@ public final class DigestServer implements MessageLink.Handler {
     KeyRange range =
         KeyRange.ofPartition(startKey.getPartition())
             .intersect(new KeyRange(startKey.getEncoded(), request.getEndKey().toByteArray()));
+    if (request.getIsSuspected()) {
+      link.close();
+      if (!range.isEmpty()) {
+        onSuspected.accept(range);
+      }
+      return;
+    }
     scanCount++;
     source.readState(
         view -> {

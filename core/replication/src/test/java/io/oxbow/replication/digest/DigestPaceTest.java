@@ -54,7 +54,7 @@ final class DigestPaceTest {
               .toList(),
           Position.newBuilder().setHistoryId(1).setCsn(1).build());
       StoreSource source = new StoreSource(store);
-      DigestServer.start(environment, SETTINGS, source, (_, _) -> true);
+      DigestServer.start(environment, SETTINGS, source, (_, _) -> true, _ -> {});
       DigestAuditor.Subject subject =
           new DigestAuditor.Subject(name, source, _ -> List.of("global"), () -> true);
       new DigestAuditor(environment, SETTINGS, subject, () -> MEMBERS).scheduleComparison();

@@ -2,12 +2,9 @@ package io.oxbow.commit.cache;
 
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.Effect;
-import io.oxbow.runtime.Invariants;
-import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,28 +36,7 @@ public final class SuppliedValues {
 
   private record Entry(Interval interval, Effect record, int sizeBytes) {}
 
-  /** A record that this member should verify, and the member that read it. */
-  public record Sample(ValueBatch batch, Effect record, String supplierName) {
-    /** Returns whether {@link #takeValue} would accept the record. */
-    public boolean isCurrent(long branchId, long appliedCsn, RecordCache cache) {
-      return getInterval(batch).coversState(record, branchId, appliedCsn, cache);
-    }
-
-    /** A difference from {@code stored} means that one of the two members is faulty. */
-    public void checkRecord(@Nullable Effect stored) {
-      Invariants.check(
-          stored == null
-              ? record.isDeletion()
-              : stored.version() == record.version()
-                  && Arrays.equals(stored.value(), record.value()),
-          "the value that %s supplied for %s differs from this member's store",
-          supplierName,
-          record.key());
-    }
-  }
-
   private final long maxBytes;
-  private final int auditInterval;
 
   /**
    * A ring in the order of arrival. A taken entry leaves null, so it has room for twice the limit.
@@ -80,33 +56,23 @@ public final class SuppliedValues {
   private long startNumber;
 
   private long endNumber;
-  private long addedCount;
-  private Consumer<Sample> auditor = _ -> {};
 
-  /** One in {@code auditInterval} records is sampled. With 1, no record is kept. */
-  public SuppliedValues(long maxBytes, int auditInterval) {
+  public SuppliedValues(long maxBytes) {
     this.maxBytes = maxBytes;
-    this.auditInterval = auditInterval;
     int entryCount = Math.clamp(maxBytes / ENTRY_OVERHEAD_BYTES, WAY_COUNT, MAX_ENTRY_COUNT);
     entries = new AtomicReferenceArray<>(Integer.highestOneBit(4 * entryCount - 1));
     ways = new AtomicLongArray(entries.length());
   }
 
-  /** {@code auditor} must not block. */
-  public synchronized void setAuditor(Consumer<Sample> auditor) {
-    this.auditor = auditor;
-  }
-
-  public synchronized void addBatch(ValueBatch batch, String supplierName) {
+  /** {@code batch} must have been read by this member, or by two others. */
+  public synchronized void addBatch(ValueBatch batch) {
+    if (maxBytes == 0) {
+      return;
+    }
     Interval interval = getInterval(batch);
     prefetchKeys(batch.records().stream().mapToInt(each -> each.key().getLocalityHash()).toArray());
     for (Effect record : batch.records()) {
-      if (++addedCount % auditInterval == 0) {
-        auditor.accept(new Sample(batch, record, supplierName));
-      }
-      if (auditInterval > 1) {
-        addEntry(new Entry(interval, record, ENTRY_OVERHEAD_BYTES + record.getSizeBytes()));
-      }
+      addEntry(new Entry(interval, record, ENTRY_OVERHEAD_BYTES + record.getSizeBytes()));
     }
     while (sizeBytes.get() > maxBytes && startNumber < endNumber) {
       evictOldestEntry();

@@ -19,7 +19,6 @@ import io.oxbow.replication.state.Effect;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -147,6 +146,7 @@ public final class CommandJob {
     Catalog catalog = state.getApplied().catalog();
     List<Slot> slots = new ArrayList<>(KEYS_PER_WRITE * allWrites.size());
     sessions.collectSlots(slots);
+    hintedUploads.forEach(upload -> upload.collectUnconfirmedSlots(slots));
     Consumer<RecordKey> addSlot = key -> slots.add(records.getSlot(key));
     for (DecodedSection section : decodedSections) {
       if (section != null) {
@@ -273,13 +273,15 @@ public final class CommandJob {
       metrics.finalPasses().increment();
     }
     metrics.installedWrites().add(countInstalledWrites());
-    Optional<HintAudit> audit = findAudit();
+    Optional<HintedUpload> audit = findAudit();
     if (audit.isPresent()) {
       Map<RecordKey, Effect> hintedEffects = records.copyEffects();
       hintedUploads.forEach(HintedUpload::disable);
       pass = runFinalPasses(maxCsn);
-      audit.get().checkEffects(hintedEffects, records.copyEffects());
+      HintAudit.findDifference(hintedEffects, records.copyEffects())
+          .ifPresent(key -> reportDifference(key, audit.get()));
     }
+    hintedUploads.forEach(upload -> reportDifference(upload.findContradictedKey(), upload));
     metrics.restartedPasses().add(restartCount);
     records.install(flushUnit);
     hintedUploads.forEach(upload -> upload.addToMetrics(metrics));
@@ -318,8 +320,14 @@ public final class CommandJob {
     return count;
   }
 
-  private Optional<HintAudit> findAudit() {
-    return hintedUploads.stream().map(upload -> upload.audit).filter(Objects::nonNull).findFirst();
+  private Optional<HintedUpload> findAudit() {
+    return hintedUploads.stream().filter(upload -> upload.isAudited).findFirst();
+  }
+
+  private void reportDifference(@Nullable RecordKey key, HintedUpload upload) {
+    if (key != null) {
+      state.getPeerDifferences().reportDifference(key, upload.preparerName);
+    }
   }
 
   private PendingWrite prepareWrite(Write write) {

@@ -1,44 +1,36 @@
 package io.oxbow.commit.execution;
 
-import io.oxbow.commit.execution.records.Slot;
-import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.Effect;
-import io.oxbow.runtime.Invariants;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Map;
-import java.util.TreeSet;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * Verifies what members otherwise trust in a hint. A difference means that the memory, disk or
- * build of one of the two members is faulty, and stops this one.
+ * Verifies what members otherwise trust in a hint: that its results follow from its bases. All
+ * members audit the same hints, and each keeps the result of its own execution.
  */
-public record HintAudit(String preparerName) {
-  /** Checks that a key which lacks the hint's version has changed since {@code baseCsn}. */
-  void checkChangedKey(WorkingSet records, Slot slot, long baseCsn) {
-    Invariants.check(
-        !records.isUnchangedSince(slot, baseCsn),
-        "the hint of %s differs from this member's value of %s at CSN %s",
-        preparerName,
-        slot.key,
-        baseCsn);
-  }
+final class HintAudit {
+  private HintAudit() {}
 
-  /** Compares all records that a command writes with its hints and without, verdicts included. */
-  void checkEffects(Map<RecordKey, Effect> hinted, Map<RecordKey, Effect> executed) {
-    TreeSet<RecordKey> keys = new TreeSet<>(hinted.keySet());
-    keys.addAll(executed.keySet());
-    for (RecordKey key : keys) {
-      Effect left = hinted.get(key);
-      Effect right = executed.get(key);
-      Invariants.check(
-          left != null
-              && right != null
-              && left.version() == right.version()
-              && Arrays.equals(left.value(), right.value()),
-          "the hint of %s differs from this member's execution in %s",
-          preparerName,
-          key);
-    }
+  /**
+   * Compares all records that a command writes with its hints and without, verdicts included, and
+   * returns a key on which they differ. It prefers a client's record.
+   */
+  static Optional<RecordKey> findDifference(
+      Map<RecordKey, Effect> hinted, Map<RecordKey, Effect> executed) {
+    return Stream.concat(hinted.keySet().stream(), executed.keySet().stream())
+        .filter(
+            key -> {
+              Effect left = hinted.get(key);
+              Effect right = executed.get(key);
+              return left == null
+                  || right == null
+                  || left.version() != right.version()
+                  || !Arrays.equals(left.value(), right.value());
+            })
+        .min(Comparator.comparing(RecordKey::isInternal).thenComparing(key -> key));
   }
 }

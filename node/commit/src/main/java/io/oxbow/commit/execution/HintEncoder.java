@@ -20,6 +20,7 @@ import io.oxbow.engine.write.WriteFeature;
 import io.oxbow.replication.Blocks;
 import io.oxbow.replication.Vectors;
 import io.oxbow.runtime.ByteWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -58,6 +59,11 @@ public final class HintEncoder {
   private final ByteWriter freeKeys;
   private final ByteWriter results;
   private final ByteWriter contentHashes;
+
+  /** Filled from its end. */
+  private final ByteBuffer baseChecksums;
+
+  private int baseChecksumBytes;
   private final RunningMaximum keyComponents = new RunningMaximum();
   private final RunningMaximum firstWrites = new RunningMaximum();
   private final RunningMaximum writeComponents = new RunningMaximum();
@@ -97,6 +103,7 @@ public final class HintEncoder {
     contentHashes = new ByteWriter(Long.BYTES * writes.size());
     carriesWrites = countParsedWrites() * MIN_WRITES_PER_CARRIED_WRITE <= writes.size();
     encodedKeyIndexes = new int[components.keys.size()];
+    baseChecksums = ByteBuffer.allocate(Integer.BYTES * components.keys.size());
     // The keys are in the order of their first writes, so one visit of each write's objects does.
     int keyIndex = 0;
     for (int index = 0; index < writes.size(); index++) {
@@ -175,7 +182,8 @@ public final class HintEncoder {
                 + keys.getLength()
                 + freeKeys.getLength()
                 + results.getLength()
-                + contentHashes.getLength());
+                + contentHashes.getLength()
+                + baseChecksumBytes);
     body.writeByte(HintFormat.VERSION);
     assumptions.writeTo(body);
     Vectors.writeVector(body, upload.base());
@@ -194,6 +202,8 @@ public final class HintEncoder {
     body.writeVarint(writes.size());
     body.writeRaw(results.getBuffer(), 0, results.getLength());
     body.writeRaw(contentHashes.getBuffer(), 0, contentHashes.getLength());
+    body.writeRaw(
+        baseChecksums.array(), baseChecksums.capacity() - baseChecksumBytes, baseChecksumBytes);
     return body;
   }
 
@@ -257,6 +267,12 @@ public final class HintEncoder {
       HintFormat.writeValue(keys, key.firstValue);
     } else {
       keys.writeVarint(isCommitted ? takeBaseVersion(slot) : 0);
+    }
+    if (isCommitted && slot.baseValue != null) {
+      baseChecksumBytes += Integer.BYTES;
+      baseChecksums.putInt(
+          baseChecksums.capacity() - baseChecksumBytes,
+          HintFormat.computeBaseChecksum(slot.baseValue));
     }
     if (isWritten) {
       HintFormat.writeValue(keys, key.lastValue);

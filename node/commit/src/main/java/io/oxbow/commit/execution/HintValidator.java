@@ -6,22 +6,27 @@ import io.oxbow.commit.execution.records.HintedKeys;
 import io.oxbow.commit.execution.records.Slot;
 import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.commit.hints.HintFormat;
+import io.oxbow.engine.record.RecordKey;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the bases that a hint's components expect with a command's. It has the owner of that
  * command.
+ *
+ * <p>A base that a second member has confirmed needs only to be unchanged since. Any other is
+ * compared with this member's own record, by version and checksum.
  */
 final class HintValidator {
   private final WorkingSet records;
   private final RecordCache cache;
   private final HintedKeys keys;
 
-  /** Each committed value in the hint was current at this CSN or a later one. */
-  private final long baseCsn;
+  private final LoadedHint hint;
 
-  private final @Nullable HintAudit audit;
+  /** Each confirmed value in the hint was current at this CSN or a later one. */
+  private final long baseCsn;
 
   /**
    * By key, whether the cache has shown the expected base since the command began. A later check
@@ -34,18 +39,41 @@ final class HintValidator {
 
   private int savedReadCount;
 
-  HintValidator(WorkingSet records, HintedKeys keys, long baseCsn, @Nullable HintAudit audit) {
+  HintValidator(WorkingSet records, HintedKeys keys, LoadedHint hint) {
     this.records = records;
     this.cache = records.getCache();
     this.keys = keys;
-    this.baseCsn = baseCsn;
-    this.audit = audit;
+    this.hint = hint;
+    baseCsn = hint.getConfirmedCsn();
     wasBaseCached = new boolean[keys.getCount()];
   }
 
   /** Returns how many reads of a record the hint has saved. */
   int getSavedReadCount() {
     return savedReadCount;
+  }
+
+  /** Adds the slots of the unconfirmed bases that the cache does not show, for a batched read. */
+  void collectUnconfirmedSlots(List<Slot> slots) {
+    for (int index = 0; index < keys.getCount(); index++) {
+      if (isUnconfirmed(index) && !isBaseCached(index)) {
+        slots.add(records.getTable().getSlot(keys, index));
+      }
+    }
+  }
+
+  /** Returns a key whose base contradicts this member's record, after the command's last pass. */
+  @Nullable RecordKey findContradictedKey() {
+    for (int index = 0; index < keys.getCount(); index++) {
+      Slot slot = keys.findSlot(index);
+      if (slot != null
+          && isUnconfirmed(index)
+          && records.isUnchangedSince(slot, keys.getBaseVersion(index), hint.baseCsn())
+          && !hasMatchingBase(index, slot)) {
+        return slot.key;
+      }
+    }
+    return null;
   }
 
   /**
@@ -69,6 +97,8 @@ final class HintValidator {
       if (needsStore) {
         // Only the store can tell, and the executor loop must not wait for it.
         var _ = records.read(records.getTable().getSlot(keys, index));
+      } else if (isSpeculating && isUnconfirmed(index)) {
+        loadUnconfirmedBase(index);
       } else if ((checksAllKeys || keys.hasFlag(index, HintFormat.KEY_IS_SHARED))
           && !hasExpectedBase(index)) {
         keys.discardComponent(keys.getComponent(index));
@@ -86,7 +116,9 @@ final class HintValidator {
       Slot slot = keys.findSlot(index);
       if (!keys.isDiscarded(keys.getComponent(index))
           && ((slot != null && (slot.isExecutionKey || slot.isRuleKey))
-              || (keys.hasFlag(index, HintFormat.KEY_IS_READ) && !isBaseCached(index)))) {
+              || (keys.hasFlag(index, HintFormat.KEY_IS_READ)
+                  && !isBaseCached(index)
+                  && !(slot != null && isUnconfirmed(index) && hasMatchingBase(index, slot))))) {
         return false;
       }
     }
@@ -96,6 +128,27 @@ final class HintValidator {
   /** Returns whether every key that has changed since the hint was made is in the cache. */
   private boolean isCacheComplete() {
     return cache.holdsAllChangesAfter(baseCsn);
+  }
+
+  private boolean isUnconfirmed(int index) {
+    return !hint.isConfirmed(index) && keys.hasCommittedBase(index);
+  }
+
+  private boolean hasMatchingBase(int index, Slot slot) {
+    return slot.hasLocalBase() && keys.matchesBase(index, slot.baseVersion, slot.baseValue);
+  }
+
+  /** An older record is no reason to discard yet, since this member may be behind the preparer. */
+  private void loadUnconfirmedBase(int index) {
+    if (keys.findSlot(index) != null || !isBaseCached(index)) {
+      Slot slot = records.getTable().getSlot(keys, index);
+      var _ = records.read(slot);
+      if (slot.hasLocalBase()
+          && slot.baseVersion > Math.max(hint.baseCsn(), keys.getBaseVersion(index))
+          && !hasMatchingBase(index, slot)) {
+        keys.discardComponent(keys.getComponent(index));
+      }
+    }
   }
 
   private boolean hasExpectedBase(int index) {
@@ -108,11 +161,11 @@ final class HintValidator {
       return Arrays.equals(records.read(slot), keys.copyBaseValue(index))
           || (records.isSpeculating() && slot.source == Slot.Source.ASSUMED_ABSENT);
     }
-    boolean isExpected = hasVersion(slot, keys.getBaseVersion(index));
-    if (!isExpected && audit != null) {
-      audit.checkChangedKey(records, slot, baseCsn);
+    if (isUnconfirmed(index) && slot.writtenPass != records.getPass()) {
+      var _ = records.readNow(slot);
+      return hasMatchingBase(index, slot);
     }
-    return isExpected;
+    return hasVersion(slot, keys.getBaseVersion(index));
   }
 
   /**
@@ -130,12 +183,18 @@ final class HintValidator {
   private boolean findExpectedBase(int index) {
     boolean isSpeculated = keys.hasFlag(index, HintFormat.KEY_IS_SPECULATED);
     CacheWindow window = cache.getWindow();
-    long address = cache.find(window, keys.getSlice(index), isSpeculated ? 0 : changeAddress);
+    long address =
+        cache.find(
+            window, keys.getSlice(index), isSpeculated || isUnconfirmed(index) ? 0 : changeAddress);
     if (address == RecordCache.STALE_WINDOW) {
       return false;
     }
     if (isSpeculated) {
       return address != RecordCache.NOT_FOUND && keys.hasBaseValue(index, window, address);
+    }
+    if (isUnconfirmed(index)) {
+      return address != RecordCache.NOT_FOUND
+          && keys.matchesBase(index, window.getVersion(address), window.copyValue(address));
     }
     long version = keys.getBaseVersion(index);
     if (address != RecordCache.NOT_FOUND) {

@@ -3,11 +3,13 @@ package io.oxbow.commit.execution;
 import io.oxbow.commit.execution.CommandResult.Status;
 import io.oxbow.commit.execution.DecodedSection.Source;
 import io.oxbow.commit.execution.records.HintedKeys;
+import io.oxbow.commit.execution.records.Slot;
 import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.write.VersionVector;
 import io.oxbow.engine.write.Write;
 import io.oxbow.replication.Vectors;
@@ -62,7 +64,8 @@ final class HintedUpload implements DecodedSection {
 
   final Source source;
   final HintedWrites writes;
-  final @Nullable HintAudit audit;
+  final String preparerName;
+  final boolean isAudited;
   private final Catalog catalog;
   private final VersionVector base;
   private final OriginRange[] origins;
@@ -90,30 +93,48 @@ final class HintedUpload implements DecodedSection {
       CommandSessions sessions,
       Function<Write, PendingWrite> prepare) {
     this.source = Source.fromSection(section);
-    this.audit = hint.audit();
+    preparerName = hint.preparerName();
+    isAudited = hint.isAudited();
     this.catalog = hint.catalog();
     this.records = records;
     this.runner = runner;
     ByteReader input = hint.input();
     base = Vectors.readVector(input);
-    origins = new OriginRange[input.readLength()];
-    Arrays.setAll(
-        origins, _ -> new OriginRange(input.readLong(), input.readVarint(), input.readVarint()));
+    origins = readOrigins(input);
     maxChargeBytes = input.readVarint();
     keys = new HintedKeys(input);
     records.addHintedKeys(keys);
     hasBegun = new boolean[keys.getComponentCount()];
-    validator = new HintValidator(records, keys, hint.baseCsn(), audit);
-    executions = new PreparedExecutions(hint, records, runner);
+    validator = new HintValidator(records, keys, hint);
+    executions = new PreparedExecutions(hint, keys.getCount(), records, runner);
     writes = new HintedWrites(input, section, keys, executions, sessions, prepare);
-    if (audit != null) {
+    if (isAudited) {
       records.getTable().createHintedSlots();
     }
   }
 
+  static OriginRange[] readOrigins(ByteReader input) {
+    OriginRange[] origins = new OriginRange[input.readLength()];
+    Arrays.setAll(
+        origins, _ -> new OriginRange(input.readLong(), input.readVarint(), input.readVarint()));
+    return origins;
+  }
+
+  /** Adds the slots whose bases this member must read itself, since no second member has. */
+  void collectUnconfirmedSlots(List<Slot> slots) {
+    validator.collectUnconfirmedSlots(slots);
+    executions.collectUnconfirmedSlots(slots);
+  }
+
+  /** Returns a key whose base contradicts this member's record, after the command's last pass. */
+  @Nullable RecordKey findContradictedKey() {
+    RecordKey key = validator.findContradictedKey();
+    return key == null ? executions.findContradictedKey() : key;
+  }
+
   /** An audit speculates on the decoded block, so that its second final pass need not execute. */
   boolean isUsable() {
-    return !isDisabled && (audit == null || !records.isSpeculating());
+    return !isDisabled && (!isAudited || !records.isSpeculating());
   }
 
   void disable() {
@@ -162,9 +183,6 @@ final class HintedUpload implements DecodedSection {
       if (origin.firstTimestamp() <= pass.readTimestamp(source, origin.originId())) {
         throw disableForRestart();
       }
-    }
-    if (audit != null) {
-      executions.auditBases(audit);
     }
     validator.discardChangedComponents();
     firstCsn = pass.getCsn() + 1;

@@ -8,6 +8,7 @@ import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.runtime.ByteReader;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,25 @@ final class PreparedExecutions {
   /** The version of a key whose committed value the preparer did not read. */
   private static final long UNKNOWN_VERSION = -1;
 
+  /** A {@code freeKey} of the {@link HintFormat}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record FreeKey(RecordKey key, long baseVersion, byte @Nullable [] baseValue) {
+    static FreeKey readFrom(ByteReader input) {
+      RecordKey key = RecordKey.wrap(input.readBytes());
+      long version = input.readVarint() + UNKNOWN_VERSION;
+      return new FreeKey(key, version, version > 0 ? input.readBytes() : null);
+    }
+
+    boolean hasCommittedBase() {
+      return baseVersion != UNKNOWN_VERSION;
+    }
+  }
+
   private final LoadedHint hint;
+
+  /** The index of the first free key in the hint's confirmation. */
+  private final int firstKeyIndex;
+
   private final WorkingSet records;
   private final CommandWriteRunner runner;
   private final Slot[] slots;
@@ -33,8 +52,10 @@ final class PreparedExecutions {
   private int executionCount;
 
   /** Reads {@code freeKeyCount freeKey*} of the {@link HintFormat}. */
-  PreparedExecutions(LoadedHint hint, WorkingSet records, CommandWriteRunner runner) {
+  PreparedExecutions(
+      LoadedHint hint, int firstKeyIndex, WorkingSet records, CommandWriteRunner runner) {
     this.hint = hint;
+    this.firstKeyIndex = firstKeyIndex;
     this.records = records;
     this.runner = runner;
     ByteReader input = hint.input();
@@ -42,14 +63,13 @@ final class PreparedExecutions {
     baseVersions = new long[slots.length];
     baseValues = new byte[slots.length][];
     for (int index = 0; index < slots.length; index++) {
-      slots[index] = records.getSlot(RecordKey.wrap(input.readBytes()));
-      baseVersions[index] = input.readVarint() + UNKNOWN_VERSION;
-      baseValues[index] = baseVersions[index] > 0 ? input.readBytes() : null;
+      FreeKey free = FreeKey.readFrom(input);
+      slots[index] = records.getSlot(free.key());
+      baseVersions[index] = free.baseVersion();
+      baseValues[index] = free.baseValue();
     }
     currentValues = baseValues.clone();
-    if (hint.audit() == null) {
-      supplyBases();
-    }
+    supplyBases();
   }
 
   int getExecutionCount() {
@@ -82,22 +102,37 @@ final class PreparedExecutions {
         pending, hint.catalog(), new Execution(outcome, detail, keys, values), 0);
   }
 
-  /** Compares the values that other members take from the hint with this member's own. */
-  void auditBases(HintAudit audit) {
+  /** Adds the slots whose bases this member must read itself. */
+  void collectUnconfirmedSlots(List<Slot> unconfirmedSlots) {
     for (int index = 0; index < slots.length; index++) {
-      if (baseVersions[index] != UNKNOWN_VERSION
-          && !Arrays.equals(records.readNow(slots[index]), baseValues[index])) {
-        audit.checkChangedKey(records, slots[index], hint.baseCsn());
+      if (isUnconfirmed(index)) {
+        unconfirmedSlots.add(slots[index]);
       }
     }
+  }
+
+  /** Returns a key whose base contradicts this member's record, after the command's last pass. */
+  @Nullable RecordKey findContradictedKey() {
+    for (int index = 0; index < slots.length; index++) {
+      if (isUnconfirmed(index)
+          && records.isUnchangedSince(slots[index], baseVersions[index], hint.baseCsn())
+          && !Arrays.equals(slots[index].baseValue, baseValues[index])) {
+        return slots[index].key;
+      }
+    }
+    return null;
+  }
+
+  private boolean isUnconfirmed(int index) {
+    return baseVersions[index] != UNKNOWN_VERSION && !hint.isConfirmed(firstKeyIndex + index);
   }
 
   private void supplyBases() {
     records.prefetchBases(Arrays.asList(slots));
     for (int index = 0; index < slots.length; index++) {
-      if (baseVersions[index] != UNKNOWN_VERSION) {
+      if (baseVersions[index] != UNKNOWN_VERSION && !isUnconfirmed(index)) {
         slots[index].hintedBase =
-            new Slot.HintedBase(baseVersions[index], baseValues[index], hint.baseCsn());
+            new Slot.HintedBase(baseVersions[index], baseValues[index], hint.getConfirmedCsn());
       }
     }
   }

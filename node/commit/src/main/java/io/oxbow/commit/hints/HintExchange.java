@@ -1,5 +1,6 @@
 package io.oxbow.commit.hints;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.commit.cache.SuppliedValues;
 import io.oxbow.commit.cache.ValueBatch;
@@ -15,16 +16,23 @@ import io.oxbow.replication.wire.Hint;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.LinkProtocol;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.storage.Disk;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends this member's hints and supplied values to every other member, and stores theirs. Nothing
  * is acknowledged, since a member that lacks a hint executes the block. Only a member that has
  * started asks each of the others for its {@link HintHistory}. It runs on its own loop.
+ *
+ * <p>No member takes a record on one other member's word. The sender names a second member, in
+ * rotation, whose {@link BaseVerifier} reads the same records. That one sends the others a {@link
+ * HintConfirmation}, or the supplied values that it holds too.
  */
 public final class HintExchange {
 
@@ -36,6 +44,7 @@ public final class HintExchange {
   /**
    * An audit delays the live writes behind it by a block's whole execution, with its cold reads. So
    * after one, none follows for this long for each hint that the sample skips: 4 s by default.
+   * Every member draws audits for the whole group, so its pause is that many times longer.
    */
   private static final long AUDIT_PAUSE_MILLIS_PER_SKIPPED_HINT = 16;
 
@@ -51,6 +60,7 @@ public final class HintExchange {
   private final SuppliedValues values;
   private final DeferredValues deferredValues;
   private final HintHistory history;
+  private final BaseVerifier verifier;
 
   /** The members that this one has asked for their history. */
   private final Set<String> requestedNames = new HashSet<>();
@@ -59,6 +69,8 @@ public final class HintExchange {
   private final MemberLinks valueLinks;
 
   private long nextAuditMillis = Long.MIN_VALUE;
+  private int hintCount;
+  private int batchCount;
 
   public HintExchange(
       Environment environment,
@@ -67,7 +79,9 @@ public final class HintExchange {
       String nodeName,
       ReplicatedLog log,
       PipelineSettings settings,
-      CommitState state) {
+      CommitState state,
+      BaseVerifier verifier) {
+    this.verifier = verifier;
     this.state = state;
     this.values = state.getSuppliedValues();
     this.environment = environment;
@@ -118,27 +132,74 @@ public final class HintExchange {
   /** Gives {@code hint} to every member, this one included. Any thread may call this. */
   public void publishHint(Hint.Builder hint) {
     LogStatus status = log.getStatus();
-    Hint message = hint.setHistoryId(status.historyId()).setLogIndex(status.lastIndex()).build();
-    store.addHint(new HeldHint(message, nodeName, /* isAudited= */ false));
-    byte[] envelope = Envelope.newBuilder().setHint(message).build().toByteArray();
+    hint.setHistoryId(status.historyId()).setLogIndex(status.lastIndex());
+    hint.setIsAudited(drawAudit(status.voters().size()));
+    Hint own = hint.build();
+    store.getConfirmations().addConfirmation(HintConfirmation.createForPreparer(own));
+    store.addHint(new HeldHint(own, nodeName, own.getIsAudited()));
+    loop.execute(() -> sendHint(own));
+  }
+
+  private void sendHint(Hint hint) {
+    MessageLink link = selectVerifier(members, MAX_QUEUED_BYTES, hintCount++);
+    byte[] envelope =
+        Envelope.newBuilder()
+            .setHint(hint.toBuilder().setVerifierName(link == null ? "" : link.getPeerName()))
+            .build()
+            .toByteArray();
     publishedBytes.add(envelope.length);
-    loop.execute(
-        () -> {
-          members.broadcastEnvelope(envelope, MAX_QUEUED_BYTES);
-          history.addHint(envelope, status.lastIndex());
-        });
+    members.broadcastEnvelope(envelope, MAX_QUEUED_BYTES);
+    history.addHint(envelope, hint.getLogIndex(), /* isConfirmation= */ false);
   }
 
   /** Gives {@code batch} to every member, this one included. Any thread may call this. */
   public void publishValues(ValueBatch batch) {
-    values.addBatch(batch, nodeName);
+    values.addBatch(batch);
+    Envelope.Builder envelope = Envelope.newBuilder().setUnconfirmedValues(encodeBatch(batch));
+    loop.execute(
+        () -> {
+          MessageLink link = selectVerifier(valueLinks, MAX_QUEUED_VALUE_BYTES, batchCount++);
+          if (link != null) {
+            link.send(envelope);
+          }
+        });
+  }
+
+  private static @Nullable MessageLink selectVerifier(
+      MemberLinks links, long maxQueuedBytes, int number) {
+    List<MessageLink> candidates = links.listLinks(LinkProtocol.RELEASE_0_8, maxQueuedBytes);
+    return candidates.isEmpty() ? null : candidates.get(Math.floorMod(number, candidates.size()));
+  }
+
+  private ByteString encodeBatch(ValueBatch batch) {
+    return UnsafeByteOperations.unsafeWrap(batch.encode(log.getStatus().historyId()));
+  }
+
+  private void publishConfirmation(HintConfirmation confirmation, long logIndex) {
+    store.getConfirmations().addConfirmation(confirmation);
     byte[] envelope =
         Envelope.newBuilder()
-            .setSuppliedValues(
-                UnsafeByteOperations.unsafeWrap(batch.encode(log.getStatus().historyId())))
+            .setHintConfirmation(UnsafeByteOperations.unsafeWrap(confirmation.encode()))
             .build()
             .toByteArray();
-    loop.execute(() -> valueLinks.broadcastEnvelope(envelope, MAX_QUEUED_VALUE_BYTES));
+    loop.execute(
+        () -> {
+          valueLinks
+              .listLinks(LinkProtocol.RELEASE_0_8, MAX_QUEUED_VALUE_BYTES)
+              .forEach(link -> link.sendEncoded(envelope));
+          history.addHint(envelope, logIndex, /* isConfirmation= */ true);
+        });
+  }
+
+  private void publishConfirmedValues(ValueBatch batch, String supplierName) {
+    values.addBatch(batch);
+    byte[] envelope =
+        Envelope.newBuilder().setConfirmedValues(encodeBatch(batch)).build().toByteArray();
+    loop.execute(
+        () ->
+            valueLinks.listLinks(LinkProtocol.RELEASE_0_8, MAX_QUEUED_VALUE_BYTES).stream()
+                .filter(link -> !link.getPeerName().equals(supplierName))
+                .forEach(link -> link.sendEncoded(envelope)));
   }
 
   private void requestHistory(MessageLink link) {
@@ -148,46 +209,70 @@ public final class HintExchange {
   }
 
   private void receiveMessage(MessageLink link, Envelope message) {
-    if (message.hasHintsAfterIndex()) {
-      history.resendHints(link, message.getHintsAfterIndex());
-      return;
+    switch (message.getBodyCase()) {
+      case HINTS_AFTER_INDEX -> history.resendHints(link, message.getHintsAfterIndex());
+      case HINT -> receiveHint(message.getHint(), link.getPeerName());
+      case HINT_CONFIRMATION -> receiveConfirmation(message.getHintConfirmation().toByteArray());
+      case UNCONFIRMED_VALUES ->
+          verifyValues(message.getUnconfirmedValues().toByteArray(), link.getPeerName());
+      case CONFIRMED_VALUES -> receiveValues(message.getConfirmedValues().toByteArray());
+      // Release 0.7.0 sends values that only one member has read.
+      case SUPPLIED_VALUES -> {}
+      default -> throw new MalformedDataException(message.getBodyCase() + " on a hint link");
     }
-    if (message.hasSuppliedValues()) {
-      receiveValues(message.getSuppliedValues().toByteArray(), link.getPeerName());
-      return;
-    }
-    if (!message.hasHint()) {
-      throw new MalformedDataException(message.getBodyCase() + " on a hint link");
-    }
+  }
+
+  private void receiveHint(Hint hint, String preparerName) {
     // A hint's indexes and CSNs mean nothing in another history.
-    if (message.getHint().getHistoryId() == log.getStatus().historyId()) {
-      store.addHint(new HeldHint(message.getHint(), link.getPeerName(), drawAudit()));
+    if (hint.getHistoryId() != log.getStatus().historyId()) {
+      return;
+    }
+    store.addHint(new HeldHint(hint, preparerName, hint.getIsAudited() || auditInterval == 1));
+    if (hint.getVerifierName().equals(nodeName)) {
+      verifier.verifyHint(
+          hint, confirmation -> publishConfirmation(confirmation, hint.getLogIndex()));
     }
   }
 
-  private void receiveValues(byte[] encoded, String supplierName) {
-    ValueBatch batch = ValueBatch.decode(encoded, log.getStatus().historyId());
-    if (batch != null && deferredValues.isDue(batch.toCsn())) {
-      values.addBatch(batch, supplierName);
-    } else if (batch != null) {
-      deferredValues.deferBatch(
-          batch.toCsn(), encoded.length, () -> addDeferredValues(encoded, supplierName));
+  private void receiveConfirmation(byte[] encoded) {
+    HintConfirmation confirmation = HintConfirmation.decode(encoded);
+    if (confirmation != null) {
+      store.getConfirmations().addConfirmation(confirmation);
     }
   }
 
-  private void addDeferredValues(byte[] encoded, String supplierName) {
+  private void verifyValues(byte[] encoded, String supplierName) {
     ValueBatch batch = ValueBatch.decode(encoded, log.getStatus().historyId());
     if (batch != null) {
-      values.addBatch(batch, supplierName);
+      verifier.verifyValues(
+          batch, supplierName, confirmed -> publishConfirmedValues(confirmed, supplierName));
     }
   }
 
-  private boolean drawAudit() {
+  private void receiveValues(byte[] encoded) {
+    ValueBatch batch = ValueBatch.decode(encoded, log.getStatus().historyId());
+    if (batch != null && deferredValues.isDue(batch.toCsn())) {
+      values.addBatch(batch);
+    } else if (batch != null) {
+      deferredValues.deferBatch(batch.toCsn(), encoded.length, () -> addDeferredValues(encoded));
+    }
+  }
+
+  private void addDeferredValues(byte[] encoded) {
+    ValueBatch batch = ValueBatch.decode(encoded, log.getStatus().historyId());
+    if (batch != null) {
+      values.addBatch(batch);
+    }
+  }
+
+  /** Returns whether this member's next hint is audited. Any thread may call this. */
+  private synchronized boolean drawAudit(int memberCount) {
     long nowMillis = environment.getClock().getMonotonicMillis();
     if (environment.getRandom().nextInt(auditInterval) != 0 || nowMillis < nextAuditMillis) {
       return false;
     }
-    nextAuditMillis = nowMillis + AUDIT_PAUSE_MILLIS_PER_SKIPPED_HINT * (auditInterval - 1);
+    nextAuditMillis =
+        nowMillis + AUDIT_PAUSE_MILLIS_PER_SKIPPED_HINT * (auditInterval - 1) * memberCount;
     return true;
   }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * body      = version assumptions baseVector originCount origin* maxCharge
  *             componentCount keyCount key* freeKeyCount freeKey*
  *             sessionCount session* shapeCount shape* effectCount writeCount write* contentHash*
+ *             baseChecksum*
  * origin    = originId firstTimestamp lastTimestamp
  * key       = bytes flags ^component ^firstWrite (lastWriter-firstWrite, if it is written)
  *             (baseVersion | baseValue) (value, if it is written)
@@ -37,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  *
  * A field with {@code ^} is a signed distance from its highest earlier value, in its session if it
  * belongs to one. Those are nearly constant, and so compress well. There is a content hash for each
- * summary.
+ * summary. The body ends with the CRC-32C of each key's committed base value, in four bytes and in
+ * reverse order. Release 0.7.0 neither writes nor reads those.
  *
  * <p>A free key is in no component. A read without a value got the one that its key last had in the
  * hint.
@@ -119,9 +121,33 @@ public final class HintFormat {
     int length = CODEC.compressBytes(body.getBuffer(), body.getLength(), output, 0, output.length);
     return Hint.newBuilder()
         .setBlockDigest(blockDigest)
+        .setHasBaseChecksums(true)
         .setBodyBytes(body.getLength())
         .setBodyChecksum(computeChecksum(body.getBuffer(), body.getLength()))
         .setPayload(ByteString.copyFrom(output, 0, length));
+  }
+
+  /**
+   * Returns a reader of the body of {@code hint} after its version, or null if the hint is damaged,
+   * exceeds {@code maxBytes} or is of another release.
+   */
+  public static @Nullable ByteReader openBody(Hint hint, long maxBytes) {
+    byte[] body = hint.getHasBaseChecksums() ? decompressBody(hint, maxBytes) : null;
+    ByteReader input = body == null ? null : new ByteReader(body);
+    return input != null && input.readByte() == VERSION ? input : null;
+  }
+
+  /** Returns the checksum of a base {@code value}, which is 0 for no value. */
+  public static int computeBaseChecksum(byte @Nullable [] value) {
+    return value == null ? 0 : computeChecksum(value, value.length);
+  }
+
+  /** Returns whether a record is the base that a hint describes. Version 0 means no value there. */
+  public static boolean matchesBase(
+      long baseVersion, int baseChecksum, long version, byte @Nullable [] value) {
+    return value == null
+        ? baseVersion == 0
+        : baseVersion != 0 && version == baseVersion && computeBaseChecksum(value) == baseChecksum;
   }
 
   /** Returns the body of {@code hint}, or null if it is damaged or exceeds {@code maxBytes}. */
@@ -143,7 +169,7 @@ public final class HintFormat {
     }
   }
 
-  private static int computeChecksum(byte[] body, int length) {
+  static int computeChecksum(byte[] body, int length) {
     CRC32C checksum = new CRC32C();
     checksum.update(body, 0, length);
     return (int) checksum.getValue();

@@ -3,15 +3,16 @@ package io.oxbow.commit.hints;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.EventLoop;
+import io.oxbow.runtime.LinkProtocol;
 import io.oxbow.runtime.Metrics;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.Queue;
 
 /**
- * This member's latest hints, for a member that restarts. That one executes the log again from its
- * last flush, and without hints would do so more slowly than a drain extends the log. Owned by the
- * loop of the {@link HintExchange}.
+ * This member's latest hints and confirmations, for a member that restarts. That one executes the
+ * log again from its last flush, and without hints would do so more slowly than a drain extends the
+ * log. Owned by the loop of the {@link HintExchange}.
  */
 final class HintHistory {
   private static final long RETENTION_MILLIS = 60_000;
@@ -21,7 +22,8 @@ final class HintHistory {
 
   private static final long RESEND_INTERVAL_MILLIS = 5;
 
-  private record SentHint(byte[] envelope, long logIndex, long expiryMillis) {}
+  private record SentHint(
+      byte[] envelope, long logIndex, boolean isConfirmation, long expiryMillis) {}
 
   private final Clock clock;
   private final EventLoop loop;
@@ -39,9 +41,11 @@ final class HintHistory {
         metrics.getCounter("commit_resent_hints", "Hints sent again to a member that restarted");
   }
 
-  /** Adds the encoded {@code envelope} of a hint whose block follows the entry {@code logIndex}. */
-  void addHint(byte[] envelope, long logIndex) {
-    hints.add(new SentHint(envelope, logIndex, clock.getMonotonicMillis() + RETENTION_MILLIS));
+  /** Adds the encoded {@code envelope} for a block that follows the entry {@code logIndex}. */
+  void addHint(byte[] envelope, long logIndex, boolean isConfirmation) {
+    hints.add(
+        new SentHint(
+            envelope, logIndex, isConfirmation, clock.getMonotonicMillis() + RETENTION_MILLIS));
     sizeBytes += envelope.length;
     evictHints();
   }
@@ -52,6 +56,7 @@ final class HintHistory {
         link,
         hints.stream()
             .filter(hint -> hint.logIndex() + HintStore.MAX_ORDERING_ENTRY_COUNT > appliedIndex)
+            .filter(hint -> !hint.isConfirmation() || link.hasProtocol(LinkProtocol.RELEASE_0_8))
             .toList()
             .iterator());
   }

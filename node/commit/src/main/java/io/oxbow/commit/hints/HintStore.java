@@ -30,6 +30,8 @@ public final class HintStore {
   /** With the default cache, the file then holds the hints of about 35,000,000 writes. */
   private static final int FILE_BYTES_PER_MEMORY_BYTE = 32;
 
+  private static final int HINT_BYTES_PER_CONFIRMATION_BYTE = 4;
+
   /** A block is nearly always ordered within this many log entries of its hint's arrival. */
   static final int MAX_ORDERING_ENTRY_COUNT = 2048;
 
@@ -55,6 +57,7 @@ public final class HintStore {
   private final Executor writer;
   private final Metrics.Counter spilledHints;
   private final SequencedMap<ByteString, StoredHint> hintsByDigest = new LinkedHashMap<>();
+  private final HintConfirmations confirmations;
   private long sizeBytes;
 
   /** The log entry whose hint was requested last. */
@@ -75,8 +78,13 @@ public final class HintStore {
     this.lastLogIndex = lastLogIndex;
     this.disk = disk;
     this.writer = writer;
+    confirmations = new HintConfirmations(maxBytes / HINT_BYTES_PER_CONFIRMATION_BYTE);
     spilledHints =
         metrics.getCounter("commit_spilled_hints", "Hints that awaited their blocks in a file");
+  }
+
+  public HintConfirmations getConfirmations() {
+    return confirmations;
   }
 
   /** Adds a hint, which replaces an earlier one of the same block, unless the memory is full. */

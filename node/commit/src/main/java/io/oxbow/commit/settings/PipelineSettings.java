@@ -30,8 +30,8 @@ import io.oxbow.runtime.Setting;
  *     earlier blocks of its replica set, if the executor loop would otherwise idle
  * @param preparedBlockBytes a block of this uncompressed size is executed by the member that
  *     receives it, which sends the others a hint
- * @param hintAuditInterval a member executes one in this many of the others' hints again, and stops
- *     on a difference
+ * @param hintAuditInterval all members execute the block of one in this many hints in full, and
+ *     report a difference. With 1, this member trusts no hint and no supplied value
  * @param usesDirectReads whether reads of the store bypass the page cache. It is off because that
  *     cache is free memory, and a hit costs half the CPU time. Turn it on to measure a store that
  *     is far larger than the memory; see journal/warehouse-benchmark.md

@@ -53,6 +53,7 @@ public final class CommitState implements AutoCloseable {
   private final CallChanges callChanges = new CallChanges();
   private final UnprotectedCsns unprotectedCsns;
   private final SuppliedValues suppliedValues;
+  private final PeerDifferences peerDifferences;
   private final Metrics.Counter usedSuppliedRecords;
 
   private volatile CommittedStore store;
@@ -73,7 +74,9 @@ public final class CommitState implements AutoCloseable {
         metrics.getCounter(
             "commit_supplied_reads", "Reads of the store that a supplied record has saved");
     suppliedValues =
-        new SuppliedValues(settings.getSuppliedValueBytes(), settings.hintAuditInterval());
+        new SuppliedValues(
+            settings.hintAuditInterval() == 1 ? 0 : settings.getSuppliedValueBytes());
+    peerDifferences = new PeerDifferences(metrics);
     store = openStore(disk, settings);
     writeLog = openWriteLog();
     cache = new RecordCache(settings.cacheBytes(), store.getPosition().getCsn());
@@ -184,13 +187,17 @@ public final class CommitState implements AutoCloseable {
     return marks;
   }
 
+  public PeerDifferences getPeerDifferences() {
+    return peerDifferences;
+  }
+
   public SuppliedValues getSuppliedValues() {
     return suppliedValues;
   }
 
   /**
    * Returns the record that a member has supplied for {@code key}, as a deletion with version 0 if
-   * it is absent, or null. A sample is compared with the store, and a difference stops this member.
+   * it is absent, or null.
    *
    * @param missed the cache in which a lookup has just missed {@code key}
    */

@@ -62,6 +62,17 @@ public final class MemberLinks implements MessageLink.Handler {
     }
   }
 
+  /** Returns the open links of {@code protocol} with at most {@code maxQueuedBytes} queued. */
+  public List<MessageLink> listLinks(int protocol, long maxQueuedBytes) {
+    return outgoingLinks.values().stream()
+        .filter(
+            link ->
+                link.isOpen()
+                    && link.hasProtocol(protocol)
+                    && link.getQueuedBytes() <= maxQueuedBytes)
+        .toList();
+  }
+
   @Override
   public void onOpen(MessageLink link) {
     openListener.accept(link);

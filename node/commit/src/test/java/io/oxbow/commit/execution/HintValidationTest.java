@@ -2,7 +2,6 @@ package io.oxbow.commit.execution;
 
 import static java.util.stream.IntStream.range;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.commit.execution.TestBlocks.Call;
 import io.oxbow.commit.execution.records.Predecessor;
@@ -36,6 +35,7 @@ final class HintValidationTest {
   private final TestBlocks otherSite = new TestBlocks("b");
   private final TestBlocks headquarters = new TestBlocks(Catalog.HEADQUARTERS);
   private final List<Predecessor> preparedChanges = new ArrayList<>();
+  private final List<Command> appliedCommands = new ArrayList<>();
   private long lastIndex = 1;
 
   @Test
@@ -203,18 +203,16 @@ final class HintValidationTest {
   }
 
   @Test
-  void anAuditStopsOnAWrongExecution() {
+  void anAuditReportsAWrongExecution() {
     preparer.publishState(lastIndex, 0, TestBlocks.createCatalog(List.of()));
     Command.Section block = site.buildReceipts(range(0, 20));
     deliverHint(prepareBlock(block), true);
 
-    assertThatThrownBy(() -> applyBlock(block))
-        .hasMessageContaining(
-            "the hint of hq-1 differs from this member's execution in _sessions/");
+    assertAuditKeepsOwnResult(block);
   }
 
   @Test
-  void anAuditStopsOnAWrongStoredValue() {
+  void anAuditReportsAWrongStoredValue() {
     applyBlock(site.buildReceipts(range(0, 20)));
     evictCaches();
     CommittedStore store = preparer.state.getStore();
@@ -223,9 +221,7 @@ final class HintValidationTest {
     Command.Section block = site.buildReceipts(range(0, 20));
     deliverHint(prepareBlock(block), true);
 
-    assertThatThrownBy(() -> applyBlock(block))
-        .hasMessageContaining(
-            "the hint of hq-1 differs from this member's value of global/stock/7-sku");
+    assertAuditKeepsOwnResult(block);
   }
 
   @Test
@@ -348,7 +344,7 @@ final class HintValidationTest {
   }
 
   @Test
-  void anAuditStopsOnAWrongSharedValue() {
+  void anAuditReportsAWrongSharedValue() {
     applyBlock(otherSite.buildReceipts(IntStream.of(7)));
     evictCaches();
     CommittedStore store = preparer.state.getStore();
@@ -359,9 +355,7 @@ final class HintValidationTest {
     Command.Section block = site.buildPredictedCalls(calls);
     deliverHint(prepareBlock(block), true);
 
-    assertThatThrownBy(() -> applyBlock(block))
-        .hasMessageContaining(
-            "the hint of hq-1 differs from this member's value of global/stock/7-sku");
+    assertAuditKeepsOwnResult(block);
   }
 
   @Test
@@ -407,7 +401,7 @@ final class HintValidationTest {
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
-  private static List<Call> createRandomCalls(Random random, String partition, int count) {
+  static List<Call> createRandomCalls(Random random, String partition, int count) {
     return Stream.generate(() -> createRandomCall(random, partition)).limit(count).toList();
   }
 
@@ -461,6 +455,8 @@ final class HintValidationTest {
 
   private void deliverHint(Hint hint, boolean isAudited) {
     receiver.hints.addHint(new HeldHint(hint, "hq-1", isAudited));
+    preparer.confirmHint(hint, receiver);
+    runTasks();
   }
 
   /** Returns the receiver's executions. The preparer holds no hint, so it executes every write. */
@@ -470,6 +466,7 @@ final class HintValidationTest {
 
   private long applyCommand(Command command) {
     receiver.takeCount("commit_store_reads");
+    appliedCommands.add(command);
     preparer.addEntry(++lastIndex, command);
     receiver.addEntry(lastIndex, command);
     runTasks();
@@ -478,9 +475,25 @@ final class HintValidationTest {
     assertThat(receiver.loggedSections)
         .usingElementComparator((left, right) -> left.hasSameVerdicts(right) ? 0 : 1)
         .isEqualTo(preparer.loggedSections);
+    assertThat(receiver.takeCount("commit_peer_differences")).isZero();
     receiver.loggedSections.clear();
     preparer.loggedSections.clear();
     return receiver.takeCount("commit_executions");
+  }
+
+  /** The receiver reports the hint of {@code block}, and ends as a member without hints does. */
+  private void assertAuditKeepsOwnResult(Command.Section block) {
+    Command command = new Command(0, 64 << 20, List.of(block));
+    receiver.addEntry(++lastIndex, command);
+    runTasks();
+    TestMember reference = createMember();
+    appliedCommands.add(command);
+    range(0, appliedCommands.size())
+        .forEach(
+            index -> reference.applyWithoutSpeculation(index + 2L, appliedCommands.get(index)));
+
+    assertThat(receiver.takeCount("commit_peer_differences")).isPositive();
+    assertThat(receiver.listRecords()).isEqualTo(reference.listRecords());
   }
 
   private void evictCaches() {

@@ -189,7 +189,11 @@ final class ProvisionalPassTest {
 
   private void deliverHint(Command.Section block) {
     reference
-        .createProducer(hint -> member.hints.addHint(new HeldHint(hint, "hq-1", false)))
+        .createProducer(
+            hint -> {
+              member.hints.addHint(new HeldHint(hint, "hq-1", false));
+              reference.confirmHint(hint, member);
+            })
         .prepareBlock(block, List.of(), /* keepsChanges= */ false, _ -> {});
     runTasks();
   }

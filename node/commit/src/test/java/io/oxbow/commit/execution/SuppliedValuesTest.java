@@ -2,14 +2,14 @@ package io.oxbow.commit.execution;
 
 import static java.util.stream.IntStream.range;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.oxbow.commit.cache.SuppliedValues;
-import io.oxbow.commit.cache.SuppliedValues.Sample;
 import io.oxbow.commit.cache.ValueBatch;
 import io.oxbow.commit.execution.TestBlocks.Call;
+import io.oxbow.commit.execution.records.StoreFetcher;
+import io.oxbow.commit.execution.supply.StoreVerifier;
 import io.oxbow.commit.execution.supply.UnpredictedReads;
-import io.oxbow.commit.execution.supply.ValueAudit;
 import io.oxbow.commit.execution.supply.ValueSupplier;
 import io.oxbow.commit.hints.HintStore.HeldHint;
 import io.oxbow.commit.log.Command;
@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,12 +43,6 @@ final class SuppliedValuesTest {
 
   /** The blocks that the supplier has applied. The first has the log index 2. */
   private final List<Command.Section> log = new ArrayList<>();
-
-  @BeforeEach
-  void startAudits() {
-    ValueAudit audit = new ValueAudit(receiver.state, tasks::add, receiver);
-    receiver.state.getSuppliedValues().setAuditor(audit::addSample);
-  }
 
   @Test
   void aReceiverReadsNoColdRecord() {
@@ -196,9 +189,10 @@ final class SuppliedValuesTest {
     batch
         .records()
         .add(new Effect(stock.key(), stock.version(), Values.fromJava(Map.of("available", 9))));
-    range(0, TestMember.createSettings().hintAuditInterval()).forEach(_ -> deliverValues(batch));
+    receiver.storeVerifier.verifyValues(batch, "hq-2", _ -> fail("the value was confirmed"));
+    runTasks();
 
-    assertThatThrownBy(this::runTasks).hasMessageContaining("that hq-2 supplied");
+    assertThat(receiver.takeCount("commit_peer_differences")).isOne();
   }
 
   @ParameterizedTest
@@ -211,9 +205,15 @@ final class SuppliedValuesTest {
     ValueBatch batch = findValues(block);
     batch.records().removeIf(Effect::isDeletion);
     List<Runnable> reads = new ArrayList<>();
-    ValueAudit audit = new ValueAudit(receiver.state, reads::add, receiver);
-    range(0, 2)
-        .forEach(_ -> audit.addSample(new Sample(batch, batch.records().getFirst(), "hq-2")));
+    List<ValueBatch> confirmed = new ArrayList<>();
+    StoreVerifier verifier =
+        new StoreVerifier(
+            receiver.state,
+            new StoreFetcher(receiver.state, Runnable::run, 1),
+            reads::add,
+            reads::add,
+            receiver);
+    range(0, 2).forEach(_ -> verifier.verifyValues(batch, "hq-2", confirmed::add));
     reads.getFirst().run();
     commitBlock(block);
     if (isChangeEvicted) {
@@ -223,22 +223,23 @@ final class SuppliedValuesTest {
 
     reads.getLast().run();
 
-    assertThat(receiver.takeCount("commit_audited_records")).isOne();
+    assertThat(confirmed).hasSize(1);
+    assertThat(receiver.takeCount("commit_peer_differences")).isZero();
   }
 
   @Test
-  void aMemberThatAuditsEveryRecordUsesNone() {
-    SuppliedValues values = new SuppliedValues(10_000, 1);
-    values.addBatch(createBatch(0), "hq-2");
+  void aMemberWithoutMemoryForValuesUsesNone() {
+    SuppliedValues values = new SuppliedValues(0);
+    values.addBatch(createBatch(0));
 
     assertThat(values.takeValue(createKey(0), 0, 5, receiver.state.getCache())).isNull();
   }
 
   @Test
   void takenValuesBehindAnUnusedOneAreReleased() {
-    SuppliedValues values = new SuppliedValues(Long.MAX_VALUE, 2);
+    SuppliedValues values = new SuppliedValues(Long.MAX_VALUE);
     for (int number = 0; number < 10_000; number++) {
-      values.addBatch(createBatch(number), "hq-2");
+      values.addBatch(createBatch(number));
       if (number > 0) {
         assertThat(values.takeValue(createKey(number), 0, 5, receiver.state.getCache()))
             .isNotNull();
@@ -265,8 +266,8 @@ final class SuppliedValuesTest {
 
   @Test
   void unusedValuesAreEvictedOldestFirst() {
-    SuppliedValues values = new SuppliedValues(10_000, 2);
-    range(0, 1_000).forEach(number -> values.addBatch(createBatch(number), "hq-2"));
+    SuppliedValues values = new SuppliedValues(10_000);
+    range(0, 1_000).forEach(number -> values.addBatch(createBatch(number)));
 
     assertThat(values.getSizeBytes()).isBetween(9_000L, 10_000L);
     assertThat(values.takeValue(createKey(0), 0, 5, receiver.state.getCache())).isNull();
@@ -308,7 +309,7 @@ final class SuppliedValuesTest {
 
   private void deliverValues(ValueBatch batch) {
     ValueBatch received = ValueBatch.decode(batch.encode(HISTORY_ID), HISTORY_ID);
-    receiver.state.getSuppliedValues().addBatch(received, "hq-2");
+    receiver.state.getSuppliedValues().addBatch(received);
   }
 
   private void commitBlock(Command.Section block) {

@@ -10,7 +10,9 @@ import io.oxbow.commit.execution.prepare.HintProducer;
 import io.oxbow.commit.execution.records.MemoryBudget;
 import io.oxbow.commit.execution.records.StoreFetcher;
 import io.oxbow.commit.execution.supply.ColdKeySearch;
+import io.oxbow.commit.execution.supply.StoreVerifier;
 import io.oxbow.commit.execution.supply.UnpredictedReads;
+import io.oxbow.commit.hints.HintConfirmation;
 import io.oxbow.commit.hints.HintStore;
 import io.oxbow.commit.log.BatchWriter;
 import io.oxbow.commit.log.Command;
@@ -50,6 +52,7 @@ final class TestMember implements Metrics, AutoCloseable {
 
   final CommitState state;
   final HintStore hints;
+  final StoreVerifier storeVerifier;
   private final Map<String, Long> counts = new ConcurrentHashMap<>();
   private final ExecutionMetrics metrics = new ExecutionMetrics(this);
 
@@ -64,13 +67,9 @@ final class TestMember implements Metrics, AutoCloseable {
     PipelineSettings settings = createSettings();
     this.loop = loop;
     hints = new HintStore(1 << 20, () -> 0, disk, Runnable::run, this);
-    state =
-        new CommitState(
-            disk,
-            settings,
-            WriteLogSettings.DEFAULTS,
-            new Simulation(1).addNode("hq-1", "hq").getMetrics());
+    state = new CommitState(disk, settings, WriteLogSettings.DEFAULTS, this);
     fetcher = new StoreFetcher(state, workers, 4);
+    storeVerifier = new StoreVerifier(state, fetcher, workers, workers, this);
     HintLoader loader = new HintLoader(state, hints, 1, this);
     queue =
         new SpeculationQueue(
@@ -87,6 +86,17 @@ final class TestMember implements Metrics, AutoCloseable {
 
   HintProducer createProducer(Consumer<Hint> onHint) {
     return new HintProducer(state, fetcher, metrics, hint -> onHint.accept(hint.build()));
+  }
+
+  /** Compares the bases of {@code hint} with this member's records, for {@code receiver}. */
+  void confirmHint(Hint hint, TestMember receiver) {
+    storeVerifier.verifyHint(
+        hint,
+        confirmation ->
+            receiver
+                .hints
+                .getConfirmations()
+                .addConfirmation(HintConfirmation.decode(confirmation.encode())));
   }
 
   ColdKeySearch createSearch(UnpredictedReads unpredictedReads) {

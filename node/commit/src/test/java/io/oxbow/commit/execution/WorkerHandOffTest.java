@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.execution.prepare.HintProducer;
 import io.oxbow.commit.execution.records.Predecessor;
+import io.oxbow.commit.hints.HintConfirmation;
 import io.oxbow.commit.hints.HintStore.HeldHint;
 import io.oxbow.commit.log.Command;
 import io.oxbow.storage.LocalDisk;
@@ -60,6 +61,8 @@ final class WorkerHandOffTest {
         assertThat(member.takeCount("commit_used_hints")).isEqualTo(log.size());
         assertThat(member.takeCount("commit_hinted_reads")).isPositive();
         assertThat(member.takeCount("commit_audited_hints")).isPositive();
+        assertThat(member.takeCount("commit_unconfirmed_hints")).isPositive();
+        assertThat(member.takeCount("commit_peer_differences")).isZero();
       }
     }
   }
@@ -67,9 +70,16 @@ final class WorkerHandOffTest {
   private void runRounds(TestMember member) throws Exception {
     HintProducer producer =
         member.createProducer(
-            hint ->
-                member.hints.addHint(
-                    new HeldHint(hint, "hq-1", hint.getBlockDigest().byteAt(0) % 4 == 0)));
+            hint -> {
+              member.hints.addHint(
+                  new HeldHint(hint, "hq-1", hint.getBlockDigest().byteAt(0) % 4 == 0));
+              if (hint.getBlockDigest().byteAt(1) % 2 == 0) {
+                member
+                    .hints
+                    .getConfirmations()
+                    .addConfirmation(HintConfirmation.createForPreparer(hint));
+              }
+            });
     List<TestBlocks> sites = TestBlocks.SITES.stream().map(TestBlocks::new).toList();
     List<List<Predecessor>> predecessors = List.of(new ArrayList<>(), new ArrayList<>());
     for (int round = 0; round < ROUND_COUNT; round++) {

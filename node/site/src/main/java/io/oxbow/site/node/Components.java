@@ -211,8 +211,10 @@ final class Components implements AutoCloseable {
             this::readState,
             view -> view.getPosition().getPartitionsList(),
             uplink::hasSpareCapacity);
-    new DigestAuditor(environment, settings.digest(), subject, identity.commitNodeNames())
-        .scheduleComparison();
+    DigestAuditor auditor =
+        new DigestAuditor(environment, settings.digest(), subject, identity.commitNodeNames());
+    auditor.scheduleComparison();
+    handoff.getRepairSources().start(auditor, replica.hasState());
   }
 
   long getScratchBytes() {

@@ -308,6 +308,7 @@ public final class AntiEntropySession {
                     .setFeatureVersion(lineageChanged ? FeatureVersion.CURRENT : 0)
                     .setUploadDelayMillis(flags.uploadDelayMillis())
                     .setRestoringMember(flags.restoringMember())
+                    .setDivergedRange(handoff.getRepairSources().formatDivergedRange())
                     .setReady(flags.ready())
                     .setUrgent(flags.urgent())
                     .setDiskStalled(flags.diskStalled())

@@ -4,6 +4,7 @@ import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.Vectors;
+import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.wire.Block;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.Frame;
@@ -15,6 +16,8 @@ import io.oxbow.site.log.TentativeLog;
 import io.oxbow.site.replica.CommittedPrefix;
 import io.oxbow.site.replica.HistoryRule;
 import io.oxbow.site.replica.Replica;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sending half of anti-entropy on one peer link: missing commits first, then missing tentative
@@ -43,6 +46,9 @@ final class PeerSender {
   private long consumedBlockBytes;
   private long sentCsn;
   private boolean snapshotOffered;
+
+  /** Whether the commit group agrees with this node on the range on which the peer diverged. */
+  private @Nullable CompletableFuture<Boolean> sourceVerification;
 
   /** Whether a window stopped the last sending, which then continues as soon as it can. */
   private boolean windowFull;
@@ -153,10 +159,22 @@ final class PeerSender {
   }
 
   private void offerSnapshot() {
-    if (!snapshotOffered) {
+    if (!snapshotOffered && checkIsValidSource()) {
       snapshotOffered = true;
       link.send(Envelope.newBuilder().setSnapshotRequired(handoff.createOffer(peer.getPosition())));
     }
+  }
+
+  /** Returns whether the peer may copy this node's state, and starts the vote that decides that. */
+  private boolean checkIsValidSource() {
+    KeyRange range = peer.findDivergedRange();
+    if (range == null) {
+      return true;
+    }
+    if (sourceVerification == null || !sourceVerification.getNow(true)) {
+      sourceVerification = handoff.getRepairSources().verifyRange(range);
+    }
+    return sourceVerification.getNow(false);
   }
 
   private void sendEntries() {

@@ -2,6 +2,8 @@ package io.oxbow.site.peer;
 
 import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.Vectors;
+import io.oxbow.replication.digest.DivergedRanges;
+import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.wire.PeerStatus;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.RouteMoves;
@@ -11,6 +13,7 @@ import io.oxbow.site.replica.PeerRetention;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a peer has reported about itself. It outlives links, so that a reconnection does not look
@@ -102,6 +105,11 @@ public final class PeerState {
   /** Returns the commit node at which a restore has just asked the peer, or an empty string. */
   public String getRestoringMember() {
     return isAlive() ? status.getRestoringMember() : "";
+  }
+
+  /** Returns the range on which the peer had diverged, while it awaits a new copy. */
+  @Nullable KeyRange findDivergedRange() {
+    return DivergedRanges.parseRange(status.getDivergedRange());
   }
 
   public boolean isReceivingSnapshot() {

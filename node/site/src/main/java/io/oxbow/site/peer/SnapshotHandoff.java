@@ -76,6 +76,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
   private final SnapshotReceiver receiver;
   private final SnapshotServer server;
   private final HistoryGuard historyGuard;
+  private final RepairSources repairSources;
   private final Metrics.Counter installedSnapshots;
 
   private State state = State.IDLE;
@@ -109,6 +110,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
     this.storage = storage;
     historyGuard = new HistoryGuard(disk, parts.commitLog(), settings.getFollowedHistoryId());
+    repairSources = new RepairSources(disk);
     this.store = storage.getStore();
     this.commitLog = parts.commitLog();
     this.applier = parts.applier();
@@ -173,6 +175,10 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   public boolean isSource(MessageLink link) {
     return link.equals(sourceLink);
+  }
+
+  public RepairSources getRepairSources() {
+    return repairSources;
   }
 
   public HistoryGuard getHistoryGuard() {
@@ -332,6 +338,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     state = State.IDLE;
     sourceLink = null;
     historyGuard.handleInstallation();
+    repairSources.handleInstallation();
     prefetched = false;
     relay.handleInstallation();
     listener.onSnapshotInstalled(previous, prefix.getPosition());

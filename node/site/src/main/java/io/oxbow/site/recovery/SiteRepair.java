@@ -6,6 +6,7 @@ import io.oxbow.runtime.Metrics;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.LogDirectories;
 import io.oxbow.site.log.TailStart;
+import io.oxbow.site.peer.RepairSources;
 import io.oxbow.site.replica.SiteStorage;
 import io.oxbow.site.replica.ViewCheckpointer;
 import io.oxbow.storage.DamageMarker;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Turns a damaged data directory into an empty one, which then fills from a peer or the commit
  * group. Committed state exists elsewhere, so it is deleted. The tentative log is set aside for
- * {@link TailSalvage}.
+ * {@link TailSalvage}. After a divergence, {@link RepairSources} restricts the peers to copy from.
  *
  * <p>The {@link DamageMarker} is written first and deleted last, so a crash repeats the repair.
  */
@@ -61,6 +62,7 @@ public final class SiteRepair {
         "the node's data is damaged ({}); fetching it again, and keeping the tentative log until"
             + " its readable writes are imported",
         reason);
+    RepairSources.recordDivergence(disk, reason);
     setTailAside(disk, reason);
     disk.delete(ViewCheckpointer.DIRECTORY);
     disk.delete(SiteStorage.STORE_NAME);

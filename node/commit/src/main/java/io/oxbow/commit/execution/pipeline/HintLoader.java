@@ -1,10 +1,10 @@
 package io.oxbow.commit.execution.pipeline;
 
 import com.google.protobuf.ByteString;
-import io.oxbow.commit.execution.HintAudit;
 import io.oxbow.commit.execution.LoadedHint;
 import io.oxbow.commit.execution.records.MemoryBudget;
 import io.oxbow.commit.hints.HintAssumptions;
+import io.oxbow.commit.hints.HintConfirmation;
 import io.oxbow.commit.hints.HintFormat;
 import io.oxbow.commit.hints.HintStore;
 import io.oxbow.commit.hints.HintStore.HeldHint;
@@ -35,6 +35,7 @@ public final class HintLoader {
   private final Counter missingHints;
   private final Counter invalidHints;
   private final Counter auditedHints;
+  private final Counter unconfirmedHints;
 
   public HintLoader(CommitState state, HintStore store, int minBlockBytes, Metrics metrics) {
     this.state = state;
@@ -48,13 +49,18 @@ public final class HintLoader {
             "commit_invalid_hints", "Hints that were outdated, damaged or too large");
     auditedHints =
         metrics.getCounter("commit_audited_hints", "Hints that this member executed again");
+    unconfirmedHints =
+        metrics.getCounter(
+            "commit_unconfirmed_hints", "Hints whose bases no second member had confirmed in time");
   }
 
-  /** Returns whether the hints of all large blocks in {@code command} have arrived. */
+  /** Returns whether the hints of all large blocks in {@code command} are confirmed. */
   boolean hasHints(Command command) {
     return command.sections().stream()
         .filter(section -> section.isLargeBlock(minBlockBytes))
-        .allMatch(section -> store.hasHint(HintFormat.computeDigest(section)));
+        .map(HintFormat::computeDigest)
+        .allMatch(
+            digest -> store.hasHint(digest) && store.getConfirmations().hasConfirmation(digest));
   }
 
   /** Returns the hints of the log's entry {@code index}, and charges {@code budget} for them. */
@@ -81,13 +87,9 @@ public final class HintLoader {
   }
 
   private @Nullable LoadedHint loadHint(HeldHint held, long index, MemoryBudget budget) {
-    byte[] body = HintFormat.decompressBody(held.hint(), budget.getRemainingBytes());
-    if (body == null) {
-      return null;
-    }
-    ByteReader input = new ByteReader(body);
-    if (input.readByte() != HintFormat.VERSION) {
-      // A member of another release prepared it.
+    HintConfirmation confirmation = store.getConfirmations().takeConfirmation(held.hint());
+    ByteReader input = HintFormat.openBody(held.hint(), budget.getRemainingBytes());
+    if (input == null) {
       return null;
     }
     HintAssumptions assumptions = HintAssumptions.readFrom(input);
@@ -97,11 +99,18 @@ public final class HintLoader {
         || !assumptions.hasCatalogOf(state.getFirstCatalogIndex(applied), applied.index())) {
       return null;
     }
-    budget.chargeAccess(body);
+    budget.chargeAccess(input.getBuffer());
     if (held.isAudited()) {
       auditedHints.increment();
+    } else if (confirmation == null) {
+      unconfirmedHints.increment();
     }
-    HintAudit audit = held.isAudited() ? new HintAudit(held.preparerName()) : null;
-    return new LoadedHint(input, assumptions.baseCsn(), applied.catalog(), audit);
+    return new LoadedHint(
+        input,
+        assumptions.baseCsn(),
+        applied.catalog(),
+        held.preparerName(),
+        held.isAudited() ? null : confirmation,
+        held.isAudited());
   }
 }

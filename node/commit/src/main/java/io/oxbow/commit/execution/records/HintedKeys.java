@@ -9,6 +9,7 @@ import io.oxbow.commit.hints.HintFormat.RunningMaximum;
 import io.oxbow.engine.record.KeySlice;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.runtime.ByteReader;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,8 @@ public final class HintedKeys {
 
   private static final int BASE_VALUE = 7;
   private static final int LAST_VALUE = 9;
-  private static final int FIELD_COUNT = 11;
+  private static final int BASE_CHECKSUM_OFFSET = 11;
+  private static final int FIELD_COUNT = 12;
 
   private final byte[] buffer;
   private final int[] fields;
@@ -63,7 +65,7 @@ public final class HintedKeys {
   /** {@link #isDiscarded} as of the end of speculation; null if its last pass wrote nothing. */
   private boolean @Nullable [] wasDiscardedInSpeculation;
 
-  /** Reads {@code componentCount keyCount key*} of the {@link HintFormat}. */
+  /** Reads {@code componentCount keyCount key*} of the {@link HintFormat}, from a whole body. */
   public HintedKeys(ByteReader input) {
     buffer = input.getBuffer();
     isDiscarded = new boolean[input.readLength()];
@@ -76,8 +78,11 @@ public final class HintedKeys {
     table = new int[Integer.highestOneBit(Math.max(1, count)) * 4];
     RunningMaximum components = new RunningMaximum();
     RunningMaximum firstWrites = new RunningMaximum();
+    int checksumOffset = buffer.length;
     for (int index = 0; index < count; index++) {
       readKey(input, index, components, firstWrites);
+      checksumOffset -= baseVersions[index] == 0 ? 0 : Integer.BYTES;
+      fields[index * FIELD_COUNT + BASE_CHECKSUM_OFFSET] = checksumOffset;
     }
   }
 
@@ -120,6 +125,23 @@ public final class HintedKeys {
   /** Returns the version that a committed base must have; 0 for no value. */
   public long getBaseVersion(int index) {
     return baseVersions[index];
+  }
+
+  /** Returns whether the key's first access read the preparer's committed state. */
+  public boolean hasCommittedBase(int index) {
+    return hasFlag(index, HintFormat.KEY_IS_READ) && !hasFlag(index, HintFormat.KEY_IS_SPECULATED);
+  }
+
+  /** Returns the {@link HintFormat#computeBaseChecksum} that a committed base must have. */
+  public int getBaseChecksum(int index) {
+    return baseVersions[index] == 0
+        ? 0
+        : ByteBuffer.wrap(buffer).getInt(getField(index, BASE_CHECKSUM_OFFSET));
+  }
+
+  /** Returns whether a record of {@code version} and {@code value} is the key's committed base. */
+  public boolean matchesBase(int index, long version, byte @Nullable [] value) {
+    return HintFormat.matchesBase(baseVersions[index], getBaseChecksum(index), version, value);
   }
 
   /** Returns the value that a speculated base must have. */

@@ -265,13 +265,14 @@ public final class WorkingSet implements Predecessor {
   }
 
   /**
-   * Returns whether this member's own state proves that the base of {@code slot} dates from {@code
-   * csn} or before.
+   * Returns whether this member's own state proves that the base of {@code slot} is the record that
+   * another member has read with {@code version}, at {@code csn} or later. Executor loop only.
    */
-  public boolean isUnchangedSince(Slot slot, long csn) {
-    return slot.writtenPass != getPass()
-        && slot.hasLocalBase()
-        && (slot.baseVersion == 0 ? cache.holdsAllChangesAfter(csn) : slot.baseVersion <= csn);
+  public boolean isUnchangedSince(Slot slot, long version, long csn) {
+    return slot.hasLocalBase()
+        && (slot.baseVersion == 0
+            ? cache.holdsAllChangesAfter(csn)
+            : slot.baseVersion <= csn || slot.baseVersion == version);
   }
 
   public void write(Slot slot, long version, byte @Nullable [] value) {

@@ -23,10 +23,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
- * Reads the cold keys of the blocks that get no hint, and gives the records to every member, so
- * that one disk is read in place of five. A block does not wait for this: it is ordered meanwhile,
- * and a member that lacks a record in the block's turn reads its own store. So no queue forms here
- * that admission does not see. Owned by the main loop.
+ * Reads the cold keys of the blocks that get no hint, and gives the records to every member through
+ * a {@link StoreVerifier}, so that two disks are read in place of five. A block does not wait for
+ * this: it is ordered meanwhile, and a member that lacks a record in the block's turn reads its own
+ * store. So no queue forms here that admission does not see. Owned by the main loop.
  */
 public final class ValueSupplier {
   /** Far less than ordering takes under load. Longer batches share more of their fixed cost. */
@@ -78,8 +78,6 @@ public final class ValueSupplier {
     this.fetcher = fetcher;
     this.publishValues = publishValues;
     Metrics metrics = environment.getMetrics();
-    Executor auditReader = environment.createWorkerPool("commit-audit", 1);
-    state.getSuppliedValues().setAuditor(new ValueAudit(state, auditReader, metrics)::addSample);
     suppliedRecords =
         metrics.getCounter("commit_supplied_records", "Records read here for all members");
     droppedBatches =

@@ -1,0 +1,26 @@
+# One member's wrong record reaches all five
+
+- **Found by** a model that read the commit group's code, and reproduced it in one process.
+- **Symptom.** A member held `available` = 999 in place of 1, under the right version, as after bad memory. It prepared a block with a receipt, and the other members stored 1000. No digest could find that, since all five agreed.
+  One live write did the same through a supplied value. If an audit did see the difference, it stopped the healthy auditor.
+- **Cause.** A member checked a hint's base by its version, or by the absence of a later change, and never by its value. Supplied values were only sampled. Each member drew its audits alone, so an auditor was always in the minority.
+- **Fix.** No member takes a record on one other member's word.
+  - A hint carries a CRC-32C of each base value. Its preparer names a second member, in rotation, which reads the same records and sends the others a confirmation (`StoreVerifier`). That lists the keys on which it found anything else.
+  - A member compares those keys with its own records, and all keys if the confirmation is late. It executes the components that differ. So a confirmation, like a hint, is never awaited.
+  - Supplied values go to a second member, which passes on those that it holds too.
+  - The preparer draws the audits, so all members execute the same block, and each keeps its own result.
+  - A difference stops nobody by itself. Every member is told to compare the record with the group (`RangeVote`), and one that differs from a majority stops.
+- **Not chosen.** These were judged from the code, and not built.
+  - *Compare the checksum only if the value is cached.* It is nearly free, but a large store's keys are mostly cold, and those would still spread.
+  - *Every member reads every base.* That gives up what hints gain on [cold keys](cold-keys.md#five-members-with-hints).
+  - *Only the second member compares, and tells nobody.* The other three would still install the wrong result, and outvote it.
+- **Not covered.**
+  - Two members with the same wrong record can confirm each other.
+  - A preparer that computes a wrong result from right values is found only by an audit, which is still one hint in 256. Only `pipeline.hint_audit_interval=1` closes that, at the cost of five executions.
+  - A member of release 0.7.0 still trusts every hint.
+  - The diverged member serves its own wrong results for the few seconds of its vote. A site that took them repairs itself when its own digests reach that range.
+- **Tests.** `RepairTest.stopsOnlyTheDivergedMemberThatReceivesAnUpload` covers hints on cached and cold keys, and supplied values. Before the fix it found 509 in place of 501, and 10 in place of 2.
+  `MemberAgreementTest` compares a member that uses hints, supplied values and provisional passes with one final pass. Its seeds mix both command versions, hints without checksums, a lagging verifier and wrong records at the preparer.
+  Every simulator seed now loses, delays and damages confirmations too, and fails on any reported difference.
+- **Cost.** The group reads each cold base twice in place of once, and a hint grows by four bytes for each base with a value. Supplied values arrive one hop and one read later.
+  While both releases run, members of 0.8.0 execute the backlogs that members of 0.7.0 receive, and neither release uses the other's supplied values. Protocol 8 gains three messages. No stored format changes.

@@ -12,6 +12,7 @@ import io.oxbow.service.ConflictPolicy;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.service.WriteSubmission.Attempt;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -126,19 +127,7 @@ final class DefaultConflictTest extends SessionTestBase {
   @Test
   void partialGrantOfADeliveredScanIsListed() {
     receiveStock(3);
-    Map<String, ?> arguments =
-        Map.of(
-            "partition",
-            PARTITION,
-            "sku",
-            "A",
-            "reservation_id",
-            "r",
-            "quantity",
-            5,
-            "min_quantity",
-            1);
-    WriteRequest partial = WriteRequest.createCall("s", 1, "reserve_stock", arguments);
+    WriteRequest partial = createPartialReservation();
 
     scanner.logWrite(NODE_A, new WriteSubmission(partial).toSignedDelivery(0));
 
@@ -227,6 +216,37 @@ final class DefaultConflictTest extends SessionTestBase {
 
     assertThat(getCode(scanner.awaitVerdict(OTHER_SITE_NODE, request).detail()))
         .isEqualTo(WriteSubmission.CONFLICT_REPORTED);
+  }
+
+  @Test
+  void partialGrantOfADeliveredScanWhoseFirstReplyWasLostIsListed() {
+    receiveStock(3);
+    WriteSubmission partial = new WriteSubmission(createPartialReservation());
+    new ScriptedScanner(cluster).logWrite(NODE_A, partial);
+
+    assertThat(scanner.logWrite(NODE_A, partial.toSignedDelivery(0)).outcome())
+        .isEqualTo(Outcome.MERGED);
+
+    List<Object> codes = listExceptionCodes();
+    ExpectedFailure.expectFailure(
+        "delivered-rejection-not-listed",
+        () -> assertThat(codes).containsExactly("alternative_unseen"));
+  }
+
+  private static WriteRequest createPartialReservation() {
+    Map<String, ?> arguments =
+        Map.of(
+            "partition",
+            PARTITION,
+            "sku",
+            "A",
+            "reservation_id",
+            "r",
+            "quantity",
+            5,
+            "min_quantity",
+            1);
+    return WriteRequest.createCall("s", 1, "reserve_stock", arguments);
   }
 
   private void receiveStock(int quantity) {

@@ -4,15 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.write.WriteLink;
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.ConflictPolicy;
+import io.oxbow.service.ReadView;
+import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.service.WriteSubmission.Attempt;
+import io.oxbow.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -185,6 +189,27 @@ final class DelayedScanTest extends FreightFleetTestBase {
     healSite();
     assertThat(listExceptionCodes()).isEmpty();
     assertThat(readStock(NODE_A)).isEqualTo(14L);
+  }
+
+  @Test
+  void firstWriteWithAWrongAgeDelaysNoRead() {
+    cutSite();
+    WriteRequest receipt = createStockCall(1, "receive_stock", "'sku':'A','quantity':1");
+    scanner.logWrite(NODE_A, new WriteSubmission(receipt).withResendAge(EXPIRED_AGE_MILLIS));
+
+    Refusal refusal =
+        scanner
+            .<RecordResult>sendRequest(
+                NODE_A,
+                (service, responder) ->
+                    service.getRecord(
+                        scanner.getContext(),
+                        RecordKey.of("global", "stock/B"),
+                        ReadView.TENTATIVE,
+                        responder))
+            .refusal();
+
+    ExpectedFailure.expectFailure("resend-age-rejects-count", () -> assertThat(refusal).isNull());
   }
 
   @Test

@@ -4,7 +4,8 @@
 - **Symptom.** With hq-1 cut from its group, `recall status` said that every site had confirmed a recall that one had never seen. An export lacked a committed import, and `log --follow` printed nothing. A member whose links were 5 s late stayed `healthy`.
 - **Cause.** A member without a quorum answers from its own state, and only `view=latest` and a few commands asked the group first. Earlier fixes had covered one reader at a time.
 - **Fix.** At a member, each request that implies "this is all so far" now starts with a read index. A cut or late member then answers `commit_unreachable`, and the clients move on. Commands that read a view or a status first read the latest CSN (`LatestState`), which their session token then enforces.
-  A member whose reports a quorum has not echoed for 3 s also counts as without a quorum, so it is not ready and feeds no site.
+  A member whose round trip to a quorum exceeds 2 s, while the others get their entries in time, also counts as without a quorum, so it is not ready and feeds no site.
+  The first version lacked the second condition. `SlowMemberTest` then failed: in a saturated network, members left their sites although no other could do better.
 
   | Request or command at headquarters | Needs | Has |
   | --- | --- | --- |

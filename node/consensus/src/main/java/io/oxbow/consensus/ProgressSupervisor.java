@@ -28,6 +28,7 @@ final class ProgressSupervisor {
   private List<String> slowVoters = List.of();
   private boolean canLead;
   private int deposedTerm;
+  private long lastTimelyTick;
 
   ProgressSupervisor(
       MemberContext context, EntryLog log, Messenger messenger, PeerReports reports) {
@@ -159,6 +160,24 @@ final class ProgressSupervisor {
         membership, voter -> reports.hasRecentReport(voter, report -> !report.getIsStalling()));
   }
 
+  /**
+   * Returns whether this member's links are slow while the others' are not. Their reports are then
+   * as late as its entries, and show no lag. Only a report from after the delay's start counts.
+   */
+  private boolean isLateAlone(Membership membership) {
+    if (Quorums.isQuorum(
+        membership, voter -> voter.equals(context.name()) || reports.isReachable(voter))) {
+      lastTimelyTick = reports.getTickCount();
+      return false;
+    }
+    return Quorums.isQuorum(
+        membership,
+        voter ->
+            reports.hasRecentReport(
+                voter,
+                report -> report.getEchoedTick() > lastTimelyTick && report.getDelayedTerm() == 0));
+  }
+
   private Observation createObservation(RaftCore core, Membership membership) {
     List<Report> recentReports =
         membership.getVotersList().stream()
@@ -177,12 +196,8 @@ final class ProgressSupervisor {
                 recentReports.stream().mapToLong(Report::getAppliedIndex))
             .sorted()
             .toArray();
-    // The reports of a member with delayed links are as late as its entries, and show no lag.
-    boolean hasTimelyQuorum =
-        Quorums.isQuorum(
-            membership, voter -> voter.equals(context.name()) || reports.isReachable(voter));
     return new Observation(
-        core.getLeader() != null && hasTimelyQuorum,
+        core.getLeader() != null && !isLateAlone(membership),
         log.getLastIndex(),
         core.getCommitIndex(),
         new Progress(log.getDurableIndex(), groupCommitIndex),

@@ -5,6 +5,7 @@
 - **Cause.** The view marked the session as having a deferred write, which means that the view lacks effects of the session. A refused call has none. The same write also tainted owned records, all of them if its procedure was unknown. A write that required it was predicted to succeed.
 - **Fix.** The view records a refused call as a rejection. It sets no mark and no taint, and its stamp in the token is not deferred. The reply stays `deferred`, because another copy can still commit first.
 - **Tests.** `DelayedScanTest`: `refusedCallDelaysNoReadAtACutSite`, `writeThatRequiresARefusedCallIsPredictedToFail` and `refusedCallLeavesOtherPredictionsTheirSiteScope`.
+- **A bug of the fix.** Its first version read the write from the log for each token, and so stopped a node if that write was still in the open entry. Simulator seed 18 found it, and `followerMayShareAnEntryWithTheDeferredWriteThatItsTokenNames` shows it.
 - **Cost.** None.
 
 ## The other reasons for `deferred` at a cut site

@@ -272,6 +272,26 @@ final class DelayedScanTest extends FreightFleetTestBase {
         .containsExactly(Outcome.DEFERRED, Outcome.APPLIED);
   }
 
+  @Test
+  void followerMayShareAnEntryWithTheDeferredWriteThatItsTokenNames() {
+    cutSite();
+    fleet.simulation.getNetwork().isolate(List.of(NODE_A));
+    runFor(10_000);
+    WriteSubmission count = createOldCount(1);
+    scanner.logWrite(NODE_A, count);
+    WriteRequest follower = createStockCall(2, "receive_stock", "'sku':'A','quantity':1");
+    List<WriteSubmission> resends =
+        List.of(count, new WriteSubmission(follower, 1, true, Attempt.UNKNOWN, List.of()));
+
+    List<WriteResult> results =
+        scanner.requestValue(
+            NODE_B,
+            (service, responder) ->
+                service.submitWrites(scanner.getContext(), resends, 0, responder));
+
+    assertThat(results).hasSize(2).hasOnlyElementsOfType(WriteStatus.class);
+  }
+
   private void registerLoanEnd(String furtherObservations, boolean keepsPreviousOpen) {
     String definition =
         """

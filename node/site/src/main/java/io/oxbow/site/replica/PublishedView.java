@@ -137,6 +137,11 @@ public final class PublishedView {
     return replica.getPlacement().listUncommittedCopies(session, sequence);
   }
 
+  /** Returns whether the log has a refused call at {@code stamp}. It lacks the open entry. */
+  public boolean isLoggedRefusedCall(Stamp stamp) {
+    return replica.getTail().holdsWrite(stamp) && readWrite(stamp).isRefusedCall();
+  }
+
   public Write readWrite(Stamp stamp) {
     return replica.getTail().readWrite(stamp);
   }

@@ -168,8 +168,7 @@ public final class SessionGuarantees {
     Prediction prediction = published.findPrediction(stamp);
     boolean isDeferred =
         prediction == null
-            || (prediction.outcome() == Outcome.DEFERRED
-                && !published.readWrite(stamp).isRefusedCall())
+            || (prediction.outcome() == Outcome.DEFERRED && !published.isLoggedRefusedCall(stamp))
             || hasDeferredWrite(mark)
             || published.hasDeferredOrPromotedWrite(mark.session());
     return new MarkStamp(

@@ -127,6 +127,51 @@ class BulkImportTest {
     }
   }
 
+  /** P1 is on its truck. P2 has arrived before its shipment was recorded. */
+  @Test
+  void exportWithPalletsInTransitFoundsAFleet() throws Exception {
+    Path cluster = files.resolve("cluster");
+    Path exported = files.resolve("fleet");
+    String write = "write --wait 60s --dir %s ";
+    String shipment = " shipment_id=T1 transit_partition=global pallet_id=";
+    String ship = write + "ship_pallet partition=region-01 to_partition=global" + shipment;
+    String receive = write + "receive_pallet partition=global location=IN" + shipment;
+    runForJson(START, cluster, TestClusters.QUICK_START_OPTION, TestClusters.QUICK_START_OPTION);
+    try {
+      for (String id : List.of("P1", "P2")) {
+        runForJson(
+            write + "create_pallet partition=region-01 location=A sku=S pallet_id=" + id, cluster);
+      }
+      runForJson(ship + "P1", cluster);
+      runForJson(receive + "P2", cluster);
+      runForJson("export --all-partitions --output %s --dir %s", exported, cluster);
+      runForJson("cluster stop --dir %s", cluster);
+      NodeDirectory.deleteRecursively(cluster);
+      String load = "import --bulk %s --allow-unknown-partition";
+      Path global = exported.resolve("global.jsonl");
+      String rows = Files.readString(global);
+      Files.writeString(global, rows.replace("T1", "T2"));
+      assertThat(runForError(load, exported)).contains("an import must not add to handover/");
+      Files.writeString(global, rows);
+
+      runForJson(load, exported);
+
+      runForJson(
+          START + " --from %s",
+          cluster,
+          TestClusters.QUICK_START_OPTION,
+          TestClusters.QUICK_START_OPTION,
+          files.resolve("fleet.backup"));
+      runForJson(receive + "P1", cluster);
+      runForJson(ship + "P2", cluster);
+      JsonNode pallets = runForJson("scan global --prefix pallet/ --view latest --dir %s", cluster);
+      assertThat(pallets.at("/records/0/value/sku").asText()).isEqualTo("S");
+      assertThat(pallets.findValuesAsText("location")).containsExactly("IN", "IN");
+    } finally {
+      Commands.runCommand("cluster stop --dir %s", cluster);
+    }
+  }
+
   @Test
   void killedLoadResumesAndGivesTheRowsOfAnUninterruptedOne() throws Exception {
     Path input = Files.createDirectory(files.resolve("input"));

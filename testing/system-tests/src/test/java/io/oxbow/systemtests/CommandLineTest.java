@@ -12,7 +12,9 @@ import io.oxbow.client.OxbowClient;
 import io.oxbow.client.View;
 import io.oxbow.cluster.LocalCluster;
 import io.oxbow.fleet.ProcessGroup;
+import io.oxbow.testkit.ExpectedFailure;
 import java.io.File;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -459,6 +461,63 @@ class CommandLineTest {
     }
     Files.writeString(file, header + "K2,k2,1\nK1,k3,2\n");
     assertThat(runForJson(load, file, directory).path("imported_count").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void anotherAdminRepeatsNoCall() throws Exception {
+    String load = "import %s --procedure receive_stock --partition global --dir %s";
+    Path file = Files.writeString(files.resolve("shared.csv"), "sku,quantity\nshared,1\n");
+    Path tokenFile = files.resolve("bob.token");
+    runForJson(
+        "admin issue-token bob --role admin --site hq --keys %s --output %s",
+        directory.resolve("keys"), tokenFile);
+    runForJson(load, file, directory);
+
+    assertThat(runForError(load + " --token-file %s", file, directory, tokenFile))
+        .contains("has made the calls of 1 rows");
+  }
+
+  @Test
+  void resumedImportRepeatsNoCallOfALaterOne() throws Exception {
+    String load = "import %s --procedure receive_stock --partition global --timeout 1s --dir %s";
+    Path file = Files.writeString(files.resolve("whole.csv"), "sku,quantity\nhead,1\ntail,1\n");
+    Path rest = Files.writeString(files.resolve("rest.csv"), "sku,quantity\ntail,1\n");
+    Commands.runInterceptedImport(
+        load,
+        file,
+        directory,
+        () -> {
+          throw new IllegalStateException("the link is down");
+        });
+    String loadDirectly = load.replace(" --timeout 1s", "");
+    // A site cannot tell whether those calls have arrived.
+    assertThat(runForError(loadDirectly.replace("--dir", "--site site-001 --dir"), rest, directory))
+        .contains("an unfinished import by ");
+    runForJson(loadDirectly, rest, directory);
+
+    assertThat(runForError(loadDirectly, file, directory)).contains("on the lines 3.");
+  }
+
+  @Test
+  void simultaneousImportsMakeACallOnce() throws Exception {
+    String load = "import %s --procedure receive_stock --partition global --timeout 120s";
+    Path first = Files.writeString(files.resolve("first.csv"), "sku,quantity\nboth,1\nown,1\n");
+    Path second = Files.writeString(files.resolve("second.csv"), "sku,quantity\nboth,1\n");
+    URI nodeUrl =
+        URI.create(runForJson("cluster status --dir %s", directory).at("/nodes/0/url").asText());
+    try (InterceptingProxy proxy =
+        new InterceptingProxy(nodeUrl, () -> runCommand(load + " --dir %s", second, directory))) {
+      runCommand(
+          load + " --url %s --token-file %s",
+          first,
+          proxy.getUrl(),
+          directory.resolve("admin.token"));
+    }
+
+    JsonNode stock = runForJson("get global stock/both --view latest --dir %s", directory);
+    ExpectedFailure.expectFailure(
+        "simultaneous-imports-share-calls",
+        () -> assertThat(stock.at("/value/available").asInt()).isOne());
   }
 
   @Test

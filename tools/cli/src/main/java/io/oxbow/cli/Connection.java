@@ -1,5 +1,6 @@
 package io.oxbow.cli;
 
+import com.nimbusds.jwt.JWTParser;
 import io.oxbow.client.ClientOptions;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.UnavailableException;
@@ -13,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.text.ParseException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -245,6 +247,16 @@ public final class Connection {
       return options.setFailoverTimeout(FAILOVER_TIMEOUT).setRequestTimeout(timeout);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the principal that the token names, without verifying it. */
+  public String readPrincipal() throws IOException {
+    resolveSource();
+    try {
+      return JWTParser.parse(readToken().trim()).getJWTClaimsSet().getSubject();
+    } catch (ParseException e) {
+      throw new CommandException("the token is not a JSON Web Token", e);
     }
   }
 

@@ -2,6 +2,7 @@ package io.oxbow.engine.analysis;
 
 import io.oxbow.engine.builtin.BuiltInProcedure;
 import io.oxbow.engine.builtin.GapConfirmation;
+import io.oxbow.engine.builtin.ImportLedger;
 import io.oxbow.engine.builtin.OverrideOwner;
 import io.oxbow.engine.builtin.RevertMarks;
 import io.oxbow.engine.builtin.RevertProcedures;
@@ -49,6 +50,7 @@ public final class RevertPlanner {
   private static final Set<String> BOOKKEEPING_PROCEDURES =
       Set.of(
           Seal.MARKER_PROCEDURE,
+          ImportLedger.NAME,
           GapConfirmation.PROCEDURE,
           RevertProcedures.ANNOUNCE,
           RevertProcedures.APPLY,

@@ -118,6 +118,7 @@ public abstract class BuiltInProcedure {
               new GapConfirmation.ConfirmGap(),
               new RecordProcedures.Noop(),
               new PutRecords(),
+              new ImportLedger(),
               new OverrideOwner(),
               new RevertProcedures.Announce(),
               new RevertProcedures.Apply(),

@@ -220,7 +220,12 @@ final class BulkImport {
                 source,
                 (record, value) -> {
                   if (record.key().startsWith(Chunker.DEPENDENT_KEY_PREFIX) == isDependent) {
-                    loader.addRecord(record.key(), value);
+                    ExportedVersion version = record.exportedVersion();
+                    if (version != null && !version.isPartial() && !version.isEdited(value)) {
+                      loader.addExportedRecord(record.key(), value);
+                    } else {
+                      loader.addRecord(record.key(), value);
+                    }
                     countRecord(record, progress);
                   } else {
                     hasOtherRows.set(true);

@@ -18,8 +18,6 @@ import java.nio.LongBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -33,12 +31,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers on this machine which calls an import has sent, so that a corrected file does not
- * repeat them. For each line, an import's file has the hash of its call, or 0 if that was not sent
- * or was rejected, and the call's sequence until it has committed.
+ * repeat them. It serves until the fleet's upgrade is finalized, when {@link FleetCallLedger} takes
+ * over, and is read until its files have expired. For each line, an import's file has the hash of
+ * its call, or 0 if that was not sent or was rejected, and the call's sequence until it has
+ * committed.
  */
 final class CallLedger implements ChunkUploader.Listener, Closeable {
-  private static final Duration RETENTION = Duration.ofDays(7);
-
+  private static final String DIRECTORY_NAME = "imported-calls";
   private static final int ENTRY_BYTES = 2 * Long.BYTES;
   private static final int MAX_LISTED_RANGES = 20;
 
@@ -49,7 +48,7 @@ final class CallLedger implements ChunkUploader.Listener, Closeable {
     }
 
     /** Calls that the node reads alike have one hash, however their cells are spelled. */
-    private long computeHash(Chunk chunk) {
+    long computeHash(Chunk chunk) {
       Object arguments =
           normalizeValue(Values.toJava(Values.fromJson(plan.formatArguments(chunk))));
       return HexFormat.fromHexDigitsToLong(PutRecords.computeDigest(Values.fromJava(arguments)));
@@ -98,12 +97,21 @@ final class CallLedger implements ChunkUploader.Listener, Closeable {
                 Math.toIntExact(chunk.lineNumber()),
                 Arrays.binarySearch(madeHashes, scope.computeHash(chunk)) >= 0));
     if (!lines.isEmpty()) {
-      throw new InputException(
-          lines.nextSetBit(0),
-          ("an import of the last %d days has made the calls of %,d rows, on the lines %s. Nothing"
-                  + " was sent. Remove those rows, or pass --run with a new name to make their calls again")
-              .formatted(RETENTION.toDays(), lines.cardinality(), formatRanges(lines)));
+      throw createRepetitionError(lines, "Nothing was sent");
     }
+  }
+
+  /** {@code progress} says what this import has sent. */
+  static InputException createRepetitionError(BitSet lines, String progress) {
+    return new InputException(
+        lines.nextSetBit(0),
+        ("an import of the last %d days has made the calls of %,d rows, on the lines %s. %s."
+                + " Remove those rows, or pass --run with a new name to make their calls again")
+            .formatted(
+                StateDirectory.RETENTION.toDays(),
+                lines.cardinality(),
+                formatRanges(lines),
+                progress));
   }
 
   @Override
@@ -141,17 +149,16 @@ final class CallLedger implements ChunkUploader.Listener, Closeable {
     }
   }
 
-  /** Returns them sorted, and deletes the files that are older than {@link #RETENTION}. */
+  /** Returns them sorted. */
   private static long[] readOtherHashes(OxbowClient client, String prefix, String importId)
       throws IOException {
     LongStream.Builder hashes = LongStream.builder();
-    Instant expiry = Instant.now().minus(RETENTION);
-    try (Stream<Path> paths = Files.list(createDirectory())) {
+    Path directory = StateDirectory.openDirectory(DIRECTORY_NAME);
+    try (Stream<Path> paths =
+        Files.isDirectory(directory) ? Files.list(directory) : Stream.empty()) {
       for (Path path : paths.toList()) {
         String name = path.getFileName().toString();
-        if (path.toFile().lastModified() < expiry.toEpochMilli()) {
-          Files.deleteIfExists(path);
-        } else if (name.startsWith(prefix) && !name.equals(prefix + importId)) {
+        if (name.startsWith(prefix) && !name.equals(prefix + importId)) {
           LongBuffer stored = ByteBuffer.wrap(Files.readAllBytes(path)).asLongBuffer();
           while (stored.remaining() >= 2) {
             long hash = stored.get();
@@ -169,13 +176,9 @@ final class CallLedger implements ChunkUploader.Listener, Closeable {
   }
 
   private static Path createDirectory() throws IOException {
-    String stateHome = System.getenv("XDG_STATE_HOME");
-    Path root =
-        stateHome == null || stateHome.isEmpty()
-            ? Path.of(System.getProperty("user.home"), ".local", "state")
-            : Path.of(stateHome);
+    Path root = StateDirectory.openDirectory(DIRECTORY_NAME);
     try {
-      return Files.createDirectories(root.resolve("oxbow/imported-calls"));
+      return Files.createDirectories(root);
     } catch (IOException e) {
       throw new CommandException(
           "cannot record the import's calls under "
@@ -185,7 +188,7 @@ final class CallLedger implements ChunkUploader.Listener, Closeable {
     }
   }
 
-  private static String formatRanges(BitSet lines) {
+  static String formatRanges(BitSet lines) {
     List<String> ranges = new ArrayList<>();
     int start = lines.nextSetBit(0);
     while (start >= 0 && ranges.size() < MAX_LISTED_RANGES) {

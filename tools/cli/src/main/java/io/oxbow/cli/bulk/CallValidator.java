@@ -47,6 +47,10 @@ final class CallValidator {
         ValueNode.decode("definition", record.definition()).getField("parameters"));
   }
 
+  String getSite() {
+    return site;
+  }
+
   Catalog getCatalog() {
     return catalog;
   }

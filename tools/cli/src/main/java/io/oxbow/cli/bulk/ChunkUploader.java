@@ -17,9 +17,7 @@ import io.oxbow.client.OxbowClient;
 import io.oxbow.fleet.Polling;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +36,12 @@ final class ChunkUploader {
     /** Precedes the first attempt to send {@code chunk}. */
     default void onSending(Chunk chunk, long sequence) {}
 
+    /** Follows {@link #onSending} for a batch's chunks. If it throws, they are not sent. */
+    default void onBatchReady() {}
+
+    /** Follows the verdicts of a batch's chunks. */
+    default void onBatchDecided() {}
+
     void onCommitted(Chunk chunk, boolean isFromEarlierRun);
 
     void onRejected(Chunk chunk, Reason reason);
@@ -55,6 +59,12 @@ final class ChunkUploader {
 
   private static final int MAX_BATCH_BYTES = 1 << 20;
   private static final Duration VERDICT_WAIT = Duration.ofSeconds(30);
+
+  /**
+   * Short, so that an interrupted import has saved the observations of what a node acknowledged.
+   */
+  private static final Duration FIRST_VERDICT_WAIT = Duration.ofSeconds(1);
+
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
 
   private final ClientOptions options;
@@ -62,8 +72,10 @@ final class ChunkUploader {
   private final Checkpoint checkpoint;
   private final Listener listener;
 
-  /** Those of each undecided write's first acknowledgement. Used by the batch in flight. */
-  private final Map<Long, String> observationsBySequence = new HashMap<>();
+  /** Used by the batch in flight. */
+  private final ObservationFile observations;
+
+  private Duration verdictWait = FIRST_VERDICT_WAIT;
 
   /** Replaced by the batch in flight. */
   private OxbowClient client;
@@ -74,12 +86,20 @@ final class ChunkUploader {
   private CompletableFuture<?> inFlight = CompletableFuture.completedFuture(null);
 
   /** The uploader owns {@code options}, whose nodes it rotates. */
-  ChunkUploader(ClientOptions options, ImportPlan plan, Checkpoint checkpoint, Listener listener) {
+  ChunkUploader(
+      ClientOptions options,
+      ImportPlan plan,
+      Checkpoint checkpoint,
+      ObservationFile observations,
+      Listener listener) {
     this.options = options;
     client = new OxbowClient(options);
     this.plan = plan;
     this.checkpoint = checkpoint;
     this.listener = listener;
+    this.observations = observations;
+    observations.removeThrough(checkpoint.decidedSequence());
+    observations.saveChanges();
   }
 
   void addChunk(Chunk chunk) {
@@ -103,6 +123,9 @@ final class ChunkUploader {
 
   private void startBatch() {
     awaitBatch();
+    if (batch.isEmpty()) {
+      return;
+    }
     List<PendingChunk> remaining = batch;
     batch = new ArrayList<>();
     batchBytes = 0;
@@ -110,12 +133,15 @@ final class ChunkUploader {
     inFlight =
         CompletableFuture.runAsync(
             () -> {
+              listener.onBatchReady();
+              verdictWait = FIRST_VERDICT_WAIT;
               if (!Polling.waitUntil(RETRY_TIMEOUT, () -> commitWrites(remaining))) {
                 throw new CommandException(
                     "no commit for "
                         + RETRY_TIMEOUT.toSeconds()
                         + " s; run the command again to resume");
               }
+              listener.onBatchDecided();
             },
             Thread.ofPlatform().daemon()::start);
   }
@@ -130,17 +156,18 @@ final class ChunkUploader {
 
   /** Removes the chunks that have their verdicts, and returns whether none remains. */
   private boolean commitWrites(List<PendingChunk> remaining) {
-    if (remaining.isEmpty()) {
-      return true;
-    }
+    long lastSequence = remaining.getLast().sequence();
     List<WriteBody> bodies = remaining.stream().map(this::createBody).toList();
-    List<BatchReply.Result> results = client.sendBatch(bodies, VERDICT_WAIT).results();
+    List<BatchReply.Result> results = client.sendBatch(bodies, verdictWait).results();
+    boolean hasWaitedFully = verdictWait.equals(VERDICT_WAIT);
+    verdictWait = VERDICT_WAIT;
     for (BatchReply.Result result : results) {
       WriteReply reply = result.write();
       if (reply != null && reply.observations() != null) {
-        observationsBySequence.putIfAbsent(reply.sequence(), reply.observations());
+        observations.addObservations(reply.sequence(), reply.observations());
       }
     }
+    observations.saveChanges();
     for (BatchReply.Result result : results) {
       Problem problem = result.error();
       WriteReply reply = result.write();
@@ -148,15 +175,16 @@ final class ChunkUploader {
         throw createStopError(remaining.getFirst(), "refused: " + problem.detail());
       }
       if (reply == null || !reply.hasVerdict()) {
-        if (reply != null && remaining.size() == bodies.size()) {
+        if (reply != null && hasWaitedFully && remaining.size() == bodies.size()) {
           // An isolated node acknowledges writes, so the client itself would never leave it.
           client = new OxbowClient(options.rotateNodes());
         }
         return false;
       }
-      observationsBySequence.remove(reply.sequence());
       reportVerdict(remaining.removeFirst(), reply.reason());
     }
+    observations.removeThrough(lastSequence);
+    observations.saveChanges();
     return true;
   }
 
@@ -209,6 +237,6 @@ final class ChunkUploader {
         null,
         null,
         null,
-        observationsBySequence.get(pending.sequence()));
+        observations.findObservations(pending.sequence()));
   }
 }

@@ -8,6 +8,8 @@ import io.oxbow.cli.Output;
 import io.oxbow.cli.TextTable;
 import io.oxbow.client.ClientOptions;
 import io.oxbow.client.OxbowClient;
+import io.oxbow.engine.builtin.PutRecords;
+import io.oxbow.engine.catalog.FeatureVersion;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -221,7 +223,7 @@ public final class ImportCommand implements Callable<Integer> {
           check.checkChunks(spool);
         }
         if (!dryRun && !moves.isEmpty()) {
-          ImportUpload.uploadChunks(this::createUploadOptions, plan, moves, movesId, report);
+          uploadChunks(client, plan, moves, movesId, report);
         }
       }
       if (dryRun) {
@@ -232,7 +234,7 @@ public final class ImportCommand implements Callable<Integer> {
                 ? "valid"
                 : "well formed. An earlier run began this import, so they were not checked against the stored records");
       }
-      ImportUpload.uploadChunks(this::createUploadOptions, plan, spool, importId, report);
+      uploadChunks(client, plan, spool, importId, report);
       return printSummary(report);
     }
   }
@@ -250,14 +252,45 @@ public final class ImportCommand implements Callable<Integer> {
       if (isNewImport(client, layout, plan, importId)) {
         CallLedger.checkNoneRepeated(client, ledgerScope, importId, spool);
       }
+      FleetCallLedger fleetLedger = null;
+      if (plan.validator().getCatalog().hasFeatureVersion(FeatureVersion.RELEASE_0_8)) {
+        fleetLedger =
+            new FleetCallLedger(
+                createUploadOptions(), ledgerScope, connection.readPrincipal(), importId, report);
+        fleetLedger.checkNoneRepeated(spool);
+      }
       if (dryRun) {
         return printRows(createSource(file, layout), report.getRowCount(), "valid");
       }
-      try (CallLedger ledger = new CallLedger(ledgerScope, importId, report)) {
-        ImportUpload.uploadChunks(this::createUploadOptions, plan, spool, importId, ledger);
+      if (fleetLedger != null) {
+        fleetLedger.releaseUnsentCalls();
+        uploadChunks(client, plan, spool, importId, fleetLedger);
+      } else {
+        try (CallLedger ledger = new CallLedger(ledgerScope, importId, report)) {
+          uploadChunks(client, plan, spool, importId, ledger);
+        }
       }
       return printSummary(report);
     }
+  }
+
+  private void uploadChunks(
+      OxbowClient client,
+      ImportPlan plan,
+      ChunkSpool spool,
+      String importId,
+      ChunkUploader.Listener listener)
+      throws IOException {
+    Path directory = StateDirectory.openDirectory("observations");
+    String owner = client.getStatus().clusterId() + " " + connection.readPrincipal();
+    String prefix = PutRecords.computeDigest(owner.getBytes(UTF_8)) + "-";
+    ImportUpload.uploadChunks(
+        this::createUploadOptions,
+        session -> new ObservationFile(directory.resolve(prefix + session), output::printProgress),
+        plan,
+        spool,
+        importId,
+        listener);
   }
 
   private FileFormat getFormat(Path path) {

@@ -13,11 +13,17 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Sends an import's chunks in sessions that are named after their content, so that it resumes. */
 final class ImportUpload {
   /** Records take turns in a session per commit node, since one node parses too slowly. */
   private static final int RECORD_SESSION_COUNT = 5;
+
+  /** Opens the file of one of the caller's sessions. */
+  interface ObservationFiles {
+    ObservationFile openFile(String session) throws IOException;
+  }
 
   private ImportUpload() {}
 
@@ -36,14 +42,28 @@ final class ImportUpload {
 
   /** Returns false if that call of an import of calls was rejected, or never arrived. */
   static boolean mayHaveCommitted(OxbowClient client, String importId, long sequence) {
+    WriteReply.Status status = findCallStatus(client, importId, sequence);
+    return status != null && status != WriteReply.Status.REJECTED;
+  }
+
+  /** Returns the one session of an import of calls. */
+  static String formatCallSession(String importId) {
+    return formatSession(importId + "-0", 1);
+  }
+
+  /**
+   * Returns null if the node lacks that call. One whose verdict has expired counts as committed.
+   */
+  static WriteReply.@Nullable Status findCallStatus(
+      OxbowClient client, String importId, long sequence) {
     try {
       return client
-          .getWrite(formatSession(importId + "-0", 1), sequence, Duration.ZERO)
-          .filter(write -> write.status() != WriteReply.Status.REJECTED)
-          .isPresent();
+          .getWrite(formatCallSession(importId), sequence, Duration.ZERO)
+          .map(WriteReply::status)
+          .orElse(null);
     } catch (RefusedException e) {
       if (e.hasCode(ErrorCode.EXPIRED)) {
-        return true;
+        return WriteReply.Status.COMMITTED;
       }
       throw e;
     }
@@ -52,6 +72,7 @@ final class ImportUpload {
   /** Returns once every chunk has its verdict. */
   static void uploadChunks(
       Supplier<ClientOptions> optionsFactory,
+      ObservationFiles observationFiles,
       ImportPlan plan,
       ChunkSpool spool,
       String importId,
@@ -64,7 +85,13 @@ final class ImportUpload {
       IntStream.rangeClosed(0, index).forEach(_ -> options.rotateNodes());
       Checkpoint checkpoint =
           findCheckpoint(new OxbowClient(options), plan, importId + "-" + index);
-      uploaders.add(new ChunkUploader(options, plan, checkpoint, listener));
+      uploaders.add(
+          new ChunkUploader(
+              options,
+              plan,
+              checkpoint,
+              observationFiles.openFile(checkpoint.session()),
+              listener));
     }
     for (boolean isDependent : new boolean[] {false, true}) {
       spool.readChunks(

@@ -1,6 +1,7 @@
 package io.oxbow.fleet.load;
 
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.ProcedureRecord;
 import io.oxbow.engine.executor.WriteExecutor;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.RecordKey;
@@ -14,6 +15,7 @@ import io.oxbow.replication.state.EffectRuns;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,10 @@ public final class PartitionLoader {
   private static final int MAX_CHUNK_BYTES = 128 << 10;
   private static final long MAX_BUFFER_BYTES = 2L << 30;
   private static final byte[] TRUE = Values.fromJava(true);
+
+  /** The freight rules that let only procedures create a title or a provisional pallet. */
+  private static final Set<String> TITLE_RULES =
+      Set.of("handover_rule", "title_rule", "pallet_rule");
 
   /** A chunk of records cannot be loaded. */
   public static final class RejectedException extends RuntimeException {
@@ -62,6 +68,8 @@ public final class PartitionLoader {
   private RowBuffer buffer;
   private String firstChunkKey = "";
   private int chunkBytes;
+  private boolean chunkHasExportedTitles;
+  private @Nullable Catalog catalogWithoutTitleRules;
   private long chunkCount;
   private long recordCount;
   private RecordReader storedRows = _ -> null;
@@ -86,9 +94,28 @@ public final class PartitionLoader {
 
   /** Adds a record with a canonical {@code value}. Its rules see all earlier ones. */
   public void addRecord(String key, byte[] value) {
-    if (chunk.containsKey(key)) {
+    addRecord(key, value, /* isExportedTitle= */ false);
+  }
+
+  /**
+   * The same for a record that another fleet had with this value. It may hold a pallet in transit,
+   * which no import may create in a running fleet.
+   */
+  public void addExportedRecord(String key, byte[] value) {
+    addRecord(
+        key,
+        value,
+        key.startsWith("handover/")
+            || key.startsWith("title/")
+            || (key.startsWith("pallet/")
+                && MapValues.splitMap(value).containsKey("provisional_receipt")));
+  }
+
+  private void addRecord(String key, byte[] value, boolean isExportedTitle) {
+    if (chunk.containsKey(key) || isExportedTitle != chunkHasExportedTitles) {
       flushChunk();
     }
+    chunkHasExportedTitles = isExportedTitle;
     firstChunkKey = chunk.isEmpty() ? key : firstChunkKey;
     chunk.put(key, value);
     chunkBytes += key.length() + value.length;
@@ -145,8 +172,24 @@ public final class PartitionLoader {
         loader.getCatalog().getWriteFormatVersion());
   }
 
+  private Catalog getChunkCatalog() {
+    if (!chunkHasExportedTitles) {
+      return loader.getCatalog();
+    }
+    if (catalogWithoutTitleRules == null) {
+      Catalog.Builder builder = loader.getCatalog().toBuilder();
+      for (ProcedureRecord rule : loader.getCatalog().listProcedureVersions()) {
+        if (TITLE_RULES.contains(rule.name())) {
+          builder.applyRecord(ProcedureRecord.createKey(rule.name(), rule.version()), 0, null);
+        }
+      }
+      catalogWithoutTitleRules = builder.build();
+    }
+    return catalogWithoutTitleRules;
+  }
+
   private Execution executeWrite(Write write) {
-    Execution execution = executor.execute(loader.getCatalog(), write, this::readRow);
+    Execution execution = executor.execute(getChunkCatalog(), write, this::readRow);
     byte[] encodedReason = execution.getReason();
     if (encodedReason != null) {
       Map<String, ?> reason = Values.toJavaMap(encodedReason);

@@ -52,7 +52,7 @@ class CallSchedulerTest extends FreightFleetTestBase {
         """);
     long dueMillis =
         SimulatedProcess.WALL_CLOCK_START_MILLIS + fleet.simulation.getNowMillis() + 3000;
-    submitCall("hq-1", "plan_costly", "'at':'" + Instant.ofEpochMilli(dueMillis - 1) + "'");
+    submitCall("hq-1", "plan_costly", "'at':'" + Instant.ofEpochMilli(dueMillis) + "'");
     submitCall(NODE_A, "plan_copy", "'at':'" + Instant.ofEpochMilli(dueMillis) + "'");
     runFor(8000);
 

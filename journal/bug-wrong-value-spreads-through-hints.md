@@ -24,3 +24,23 @@
   Every simulator seed now loses, delays and damages confirmations too, and fails on any reported difference.
 - **Cost.** The group reads each cold base twice in place of once, and a hint grows by four bytes for each base with a value. Supplied values arrive one hop and one read later.
   While both releases run, members of 0.8.0 execute the backlogs that members of 0.7.0 receive, and neither release uses the other's supplied values. Protocol 8 gains three messages. No stored format changes.
+
+## The cost in a storm
+
+Commit 17ed6c41 and its parent ran alternately. All five members and the driver shared three cores of a machine with a load average of 95 to 160, so the times are very noisy.
+
+```
+oxbow bench commit --workload cold --sites 10 --writes 400000 --keys 300000 --outage 1s --no-witnesses --seed N --jvm-options=-Xmx1200m
+```
+
+| Seed | Heal, s: before, after | A member's CPU time, µs a write: before, after | Of that in `commit-verify` | `store_reads`: before, after |
+| --- | --- | --- | --- | --- |
+| 1 | 19.4, 17.4 | 25.7, 23.8 | 1.1 | 58,000, 119,000 |
+| 2 | 19.2, 22.8 | 25.3, 30.5 | 1.4 | 56,000, 121,000 |
+| 3 | 18.3, 21.8 | 24.5, 29.0 | 1.3 | 55,000, 116,000 |
+
+The heal took 9% longer on average, and between 10% less and 19% more in single pairs. Three pairs do not separate that from the noise. The verifier's own share is steadier, at under 5% of a member's CPU time.
+
+`store_reads` leaves the verifier's reads out, and still doubled. So members often read bases themselves, and the group made about three times the reads in all.
+Either confirmations were late on these saturated cores, or a lagging verifier's CSN preceded what the small caches still held. `commit_unconfirmed_hints` tells the two apart, but was not collected. In the simulator's drains, about 0.3% of the hints were unconfirmed.
+The full storm on separate machines was not repeated. Its cold reads reach the disk, so it may lose more.

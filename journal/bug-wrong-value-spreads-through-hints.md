@@ -42,5 +42,6 @@ oxbow bench commit --workload cold --sites 10 --writes 400000 --keys 300000 --ou
 The heal took 9% longer on average, and between 10% less and 19% more in single pairs. Three pairs do not separate that from the noise. The verifier's own share is steadier, at under 5% of a member's CPU time.
 
 `store_reads` leaves the verifier's reads out, and still doubled. So members often read bases themselves, and the group made about three times the reads in all.
-Either confirmations were late on these saturated cores, or a lagging verifier's CSN preceded what the small caches still held. `commit_unconfirmed_hints` tells the two apart, but was not collected. In the simulator's drains, about 0.3% of the hints were unconfirmed.
+In a further run, `commit_unconfirmed_hints` showed why: on these saturated cores, the confirmations of about a quarter of the drain's hints were late. In the simulator's drains about 0.3% were.
+The preparer could hold a block until its confirmation has arrived. That was not tried.
 The full storm on separate machines was not repeated. Its cold reads reach the disk, so it may lose more.

@@ -192,6 +192,65 @@ final class PeerSiteTrafficTest {
   }
 
   @Test
+  void linkThatIsNoLongerSelectedDiscardsItsBacklog() {
+    long bytesPerSecond = 30_000;
+    acceptBacklogs();
+    throttleLinks(FIRST_NODES, SECOND_NODES, bytesPerSecond);
+    healLinks(FIRST_NODES.subList(1, 3), SECOND_NODES.subList(1, 3));
+    fleet.simulation.runFor(3500);
+
+    healLinks(FIRST_NODES, SECOND_NODES);
+    fleet.simulation.runFor(5000);
+    long initialBytes = countBytes(FIRST_NODES, SECOND_NODES);
+    fleet.simulation.runFor(10_000);
+
+    // Links have separate limits here, so this is the number of links that carry data.
+    double linkCount =
+        (countBytes(FIRST_NODES, SECOND_NODES) - initialBytes) / (10.0 * bytesPerSecond);
+    assertThat(linkCount).isLessThan(1.9);
+  }
+
+  /** Each delay makes another node the receiver of the slow snapshot. */
+  @ParameterizedTest
+  @ValueSource(ints = {8000, 25_000, 100_000})
+  void returningUplinkReplacesASlowSnapshotFromThePeerSite(int delayMillis) {
+    commitRecords(SimulatedCluster.OPTIONAL_PARTITION);
+    fleet.cutSite(SECOND_SITE);
+    healLinks(FIRST_NODES, SECOND_NODES);
+    throttleLinks(FIRST_NODES, SECOND_NODES, 8_000);
+    fleet.administrator.putSite(FIRST_SITE, true);
+    fleet.simulation.runFor(delayMillis);
+    assertThat(SECOND_NODES).noneMatch(this::holdsOptionalPartition);
+    long startMillis = fleet.simulation.getNowMillis();
+
+    network.healAll();
+    fleet.waitUntil(() -> SECOND_NODES.stream().allMatch(this::holdsOptionalPartition));
+
+    assertThat(fleet.simulation.getNowMillis() - startMillis).isLessThan(10_000);
+  }
+
+  @Test
+  void onlyOneSnapshotCrossesAThinUplink() {
+    commitRecords(SimulatedCluster.OPTIONAL_PARTITION);
+    fleet.cutSite(SECOND_SITE);
+    healLinks(FIRST_NODES, SECOND_NODES);
+    network.setUplinkBandwidth(SECOND_SITE, 30_000);
+    fleet.administrator.putSite(FIRST_SITE, true);
+    fleet.simulation.runFor(40_000);
+    assertThat(SECOND_NODES).noneMatch(this::holdsOptionalPartition);
+
+    network.healAll();
+    fleet.simulation.runFor(20_000);
+    long initialPeerBytes = countBytes(FIRST_NODES, SECOND_NODES);
+    long initialFeedBytes = countBytes(COMMIT_NODES, SECOND_NODES);
+    fleet.simulation.runFor(30_000);
+
+    long peerBytes = countBytes(FIRST_NODES, SECOND_NODES) - initialPeerBytes;
+    long feedBytes = countBytes(COMMIT_NODES, SECOND_NODES) - initialFeedBytes;
+    assertThat(feedBytes).isGreaterThan(10 * peerBytes);
+  }
+
+  @Test
   void partsOfTwoSplitSitesUseTheOnlyLinkBetweenThem() {
     ALL_NODES.forEach(node -> network.isolate(List.of(node)));
     network.heal(FIRST_NODES.get(0), FIRST_NODES.get(1));

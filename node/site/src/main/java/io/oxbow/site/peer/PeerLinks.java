@@ -36,6 +36,7 @@ public final class PeerLinks implements MessageLink.Handler {
   private final Set<MessageLink> unconfirmedLinks = new HashSet<>();
 
   private final SiteRouting routing;
+  private final RedundantTransfers redundantTransfers;
   private boolean isSelectionDue;
 
   public PeerLinks(
@@ -54,6 +55,7 @@ public final class PeerLinks implements MessageLink.Handler {
     this.environment = environment;
     nodeName = identity.nodeName();
     routing = new SiteRouting(identity, peers, this::findReportingLink, environment.getMetrics());
+    redundantTransfers = new RedundantTransfers(routing, handoff);
   }
 
   public void start() {
@@ -133,6 +135,20 @@ public final class PeerLinks implements MessageLink.Handler {
     return false;
   }
 
+  /** Returns whether another site is sending this node a snapshot. */
+  public boolean isReceivingFromOtherSite() {
+    return handoff.isReceiving()
+        && peers.values().stream()
+            .filter(peer -> !peer.isSameSite())
+            .map(this::findReportingLink)
+            .anyMatch(link -> link != null && handoff.isSource(link));
+  }
+
+  /** See {@link RedundantTransfers#isSnapshotAtPeer}. */
+  public boolean isSnapshotAtPeer() {
+    return redundantTransfers.isSnapshotAtPeer();
+  }
+
   public boolean hasHeldBlocks() {
     for (AntiEntropySession session : sessions.values()) {
       if (session.hasHeldBlocks()) {
@@ -173,6 +189,14 @@ public final class PeerLinks implements MessageLink.Handler {
     peers.values().forEach(peer -> peer.handleTick(elapsedMillis, replica.getCommittedVector()));
     sessions.values().forEach(session -> session.handleTick(elapsedMillis));
     probes.forEach((name, probe) -> probe.handleTick(elapsedMillis, sessions.containsKey(name)));
+    Map<PeerState, MessageLink> linksByPeer = new LinkedHashMap<>();
+    for (PeerState peer : peers.values()) {
+      MessageLink link = findReportingLink(peer);
+      if (link != null) {
+        linksByPeer.put(peer, link);
+      }
+    }
+    redundantTransfers.handleTick(elapsedMillis, linksByPeer, replica.getCommitLog().getPosition());
   }
 
   /** Restarts every exchange, because what the links have agreed on no longer holds. */

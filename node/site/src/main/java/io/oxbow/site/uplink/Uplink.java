@@ -312,6 +312,7 @@ public final class Uplink {
       feed.getConnection().returnToTransfer();
       uploader.getConnection().returnToTransfer();
     }
+    leaveRedundantSnapshot();
     feed.handleTick(elapsedMillis);
     slowUploadDetector.handleTick(elapsedMillis);
     leaderWatch.setEnabled((feed.isConnected() || uploader.isConnected()) && !hasSlowTransfer());
@@ -449,8 +450,24 @@ public final class Uplink {
     return link != null && link.isMessageArriving();
   }
 
+  /** Leaves a slow snapshot of the commit group, which a peer can now send without the uplink. */
+  private void leaveRedundantSnapshot() {
+    MessageLink link = feed.getConnection().getOpenLink();
+    if (link != null
+        && peerLinks.isSnapshotAtPeer()
+        && handoff.isReceiving()
+        && handoff.isSource(link)
+        && feed.getConnection().hasSlowTransfer()) {
+      link.close();
+    }
+  }
+
+  /** A node cannot subscribe to the feed while another site sends it a snapshot. */
   private boolean canCarryUplink() {
-    return !watchdog.isStalled() && !handoff.lacksSpace() && !isBehindPeer();
+    return !watchdog.isStalled()
+        && !handoff.lacksSpace()
+        && !isBehindPeer()
+        && !peerLinks.isReceivingFromOtherSite();
   }
 
   private boolean isBehindPeer() {

@@ -40,6 +40,20 @@
 | `WriteIdentityTest.restartRemembersWhichWritesWereNeverSent` | The refusal is `invalid`, not `forbidden` | A resumed, forbidden write now waits for its own site, which `QueuedWriteTest` checks |
 | `QueuedWriteTest.acknowledgedWriteIsLeftToItsFirstSite` | The scripted site refuses the resend with `on_refusal`, as another site's node does | The node now makes that decision |
 
+### A review of the checks of write acceptance
+
+An independent reader (a model) compared each with its form at 0.7.0, by reading.
+
+| Check | Finding |
+| --- | --- |
+| `PredictionCheck`, and the bound of `ChangeIsReported` | **Looser, and accepted.** It no longer notices a needless `changed` on a selecting call after a `deferred` reply. A missing `changed` was accepted after such a reply before, and `ChoiceIsKept` skipped it. The old check is wrong now: a look-up shows the withheld prediction, so `changed` must count it. The product could satisfy it only by logging the call without a prediction, which costs its site scope. The new check is wider than its reason, since it also covers a call that was deferred for another one |
+| `OwnedWriter` | **Looser, and accepted.** The loss of several disks at once exceeds the fault bounds, and no node then has the first prediction. It also skips a pending write that survived such a loss, but only for the writer of recalled pallets |
+| `CallSchedulerTest.callOvertakesTheCostlyCallsOfAnotherSite` | The old one was wrong: calls that a walk finds first may delay later ones by `BATCH_WAIT_MILLIS`. Its assertions are unchanged, and the costly batch is still issued first |
+| `BindingWriter`, which the table lacks | Stricter. The writer with `reject` keeps its draws and its check, and the second one also compares each reported slot with its record |
+| The workloads that send `submit`, `WriteApiTest`, `SessionTokenTest` | As strict |
+| The script `choice_of_resend_not_kept` | As strict as its bug's entry, which allows `deferred`. It also requires the read |
+| The planted bug `binding-conflict-on-a-lagging-view` | It still makes the conflict bind, but its reply is now `deferred`. Nobody has shown that a seed catches this form |
+
 ## Release 0.7.0: the replaced recovery
 
 [Resubmission](resubmission.md) promises less than the former recovery where no witness survives. These tests were carried over with another expectation:

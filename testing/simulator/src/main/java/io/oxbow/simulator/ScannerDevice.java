@@ -166,8 +166,13 @@ final class ScannerDevice implements Participant {
       return;
     }
     SessionCore.Entry first = pending.getFirst();
-    if (first.blockingProblem() != null) {
-      site = Objects.requireNonNull(first.write().toBody().args()).path("partition").asText();
+    String blockedPartition =
+        first.blockingProblem() == null
+            ? ""
+            : Objects.requireNonNull(first.write().toBody().args()).path("partition").asText();
+    // A blocked write to a shared partition must get its verdict wherever the device is.
+    if (SimulatedCluster.SITES.contains(blockedPartition)) {
+      site = blockedPartition;
       restartScanner();
     } else if (!first.write().principal().equals(principal)) {
       principal = first.write().principal();

@@ -11,8 +11,11 @@ import static io.oxbow.systemtests.conformance.ClientFixture.createReceipt;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.api.ApiJson;
 import io.oxbow.fleet.Polling;
+import io.oxbow.testkit.ExpectedFailure;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -90,6 +93,48 @@ abstract class NetworkScenarios extends ClientScenarios {
         (driver, _) ->
             assertThat(drainEvents(driver))
                 .containsExactlyInAnyOrder("1 committed", "2 committed"));
+  }
+
+  @Test
+  void writeThatIsQueuedBehindAnUnsupportedOneGoesAhead() {
+    String refusal =
+        """
+        {"error": {"status": 400, "code": "invalid", "field": "observations",
+         "detail": "observations has format version 2, expected 1 to 1", "retry_safe": false}}
+        """;
+    runForEachClient(
+        (driver, name) -> {
+          String unsupportedSku = name + "-unsupported";
+          AtomicBoolean isUpgraded = new AtomicBoolean();
+          openThroughProxy(
+              driver,
+              name,
+              (_, _, body) -> {
+                if (isUpgraded.get() || !new String(body, UTF_8).contains(unsupportedSku)) {
+                  return null;
+                }
+                int writeCount = ApiJson.MAPPER.readTree(body).path("writes").size();
+                String results = String.join(",", Collections.nCopies(writeCount, refusal));
+                return new FaultyProxy.Answer(
+                    200, "application/json", "{\"results\": [" + results + "]}");
+              });
+          driver.runCommand(
+              createWriteCommand(
+                  "submit", List.of(createReceipt(unsupportedSku, 5), createReceipt(name, 1))));
+          assertThat(
+                  Polling.waitUntil(
+                      TIMEOUT, () -> runListCommand(driver, "list").contains("scanner 1 invalid")))
+              .isTrue();
+
+          boolean isApplied =
+              Polling.waitUntil(
+                  Duration.ofSeconds(2), () -> readAvailable(driver, name, "tentative") == 1);
+
+          isUpgraded.set(true);
+          assertThat(drainEvents(driver)).containsExactlyInAnyOrder("1 committed", "2 committed");
+          ExpectedFailure.expectFailure(
+              "older-node-costs-write", () -> assertThat(isApplied).isTrue());
+        });
   }
 
   @Test

@@ -2,8 +2,9 @@
 
 - **Found by** an independent tester (a model).
 - **Symptom.** A count that was queued before the clock moved 30 days ahead was deferred, and then rejected with `count_unobserved`.
-- **Cause.** `resend_age_ms` and a signed batch's `age_ms` were differences of the wall clock, even within one process.
-- **Fix.** Within a process, both come from the monotonic clock. That clock stops while a device sleeps, so an acknowledged write, which has its observations, gets the larger of the two ages. Across a restart only the wall clock exists, so a node ignores the age while it knows the write's predecessor.
-- **Cost.** None in speed. A write whose only attempt was unanswered, or a signed batch, has too small an age after a week of sleep without a restart. It can then [show twice](bug-roaming-write-shown-twice.md) at another cut site, and commits once.
-- **Limit.** After both a correction and a restart, a node that knows no predecessor still defers the write.
-- **Tests.** `QueuedWriteTest.clockCorrectionGivesAnUnansweredWriteNoAge` and `clockThatIsSetBackHidesNoAge`, `SignedDeliveryTest.clockCorrectionGivesABatchNoAge`, and `stored-tokens.test.ts`.
+- **Cause.** `resend_age_ms` and a signed batch's `age_ms` are differences of the wall clock, and a node took no observations of a write that it deferred for its age.
+- **Fix.** [The node's](bug-resend-age-rejects-count.md): it ignores the age while it knows the write's predecessor, and a deferred write observes its view. The clients send the larger of the wall clock's and the monotonic clock's ages, so a clock that is set back hides none.
+- **Wrong first fix.** The clients used only the monotonic clock within a process, which [showed a write twice](bug-sleep-hides-resend-age.md).
+- **Cost.** None.
+- **Limit.** After a correction of over a week, a node that knows no predecessor still defers a write that may have been sent before. It commits, but its worker's reads at a cut site wait for that.
+- **Tests.** `DelayedScanTest`, and `QueuedWriteTest.clockCorrectionGivesAnUnsentWriteNoAge` and `clockThatIsSetBackHidesNoAge`.

@@ -119,14 +119,14 @@ export class PendingWrite {
 
   /**
    * Returns the time since the submission, if that is long and a copy may exist. The wall clock can be
-   * corrected, and the monotonic one stops while a device sleeps. A write that has its observations
-   * loses nothing by too large an age, so it gets the larger of the two.
+   * set back, and the monotonic one stops while a device sleeps, so the age is the larger of the two.
+   * Too large an age can defer the write, but too small a one can show it twice.
    */
   findResendAgeMillis(): number | undefined {
     let ageMillis = Date.now() - (this.submittedAtMillis ?? Infinity);
     if (this.monotonicSubmissionMillis !== undefined) {
       const elapsedMillis = Math.floor(performance.now() - this.monotonicSubmissionMillis);
-      ageMillis = this.acknowledged ? Math.max(ageMillis, elapsedMillis) : elapsedMillis;
+      ageMillis = Math.max(ageMillis, elapsedMillis);
     }
     const mayHaveCopy = this.isResumed || this.acknowledged || this.mayBeHeld();
     return mayHaveCopy && ageMillis >= MIN_RESEND_AGE_MILLIS ? ageMillis : undefined;

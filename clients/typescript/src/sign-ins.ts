@@ -327,11 +327,12 @@ export class SignIns {
     const selectCertificate = () =>
       batch.otherCertificates?.[this.pool.currentSite ?? ""] ?? content.certificate;
     const certificate = selectCertificate();
-    const signingMillis = this.#signingMillis.get(batch);
-    const ageMillis =
-      signingMillis === undefined
-        ? Math.max(0, Date.now() - batch.signedAtMillis)
-        : Math.floor(performance.now() - signingMillis);
+    // The larger of both clocks' ages, as in `PendingWrite.findResendAgeMillis`.
+    const nowMillis = performance.now();
+    const ageMillis = Math.max(
+      Date.now() - batch.signedAtMillis,
+      Math.floor(nowMillis - (this.#signingMillis.get(batch) ?? nowMillis)),
+    );
     try {
       return await new Exchange(this.pool, {
         target: "/v1/writes/signed",

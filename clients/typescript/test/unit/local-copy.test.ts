@@ -165,6 +165,33 @@ test("a batch on a single disk is delivered again", async (context) => {
   await session.close();
 });
 
+test("the age of a signed batch includes device sleep", async (context) => {
+  const { directory, site } = await createDevice(context);
+  let ageMillis: number | undefined;
+  const answerOthers = site.answerBatch;
+  site.answerBatch = (writes, request) => {
+    if (request.url.pathname !== "/v1/writes/signed") {
+      return answerOthers(writes, request);
+    }
+    ageMillis = JSON.parse(request.body!).age_ms;
+    return Response.json({ accepted_count: 1, durability: "replicated" });
+  };
+  const { session } = await site.openSession({ store: new FileStore(directory) });
+  while (!(await session.hasCertifiedKey())) {
+    await setTimeout(5);
+  }
+  await session.submitWrite(CALL);
+  await session.signOut();
+  const laterMillis = Date.now() + 2 ** 32;
+  context.mock.method(Date, "now", () => laterMillis);
+  site.token = createToken("bo");
+
+  await waitUntil(() => ageMillis !== undefined);
+
+  await session.close();
+  assert.ok(ageMillis! >= 2 ** 32);
+});
+
 test("a damaged signing store does not keep the outbox from opening", async (context) => {
   const { directory, site } = await createDevice(context);
   const store = new FileStore(directory);

@@ -57,7 +57,7 @@ test("a source that fails after a sign-out gives nobody's token", async (context
   await assert.rejects(session.submitWrite(CALL), /sub claim/);
 });
 
-test("a clock correction gives an unanswered write no age", async (context) => {
+test("the age of an unanswered write includes device sleep", async (context) => {
   const site = new MockSite(context);
   site.answerBatch = () => Promise.reject(new TypeError("Failed to fetch"));
   const { session, errors } = await site.openSession({
@@ -67,5 +67,5 @@ test("a clock correction gives an unanswered write no age", async (context) => {
   const laterMillis = Date.now() + 2 ** 32;
   context.mock.method(Date, "now", () => laterMillis);
   await waitUntil(() => errors.length > 1 && site.sentWrites.length > 1);
-  assert.ok(site.sentWrites.every((write) => write.resend_age_ms === undefined));
+  assert.ok(Number(site.sentWrites.at(-1)!.resend_age_ms) >= 2 ** 32);
 });

@@ -95,14 +95,15 @@ final class ChainedWrite {
 
   /**
    * Returns the time since the submission if that is long and a copy may exist, and else 0. The
-   * wall clock can be corrected, and the monotonic one stops while a device sleeps. A write that
-   * has its observations loses nothing by too large an age, so it gets the larger of the two.
+   * wall clock can be set back, and the monotonic one stops while a device sleeps, so the age is
+   * the larger of the two. Too large an age can defer the write, but too small a one can show it
+   * twice.
    */
   long findResendAgeMillis(Scheduler clocks) {
     long ageMillis = clocks.getWallClockMillis() - stored.submittedAtMillis();
     if (!isResumed) {
       long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(clocks.getNanos() - submittedAtNanos);
-      ageMillis = wasEverAcknowledged() ? Math.max(ageMillis, elapsedMillis) : elapsedMillis;
+      ageMillis = Math.max(ageMillis, elapsedMillis);
     }
     return (isResumed || mayBeHeld())
             && stored.submittedAtMillis() != 0

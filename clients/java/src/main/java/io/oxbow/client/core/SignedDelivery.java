@@ -161,11 +161,13 @@ final class SignedDelivery {
             });
   }
 
+  /** Returns the larger of both clocks' ages; see {@link ChainedWrite#findResendAgeMillis}. */
   private long getAgeMillis(SignedBatch batch, SignedWrites content) {
-    Long startNanos = signingNanos.get(content.signature());
-    return startNanos == null
-        ? Math.max(0, pool.scheduler.getWallClockMillis() - batch.signedAtMillis())
-        : TimeUnit.NANOSECONDS.toMillis(pool.scheduler.getNanos() - startNanos);
+    long nowNanos = pool.scheduler.getNanos();
+    long startNanos = signingNanos.getOrDefault(content.signature(), nowNanos);
+    return Math.max(
+        pool.scheduler.getWallClockMillis() - batch.signedAtMillis(),
+        TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos));
   }
 
   private void probeSite(BearerCredential credential) {

@@ -139,14 +139,24 @@ class QueuedWriteTest {
   }
 
   @Test
-  void clockCorrectionGivesAnUnansweredWriteNoAge() throws IOException {
+  void ageOfAnUnansweredWriteIncludesDeviceSleep() throws IOException {
     site.replyDroppingNodes.addAll(List.of(0, 1, 2));
     device.submitWrite("count");
     site.wallClockOffsetMillis = Duration.ofDays(30).toMillis();
     site.runMillis(30_000);
-    assertThat(site.receivedWrites)
-        .hasSizeGreaterThan(3)
-        .allMatch(write -> write.resendAgeMillis() == 0);
+    assertThat(site.receivedWrites.get(site.receivedWrites.size() - 1).resendAgeMillis())
+        .isGreaterThanOrEqualTo(site.wallClockOffsetMillis);
+  }
+
+  @Test
+  void clockCorrectionGivesAnUnsentWriteNoAge() throws IOException {
+    site.isReachable = false;
+    device.submitWrite("count");
+    site.wallClockOffsetMillis = Duration.ofDays(30).toMillis();
+    site.runMillis(30_000);
+    site.isReachable = true;
+    site.runMillis(3000);
+    assertThat(site.receivedWrites).singleElement().returns(0L, OutgoingWrite::resendAgeMillis);
   }
 
   @Test

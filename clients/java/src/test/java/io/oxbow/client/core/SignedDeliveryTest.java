@@ -70,14 +70,16 @@ class SignedDeliveryTest {
     assertThat(site.deliveries).hasSize(1);
   }
 
-  @Test
-  void clockCorrectionGivesABatchNoAge() throws IOException {
+  @ParameterizedTest
+  @ValueSource(longs = {1L << 32, -7_200_000})
+  void batchAgeIsTheLargerOfWallClockAndMonotonicTime(long offsetMillis) throws IOException {
     changeShiftOffline();
-    site.wallClockOffsetMillis = 1L << 32;
+    site.wallClockOffsetMillis = offsetMillis;
     site.runMillis(15_000);
     site.isReachable = true;
     site.runMillis(3000);
-    assertThat(site.deliveries.get(0).ageMs()).isLessThan(60_000);
+    assertThat(site.deliveries.get(0).ageMs() - Math.max(0, offsetMillis))
+        .isBetween(15_000L, 60_000L);
   }
 
   @Test

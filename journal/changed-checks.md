@@ -59,6 +59,14 @@ An independent reader (a model) compared each with its form at 0.7.0, by reading
 | The script `choice_of_resend_not_kept` | As strict as its bug's entry, which allows `deferred`. It also requires the read |
 | The planted bug `binding-conflict-on-a-lagging-view` | It still makes the conflict bind, but its reply is now `deferred`. Nobody has shown that a seed catches this form |
 
+An independent reader (a model) judged the checks that the restore's plan changed:
+
+- **Both cases of `ExactRestoreTest`, and `RecoveryEquivalence`:** as strict. They keep their assertions, and only restore the former precondition.
+- **`WitnessLosses`:** weaker. Any refusal with one surviving witness now leads to a restore without that witness, where it failed the seed. Some of those refusals are now intended, but the simulator would miss a wrong one. It also ignores the result of the first restore that misses a witness.
+- **The script `second_restore_ignores_archive`,** which this table lacks: stricter. Its first restore runs without the archive, and a refusal of the second no longer passes.
+- **The script `drill_passes_where_restore_refuses`,** which this table lacks: as strict. It stops writing once the witnesses are full, since verdicts then wait, and now requires that they are.
+- **The new tests can fail.** With the plan's rules disabled together, each new case of `RestorePlanTest`, `FencingTest`, `BackupsTest` and `ArchiveTest` failed, apart from the expected failure. Simulated restores had no `backup_directory`, and [now have one](bug-retained-backup-overrides-choice.md).
+
 ## Release 0.7.0: the replaced recovery
 
 [Resubmission](resubmission.md) promises less than the former recovery where no witness survives. These tests were carried over with another expectation:

@@ -284,14 +284,14 @@ final class BackupSchedule {
             loop);
   }
 
-  /** A generation does not bind while it is empty, or while its gap is unconfirmed. */
+  /** A generation does not bind while it is empty, or until its gap's confirmation takes effect. */
   private long findBindingCsn(long backupCsn) {
     CommitState state = components.state();
-    long confirmationCsn = state.readView(GapRecords::readConfirmation).csn();
+    long resubmissionCsn = state.readView(GapRecords::readResubmissionCsn);
     long csn = backupCsn;
     for (RestoreRecord restore :
         state.getApplied().catalog().getRestores().listRecords().reversed()) {
-      boolean isConfirmed = restore.authorized() || confirmationCsn > restore.getStartCsn();
+      boolean isConfirmed = restore.authorized() || resubmissionCsn > restore.getStartCsn();
       if (isConfirmed && csn > restore.getStartCsn()) {
         break;
       }

@@ -258,16 +258,27 @@ final class WitnessStore {
     if (metadata.hasLineage() && disk.listFiles(WitnessLog.DIRECTORY).isEmpty()) {
       throw new DamagedDataException("the directory " + WitnessLog.DIRECTORY + " is missing");
     }
-    for (SetAsideLog record : metadata.getSetAsideLogsList()) {
-      setAsideLogs.put(
-          record.getDirectory(), new WitnessLog(disk, record.getDirectory(), segmentBytes));
-    }
+    metadata.getSetAsideLogsList().forEach(this::openSetAsideLog);
     WitnessLog opened = new WitnessLog(disk, WitnessLog.DIRECTORY, segmentBytes);
     if (!metadata.hasLineage() && opened.getLastIndex() > 0) {
       opened.getSegments().close();
       throw new DamagedDataException("the file " + METADATA_FILE + " describes no log");
     }
     return opened;
+  }
+
+  /** A log that lacks entries is forgotten, since every restore would wait for them. */
+  private void openSetAsideLog(SetAsideLog record) {
+    WitnessLog opened = new WitnessLog(disk, record.getDirectory(), segmentBytes);
+    if (opened.getFirstIndex() == record.getRanges(0).getFirstIndex()
+        && opened.getLastIndex() == HeldLog.fromRecord(record).getLastIndex()) {
+      setAsideLogs.put(record.getDirectory(), opened);
+      return;
+    }
+    LOG.warn("{} lacks entries, so no restore will use it", record.getDirectory());
+    opened.getSegments().close();
+    updateMetadata(
+        content -> content.removeSetAsideLogs(content.getSetAsideLogsList().indexOf(record)));
   }
 
   /** Records the loss first and deletes the marker last, so that a crash repeats the repair. */

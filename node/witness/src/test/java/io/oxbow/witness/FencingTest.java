@@ -118,6 +118,31 @@ class FencingTest {
   }
 
   @Test
+  void witnessOffersNoReplacedEntriesAfterTheirDirectoryIsDeleted() {
+    TestLeader old = fleet.foundGroup(10);
+    fleet.getNode(0).kill();
+    fleet.getNode(1).kill();
+    old.commitThrough(50);
+    fleet.waitUntil(() -> fleet.getStatus(2).lastIndex() == 50);
+    fleet.getNode(2).kill();
+    fleet.simulation.getNode("hq-1").kill();
+    fleet.startWitness(0);
+    fleet.startWitness(1);
+    var _ = fleet.restoreGroup(1);
+    fleet.startWitness(2);
+    fleet.waitUntil(() -> fleet.hasCaughtUp(2, 11));
+    fleet.simulation.getNode("hq-3").kill();
+    fleet.getNode(2).kill();
+
+    fleet.getNode(2).getDisk().delete("witness-log.set-aside");
+    fleet.startWitness(2);
+
+    WitnessSurvey survey = fleet.await(fleet.startClient().inspect(WAIT_MILLIS));
+    assertThat(survey.listUnusedNames()).isEmpty();
+    assertThat(survey.listLogs()).hasSize(3).allMatch(log -> log.getLastIndex() < 50);
+  }
+
+  @Test
   void startRecordWaitsForTwoWitnesses() {
     var _ = fleet.foundGroup(10);
     fleet.getNode(1).kill();

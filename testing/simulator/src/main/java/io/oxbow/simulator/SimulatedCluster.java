@@ -278,7 +278,8 @@ final class SimulatedCluster {
     return new RestoreFleet(
         getMemberNames(),
         witnessNames,
-        SITES.stream().collect(Collectors.toMap(site -> site, this::getReplicaSet)));
+        SITES.stream().collect(Collectors.toMap(site -> site, this::getReplicaSet)),
+        backupDirectory);
   }
 
   CommitSettings getCommitSettings() {

@@ -10,7 +10,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.oxbow.commit.BackupDirectory;
 import io.oxbow.commit.BackupDirectory.StoredBackup;
 import io.oxbow.commit.CommitNode;
+import io.oxbow.commit.archive.ArchiveReplay;
+import io.oxbow.commit.restore.GroupRestore;
 import io.oxbow.commit.restore.RestoreReport;
+import io.oxbow.commit.restore.RestoreSources;
 import io.oxbow.commit.settings.BackupSettings;
 import io.oxbow.commit.settings.WriteLogSettings;
 import io.oxbow.engine.catalog.Histories;
@@ -195,6 +198,87 @@ final class RestorePlanTest {
         .isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void blockedConfirmationLeavesTheGenerationProvisional(boolean hasSchedule) throws IOException {
+    settings.put("backup", new BackupSettings(8000, 3));
+    startFleet();
+    loseGroupAfter(
+        () -> {
+          revokePrincipal("ana");
+          steps.addStock(NODE_A, 30);
+        });
+    if (hasSchedule) {
+      fleet.cluster.setBackupDirectory(Files.createDirectory(directory.resolve("scheduled")));
+    }
+    RestoreReport first = steps.destroyAndRestoreGroup(backup);
+    RestoreRunbook runbook = new RestoreRunbook(fleet, backup);
+    fleet.simulation.runFor(5000);
+    runbook.submitConfirmation(5);
+    if (hasSchedule) {
+      waitForNextBackup(directory.resolve("scheduled"));
+    }
+    fleet.simulation.runFor(10_000);
+    assertThat(runbook.runCommand("gap-status", Map.of())).containsEntry("serves_sites", false);
+
+    RestoreReport second = steps.destroyAndRestoreGroup(backup);
+
+    assertThat(second.sources().setAsideGenerations()).containsExactly(1);
+    assertThat(second.forkCsn()).isEqualTo(first.forkCsn());
+    revokePrincipal("ana");
+    confirmGap();
+    assertThat(steps.waitForCommonStock()).isEqualTo(130);
+  }
+
+  @Test
+  void backupOfAnUnconfirmedGapDoesNotHideArchivedCommits() throws IOException {
+    Path archive = configureArchive();
+    Path backups = startFleetWithSchedule();
+    long firstCsn = steps.addStock("hq-2", 10).csn();
+    long lastCsn = steps.addStock("hq-2", 30).csn();
+    fleet.simulation.runFor(2000);
+    destroyGroupAndWitnesses();
+    assertThat(steps.runRestoreThroughCsn(backup, archive, firstCsn).forkCsn()).isEqualTo(firstCsn);
+    steps.startMembers();
+    fleet.waitUntil(() -> BackupDirectory.listBackups(backups).getLast().csn() > lastCsn);
+    destroyGroupAndWitnesses();
+
+    assertThat(steps.runRestoreThroughCsn(backup, archive, lastCsn).forkCsn()).isEqualTo(lastCsn);
+    steps.destroyGroup();
+    RestoreSources sources =
+        new RestoreSources(backup, backups, new ArchiveReplay(archive, lastCsn), "");
+    assertThat(restoreWithoutWitnesses(sources).forkCsn()).isEqualTo(lastCsn);
+  }
+
+  @Test
+  void retainedBackupDoesNotReplaceANamedOneOfAnotherBranch() throws IOException {
+    settings.put("backup", new BackupSettings(8000, 3));
+    startFleet();
+    List<Path> lost = new ArrayList<>();
+    loseGroupAfter(
+        () -> {
+          steps.addStock("hq-2", 30);
+          lost.add(steps.takeBackup());
+        });
+    Path backups = Files.createDirectory(directory.resolve("scheduled"));
+    fleet.cluster.setBackupDirectory(backups);
+    steps.destroyAndRestoreGroup(backup);
+    confirmGap();
+    waitForNextBackup(backups);
+    destroyGroupAndWitnesses();
+
+    assertThatThrownBy(() -> steps.runRestore(lost.getFirst(), null, /* acceptsGap= */ true))
+        .hasMessageContaining("lacks commits of the named backup");
+    assertThatThrownBy(
+            () -> restoreWithoutWitnesses(new RestoreSources(lost.getFirst(), backups, null, "")))
+        .hasMessageContaining("lacks commits of the named backup");
+
+    Files.move(backups, directory.resolve("moved"));
+    assertThat(steps.runRestore(lost.getFirst(), null, /* acceptsGap= */ true).hasGap()).isTrue();
+    steps.startMembers();
+    assertThat(readStock()).isEqualTo(130);
+  }
+
   @Test
   void lastWitnessIsBridgedByTheArchiveOrNamedInARefusal() throws IOException {
     Path archive = configureArchive();
@@ -372,6 +456,32 @@ final class RestorePlanTest {
     fleet.wipeNode("witness-3");
     steps.destroyAndRestoreGroup(backup);
     assertThat(readStock()).isEqualTo(1100);
+  }
+
+  private void revokePrincipal(String principal) {
+    fleet.commitWrite(
+        "hq-2",
+        WriteRequest.createCall(
+            "revocation-" + fleet.simulation.getNowMillis(),
+            1,
+            "revoke",
+            Map.of("principal", principal, "all_pending_writes", true)));
+  }
+
+  private void waitForNextBackup(Path backups) {
+    long csn = fleet.getStatus("hq-1").csn();
+    fleet.waitUntil(
+        () -> BackupDirectory.listBackups(backups).stream().anyMatch(next -> next.csn() >= csn));
+  }
+
+  private void destroyGroupAndWitnesses() {
+    steps.destroyGroup();
+    WITNESSES.forEach(fleet::wipeNode);
+    WITNESSES.forEach(fleet.cluster::startNode);
+  }
+
+  private RestoreReport restoreWithoutWitnesses(RestoreSources sources) {
+    return GroupRestore.restoreWithoutWitnesses(fleet.getDisk("hq-1"), sources, COMMIT_NODES, 1, 0);
   }
 
   private Path configureArchive() throws IOException {

@@ -91,6 +91,14 @@ final class WitnessedFleet {
     return runTask(getMember(), startRestore(backup, archive, acceptsGap));
   }
 
+  /** Like {@link #runRestore}, with {@code --accept-gap} and {@code --archive-end endCsn}. */
+  RestoreReport runRestoreThroughCsn(Path backup, Path archive, long endCsn) {
+    GroupRestore.Request request =
+        new GroupRestore.Request(
+            backup, new ArchiveReplay(archive, endCsn), /* acceptsGap= */ true, 0, 6000);
+    return runTask(getMember(), RestoreTask.startRestore(fleet.cluster, request));
+  }
+
   CompletableFuture<RestoreReport> startRestore(
       Path backup, @Nullable Path archive, boolean acceptsGap) {
     return RestoreTask.startRestore(

@@ -115,7 +115,7 @@ public final class GroupRestore {
     StoredCommits stored = new StoredCommits(sources, backup.getHistoryId());
     StoredBackup newer = stored.findBackupAfter(backup.getCsn(), List.of());
     if (newer != null) {
-      StoredCommits.installNewerBackup(newer, disk);
+      StoredCommits.installNewerBackup(newer, disk, backup.getCsn());
     }
     StoredPosition end = stored.replayArchive(disk, List.of());
     return RestoreReport.createUnwitnessed(

@@ -5,9 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.oxbow.commit.BackupDirectory.StoredBackup;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.StoredPosition;
-import io.oxbow.engine.builtin.GapConfirmation;
 import io.oxbow.engine.catalog.Histories;
 import io.oxbow.engine.catalog.StartRecord;
+import io.oxbow.replication.ResubmissionCodec;
 import io.oxbow.storage.UnusableDirectoryException;
 import io.oxbow.witness.Branch;
 import io.oxbow.witness.Lineage;
@@ -184,17 +184,19 @@ final class LogSelector {
             });
   }
 
-  /** An override counts too, since it has used a generation that no witness has promised. */
+  /**
+   * A confirmation takes effect with the first resubmission or the authorization. Until then a lost
+   * catalog change may block it, and only another restore corrects a wrong registration. An
+   * override counts too, since it has used a generation that no witness has promised.
+   */
   private static boolean confirmsGap(WitnessEntry entry) {
     Command command = Command.decode(entry.command());
     StartRecord start = command.findStartRecord();
     return (start != null && start.isOverride())
         || command.sections().stream()
-            .filter(section -> section.kind() == Command.Kind.DIRECT)
-            .flatMap(section -> section.decodeWrites().stream())
-            .anyMatch(
-                write ->
-                    !write.isInline() && write.getProcedure().equals(GapConfirmation.PROCEDURE));
+            .filter(section -> section.kind() == Command.Kind.RESUBMISSION)
+            .map(section -> ResubmissionCodec.decodeStep(section.payload()))
+            .anyMatch(step -> step.hasVectorAdvance() || step.getAuthorizedGeneration() != 0);
   }
 
   /** An override of the restart rule starts no branch, so only the entries tell its logs apart. */

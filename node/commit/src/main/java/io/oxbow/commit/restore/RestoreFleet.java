@@ -14,12 +14,6 @@ public record RestoreFleet(
     List<String> witnesses,
     Map<String, String> replicaSetsBySite,
     @Nullable Path backupDirectory) {
-  /** A fleet without a {@code backup_directory}. */
-  public RestoreFleet(
-      List<String> members, List<String> witnesses, Map<String, String> replicaSetsBySite) {
-    this(members, witnesses, replicaSetsBySite, null);
-  }
-
   List<String> listRevokedWitnesses(Catalog catalog) {
     return witnesses.stream()
         .filter(name -> catalog.isPrincipalRevoked(Catalog.NODE_PRINCIPAL_PREFIX + name))

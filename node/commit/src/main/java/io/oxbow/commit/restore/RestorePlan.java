@@ -16,7 +16,6 @@ import io.oxbow.storage.UnusableDirectoryException;
 import io.oxbow.witness.Lineage;
 import io.oxbow.witness.WitnessClient;
 import io.oxbow.witness.WitnessSurvey;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -108,7 +107,7 @@ final class RestorePlan {
                 return completedFuture(result);
               }
               LOG.info("the log revokes {}, so the restore starts again", revokedAtEnd);
-              installBackup(sources.backup());
+              installNamedBackup();
               followed = null;
               return createPlan(
                   acceptsGap,
@@ -163,7 +162,7 @@ final class RestorePlan {
               boolean isContinued = followed != null && continuesState(followed, selection);
               if (followed != null && !isContinued) {
                 LOG.info("the witnesses' log has changed, so the restore starts again");
-                installBackup(sources.backup());
+                installNamedBackup();
               }
               followed = selection;
               return replayLog(selection, stored, /* isNewState= */ !isContinued)
@@ -211,12 +210,10 @@ final class RestorePlan {
       return completedFuture(position);
     }
     LOG.info("continuing with {}, which has commits after CSN {}", newer.path(), position.csn());
-    return completedFuture(newer.path())
-        .thenCompose(
-            path -> {
-              installBackup(path);
-              return replayLog(selection, stored, /* isNewState= */ true);
-            })
+    StoredCommits.installNewerBackup(newer, disk, namedBackup.csn());
+    readInstalledPosition();
+    return completedFuture(selection)
+        .thenCompose(_ -> replayLog(selection, stored, /* isNewState= */ true))
         .exceptionally(
             failure -> {
               Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
@@ -261,8 +258,12 @@ final class RestorePlan {
             stored.listUnreadSources()));
   }
 
-  private void installBackup(Path backup) {
-    var _ = Backups.installBackup(backup, disk);
+  private void installNamedBackup() {
+    var _ = Backups.installBackup(sources.backup(), disk);
+    readInstalledPosition();
+  }
+
+  private void readInstalledPosition() {
     installed = StoredPosition.read(disk);
     isBeyondIndex = false;
   }

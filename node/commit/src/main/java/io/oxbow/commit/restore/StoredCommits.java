@@ -7,6 +7,7 @@ import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.commit.archive.ArchiveSurvey;
 import io.oxbow.commit.state.StoredPosition;
 import io.oxbow.engine.catalog.Histories;
+import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.engine.catalog.StartRecord;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
@@ -19,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the retained backups and the archive held when they were read. Every call blocks. */
@@ -72,12 +74,15 @@ final class StoredCommits {
   }
 
   /**
-   * Returns the oldest of the backups with the last binding commit, if that follows {@code csn}.
+   * Returns the oldest of the backups with the last binding commit, if that follows {@code csn}. A
+   * backup of a provisional generation counts only if the archive ends before that commit, since
+   * the archive cannot continue it with the commits that its generation has left out.
    */
   @Nullable StoredBackup findBackupAfter(long csn, Collection<Long> replacedHistoryIds) {
-    return backups.stream()
+    long archivedCsn = streamArchiveEndCsns(replacedHistoryIds).max().orElse(0);
+    return streamBackups(replacedHistoryIds)
         .filter(backup -> backup.bindingCsn() > csn)
-        .filter(backup -> !replacedHistoryIds.contains(backup.historyId()))
+        .filter(backup -> backup.bindingCsn() == backup.csn() || backup.bindingCsn() > archivedCsn)
         .reduce((best, backup) -> backup.bindingCsn() > best.bindingCsn() ? backup : best)
         .orElse(null);
   }
@@ -94,7 +99,7 @@ final class StoredCommits {
   boolean showsFinalGeneration(StartRecord start, Collection<Long> replacedHistoryIds) {
     long startCsn = Histories.getStartCsn(start.generation());
     ArchiveSurvey survey = archive;
-    return findBackupAfter(startCsn, replacedHistoryIds) != null
+    return streamBackups(replacedHistoryIds).anyMatch(backup -> backup.bindingCsn() > startCsn)
         || (survey != null
             && listArchiveEnds(replacedHistoryIds).stream()
                 .filter(end -> end.csn() > startCsn)
@@ -105,11 +110,8 @@ final class StoredCommits {
   boolean hasCommitAfterFork(StartRecord start, Collection<Long> replacedHistoryIds) {
     long startCsn = Histories.getStartCsn(start.generation());
     return LongStream.concat(
-            backups.stream()
-                .filter(backup -> !replacedHistoryIds.contains(backup.historyId()))
-                .mapToLong(StoredBackup::bindingCsn),
-            listArchiveEnds(replacedHistoryIds).stream()
-                .mapToLong(end -> Math.min(end.csn(), getArchiveLimitCsn())))
+            streamBackups(replacedHistoryIds).mapToLong(StoredBackup::bindingCsn),
+            streamArchiveEndCsns(replacedHistoryIds))
         .anyMatch(csn -> csn > start.forkCsn() && csn < startCsn);
   }
 
@@ -158,6 +160,16 @@ final class StoredCommits {
         && (csn > end.csn() || !end.catalog().getRestores().containsPosition(historyId, csn));
   }
 
+  private Stream<StoredBackup> streamBackups(Collection<Long> excludedHistoryIds) {
+    return backups.stream().filter(backup -> !excludedHistoryIds.contains(backup.historyId()));
+  }
+
+  /** Returns the end of each archived history, or {@code --archive-end} if that is lower. */
+  private LongStream streamArchiveEndCsns(Collection<Long> excludedHistoryIds) {
+    return listArchiveEnds(excludedHistoryIds).stream()
+        .mapToLong(end -> Math.min(end.csn(), getArchiveLimitCsn()));
+  }
+
   private long getArchiveLimitCsn() {
     return archiveRequest == null || archiveRequest.toCsn() == 0
         ? Long.MAX_VALUE
@@ -168,12 +180,23 @@ final class StoredCommits {
     return archive == null ? List.of() : archive.exclude(excludedHistoryIds).listEnds();
   }
 
-  /** Replaces the incomplete restore on {@code disk} by {@code backup}. */
-  static void installNewerBackup(StoredBackup backup, Disk disk) {
+  /**
+   * Replaces the incomplete restore on {@code disk} by {@code backup}, which must have the commits
+   * of the backup at {@code namedCsn}.
+   */
+  static void installNewerBackup(StoredBackup backup, Disk disk, long namedCsn) {
     try {
       var _ = Backups.installBackup(backup.path(), disk);
     } catch (DamagedDataException e) {
       throw createRefusal(backup, e);
+    }
+    RestoreRecord fork = StoredPosition.read(disk).catalog().getRestores().findFork(namedCsn);
+    if (fork != null && namedCsn > Histories.getStartCsn(Histories.getGeneration(namedCsn))) {
+      throw new UnusableDirectoryException(
+          ("the retained backup %s is of a later generation, and lacks commits of the named backup"
+                  + " after CSN %d. Restore one of the retained backups, or move all of them out of"
+                  + " their directory to give up their commits")
+              .formatted(backup.path(), fork.forkCsn()));
     }
   }
 

@@ -62,7 +62,13 @@ public record GapRecords(
     return state.readView(view -> readRecords(view, state.getApplied().catalog()));
   }
 
-  public static GapConfirmation readConfirmation(StateView view) {
+  /** Returns the CSN at which the last resubmission began, or 0. */
+  public static long readResubmissionCsn(StateView view) {
+    Effect checked = view.get(CHECKED_KEY);
+    return checked == null ? 0 : checked.version();
+  }
+
+  private static GapConfirmation readConfirmation(StateView view) {
     Effect stored = view.get(GapConfirmation.KEY);
     return stored == null
         ? GapConfirmation.NONE
@@ -76,8 +82,7 @@ public record GapRecords(
       NodeProgress progress = decodeProgress(record.getLiveValue());
       progressByNode.put(progress.getNodeName(), new StoredProgress(progress, record.version()));
     }
-    Effect checked = view.get(CHECKED_KEY);
-    long acceptedCsn = Math.max(confirmation.ignoredCsn(), checked == null ? 0 : checked.version());
+    long acceptedCsn = Math.max(confirmation.ignoredCsn(), readResubmissionCsn(view));
     List<LostChange> lostChanges = new ArrayList<>();
     for (Effect record : view.scan(createChangeKey(""), null, Integer.MAX_VALUE)) {
       CatalogDigest change = decodeChange(record.getLiveValue());

@@ -8,6 +8,8 @@ import io.oxbow.engine.builtin.BuiltInProcedure;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteExtension;
+import io.oxbow.engine.write.WriteFeature;
 import io.oxbow.engine.write.WriteRequest;
 import java.util.List;
 import java.util.Map;
@@ -262,6 +264,13 @@ public record WriteSubmission(
   public boolean bindsConflict(Write copy) {
     return copy.isRejectOnPredictedConflict()
         || (conflictPolicy.isBinding() && copy.canBindConflict());
+  }
+
+  /** Returns {@code write}, the validated request, with its mark if it {@link #isUnattended}. */
+  public Write markUnattended(Write write) {
+    return isUnattended() && write.hasFeature(WriteFeature.DEFAULT_BINDING_CONFLICTS)
+        ? write.withExtension(WriteExtension.UNATTENDED, new byte[0])
+        : write;
   }
 
   /** Returns whether no worker has seen a prediction of the write, or will see one in time. */

@@ -87,6 +87,39 @@ final class DefaultConflictTest extends SessionTestBase {
     assertThat(listExceptionCodes()).containsExactly("insufficient_stock");
   }
 
+  @Test
+  void rejectionOfAQueuedScanIsListedAtHeadquarters() {
+    scanner.logWrite(findLeader(), reservation);
+    assertThat(listExceptionCodes(findLeader())).isEmpty();
+
+    scanner.logWrite(findLeader(), createQueuedSubmission(createReservation("s", 2, 5)));
+
+    assertThat(listExceptionCodes(findLeader())).containsExactly("insufficient_stock");
+  }
+
+  @Test
+  void queuedScanWhoseFirstReplyWasLostIsListedOnceAtHeadquarters() {
+    new ScriptedScanner(cluster).logWrite(findLeader(), firstAttempt);
+
+    scanner.logWrite(findLeader(), createQueuedSubmission(request));
+    scanner.logWrite(findLeader(), createQueuedSubmission(request));
+
+    List<Object> codes = listExceptionCodes(findLeader());
+    ExpectedFailure.expectFailure(
+        "delivered-rejection-not-listed",
+        () -> assertThat(codes).containsExactly("insufficient_stock"));
+  }
+
+  @Test
+  void partialGrantOfAQueuedScanIsListedAtHeadquarters() {
+    receiveStock(3);
+
+    scanner.logWrite(findLeader(), createQueuedSubmission(createPartialReservation()));
+    scanner.logWrite(findLeader(), createQueuedSubmission(createReceipt("s", 2, 1)));
+
+    assertThat(listExceptionCodes(findLeader())).containsExactly("alternative_unseen");
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"BINDING", "EXPLICIT"})
   void rejectionOfADeliveredScanIsListed(ConflictPolicy policy) {
@@ -233,6 +266,10 @@ final class DefaultConflictTest extends SessionTestBase {
         () -> assertThat(codes).containsExactly("alternative_unseen"));
   }
 
+  private static WriteSubmission createQueuedSubmission(WriteRequest queued) {
+    return new WriteSubmission(queued).withConflictPolicy(ConflictPolicy.BINDING_UNATTENDED);
+  }
+
   private static WriteRequest createPartialReservation() {
     Map<String, ?> arguments =
         Map.of(
@@ -254,10 +291,14 @@ final class DefaultConflictTest extends SessionTestBase {
         "receive_stock", Map.of("partition", PARTITION, "sku", "A", "quantity", quantity));
   }
 
-  /** Returns the first cause of each of the site's exceptions, or else the rejection's code. */
   private List<Object> listExceptionCodes() {
+    return listExceptionCodes(NODE_A);
+  }
+
+  /** Returns the first cause of each exception at {@code node}, or else the rejection's code. */
+  private List<Object> listExceptionCodes(String node) {
     cluster.getSimulation().runFor(3000);
-    List<ExceptionRecord> exceptions = new ScriptedScanner(cluster).listExceptions(NODE_A);
+    List<ExceptionRecord> exceptions = new ScriptedScanner(cluster).listExceptions(node);
     return exceptions.stream()
         .map(each -> each.causes().isEmpty() ? each.verdict().detail() : each.causes().getFirst())
         .map(SessionTestBase::getCode)

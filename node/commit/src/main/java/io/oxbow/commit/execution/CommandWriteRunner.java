@@ -15,6 +15,7 @@ import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.record.RecordReader;
 import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteExtension;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -70,7 +71,12 @@ final class CommandWriteRunner implements RecordReader {
   }
 
   static boolean isMispredicted(Write write, Outcome outcome, byte @Nullable [] detail) {
-    return write.getPredictedOutcome() == Outcome.DEFERRED
+    Outcome predicted = write.getPredictedOutcome();
+    // Headquarters makes no prediction, and the verdict of an unattended write comes too late.
+    boolean isWorkerUninformed =
+        predicted == Outcome.DEFERRED
+            || (predicted == null && write.findExtension(WriteExtension.UNATTENDED) != null);
+    return isWorkerUninformed
         ? outcome == Outcome.CONFLICT
         : write.differsFromPrediction(outcome, detail);
   }

@@ -274,7 +274,7 @@ public final class CommitWrites {
       if (closedVersion != null) {
         throw closedVersion;
       }
-      return write;
+      return submission.markUnattended(write);
     } catch (WriteRefusedException e) {
       Write refusedCall =
           submission.createRefusedCall(

@@ -11,8 +11,6 @@ import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.SessionKey;
 import io.oxbow.engine.write.Write;
-import io.oxbow.engine.write.WriteExtension;
-import io.oxbow.engine.write.WriteFeature;
 import io.oxbow.engine.write.WriteId;
 import io.oxbow.engine.write.WriteRefusedException;
 import io.oxbow.engine.write.WriteRequest;
@@ -559,9 +557,7 @@ public final class WriteAcceptance {
             support.environment().getClock().getWallClockMillis(),
             submission.firstAcceptance());
     CredentialSelector.checkCall(write, context.isKnownName());
-    if (submission.isUnattended() && write.hasFeature(WriteFeature.DEFAULT_BINDING_CONFLICTS)) {
-      write = write.withExtension(WriteExtension.UNATTENDED, new byte[0]);
-    }
+    write = submission.markUnattended(write);
     // A peer may get the write before the commits that it follows.
     return submission.writesFollowReads() ? reads.markFollower(write) : write;
   }

@@ -18,10 +18,12 @@ import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.ExceptionScan;
 import io.oxbow.replication.ListedException;
+import io.oxbow.service.ConflictPolicy;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
+import io.oxbow.testkit.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -267,6 +269,31 @@ final class ExceptionIdentityTest {
     recoverGroup(600);
 
     assertThat(listStates()).containsExactly("resolved");
+  }
+
+  @Test
+  void recoveryKeepsTheCauseOfARejectionThatHasASecondCopy() {
+    fleet.simulation.getNetwork().isolate(List.of(NODE_A, NODE_B, NODE_C));
+    fleet.simulation.runFor(10_000);
+    fleet.commitWrite(OTHER_NODE, createReceipt("receipt", 1, 100));
+    WriteSubmission queued =
+        new WriteSubmission(createTransfer("queued", 1, 150))
+            .withAttempt(WriteSubmission.Attempt.FIRST)
+            .withConflictPolicy(ConflictPolicy.BINDING_UNATTENDED);
+    fleet.<List<WriteResult>>sendRequest(
+        NODE_A,
+        (service, responder) ->
+            service.submitWrites(NodePair.CONTEXT, List.of(queued), 0, responder));
+    healNetwork();
+    assertThat(listEntries().getFirst().decodeRecord().causes()).hasSize(1);
+
+    recoverGroup(600);
+
+    assertThat(listStates()).containsExactly("open");
+    ExceptionRecord restored = listEntries().getFirst().decodeRecord();
+    assertThat(restored.verdict().outcome()).isEqualTo(Outcome.CONFLICT);
+    ExpectedFailure.expectFailure(
+        "gap-drops-cause-of-rejection", () -> assertThat(restored.causes()).hasSize(1));
   }
 
   @Test

@@ -108,6 +108,28 @@ final class RecallCommandTest {
   }
 
   @Test
+  void siteExportsItsOwnStateWhileTheGroupWaitsForWitnesses() {
+    Path export = directory.resolve("site-export.jsonl");
+    write("create_pallet pallet_id=exported location=x --wait 60s");
+    cluster.cut("witness");
+    try {
+      waitUntil("the group waits", () -> fetchProtectionState().equals("waiting"));
+      Commands.Result result =
+          runCommand(
+              "export %s --site %s --output %s --dir %s",
+              PARTITION, SITE, export, cluster.getDirectory());
+
+      assertThat(result.exitCode()).as(result.toString()).isZero();
+      assertThat(export).content().contains("pallet/exported");
+      assertThat(result.errors()).contains("its own state");
+      assertThat(runForFailure("export " + PARTITION)).doesNotContain("its own state");
+    } finally {
+      cluster.heal("witness");
+    }
+    waitUntil("the group is protected", () -> fetchProtectionState().equals("protected"));
+  }
+
+  @Test
   void countsPalletsInTransitAndNamesThoseThatItMayHaveMissed() {
     run("index register batches pallet/ value.attributes.batch");
     write("create_pallet pallet_id=stored location=x attributes={\"batch\":\"4711\"}");
@@ -187,6 +209,10 @@ final class RecallCommandTest {
             "write claim_pallet partition=%s pallet_id=%s holder=x --dry-run --site %s --dir %s",
             PARTITION, palletId, SITE, cluster.getDirectory())
         .toString();
+  }
+
+  private static String fetchProtectionState() {
+    return run("admin status").at("/details/protection/state").asText();
   }
 
   private static int getStatusExitCode(String name) {

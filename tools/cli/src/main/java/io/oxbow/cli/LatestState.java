@@ -1,7 +1,9 @@
 package io.oxbow.cli;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.api.StatusReply;
 import io.oxbow.client.OxbowClient;
+import io.oxbow.client.RefusedException;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.fleet.Polling;
 import java.time.Duration;
@@ -13,21 +15,33 @@ public final class LatestState {
   private LatestState() {}
 
   /**
-   * Returns a client whose reads include every commit so far. At a site that reaches no commit
-   * node, it says so, and the reads show what the site has.
+   * Returns a client whose reads include every commit so far. At a site that cannot learn the
+   * latest CSN, it says so, and the reads show what the site has.
    */
   public static OxbowClient createClient(Connection connection, Output output) {
     OxbowClient client = connection.createClient();
     StatusReply status = client.getStatus();
-    if (status.site().equals(Catalog.HEADQUARTERS)
-        || status.details().path("site_connected").asBoolean()) {
+    if (status.site().equals(Catalog.HEADQUARTERS)) {
       var _ = client.getFleetReader().readLatestCsn();
-    } else {
+    } else if (!status.details().path("site_connected").asBoolean() || !tryReadLatestCsn(client)) {
       output.printProgress(
-          "%s reaches no commit node. This is its own state, which can lack commits."
+          "%s gets no answer from the commit group. This is its own state, which can lack commits."
               .formatted(status.name()));
     }
     return client;
+  }
+
+  /** A group that waits for its witnesses keeps its sites connected, and gives no read index. */
+  private static boolean tryReadLatestCsn(OxbowClient client) {
+    try {
+      var _ = client.getFleetReader().readLatestCsn();
+      return true;
+    } catch (RefusedException e) {
+      if (!e.hasCode(ErrorCode.COMMIT_UNREACHABLE)) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   /** Returns the status of a member that has applied every commit so far. */

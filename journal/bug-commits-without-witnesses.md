@@ -28,7 +28,7 @@ Waiting made four other things necessary:
 - The commands found the leader by a flag that a waiting leader never set, so `found-witnesses` could not have run after an election.
 - `cluster start` waited for ready members, and would have stopped a cluster whose witnesses need an admin.
 
-The state `waiting` first meant that an entry had waited for a second. A backlog over witnesses at 400 kB/s then reached 1,002 ms in `backlogDrainsAtPaceOfSlowWitnessesWithoutTimeout`, and the status said "No verdicts" while they flowed. It now means a second without progress. That test is unchanged, but its counter therefore no longer bounds the lag of such a drain.
+The state `waiting` first meant that an entry had waited for a second. A backlog over witnesses at 400 kB/s then reached 1,002 ms in `backlogDrainsAtPaceOfSlowWitnessesWithoutTimeout`, and the status said "No verdicts" while they flowed. It now means a second without progress. That test now measures the lag itself, since its counter no longer bounds it.
 
 An override of the restart rule on old disks could lose the entry that ended a suspension. So a suspension names the override under which it began.
 

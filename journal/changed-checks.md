@@ -67,6 +67,16 @@ An independent reader (a model) judged the checks that the restore's plan change
 - **The script `drill_passes_where_restore_refuses`,** which this table lacks: as strict. It stops writing once the witnesses are full, since verdicts then wait, and now requires that they are.
 - **The new tests can fail.** With the plan's rules disabled together, each new case of `RestorePlanTest`, `FencingTest`, `BackupsTest` and `ArchiveTest` failed, apart from the expected failure. Simulated restores had no `backup_directory`, and [now have one](bug-retained-backup-overrides-choice.md).
 
+### A review of the checks of the wait for witnesses
+
+An independent reader (a model) judged these:
+
+- `backlogDrainsAtPaceOfSlowWitnessesWithoutTimeout` had lost its bound, but the product had not become worse. Measured through the status, which is up to 100 ms old, the lag in seeds 1 to 6 was 1,068 to 1,092 ms. In 0.7.0 it was 1,058 to 1,122 ms, and seed 4 timed out there, so the old limit lay within the spread of seeds.
+  The test now limits that lag to 1,150 ms, about 70 ms more than the old counter allowed. Without the budget's limit on throughput, it fails with 1,214 ms.
+- The other tests and the testers' scripts are as strict as before, or stricter. The script of the outdated topology may now get its verdict from another leader, and `outdatedTopologyLowersNoProtection` covers a group in which all files are outdated.
+- `WitnessAudit` is stricter until the first suspension. It is looser only while the former synchronous seeds add witnesses, which is now meant to stop nothing.
+- `ProgressProbe` is right to pause, and its limit applies again as soon as the witnesses run.
+
 ## Release 0.7.0: the replaced recovery
 
 [Resubmission](resubmission.md) promises less than the former recovery where no witness survives. These tests were carried over with another expectation:
@@ -260,7 +270,6 @@ Most checks became stricter, as the files `bug-NAME.md` say. A model that had wr
 `ViewOracle` remembers for each write its nearest predecessor that the view lacks, and did not update that for a fallback that it found deferred. In one seed, a lagging node's copies of writes 197 to 327 sorted before another node's copies of 192 to 327.
 The later copies ran in order, as fallbacks. Write 320 is deferred until its verdict at every node, so 321 inherited "lacks 196" from the first copies, although 196 had run before it.
 The oracle now also updates a fallback that is promoted in its position. A predecessor that is really absent is still inherited through it. A second model read the change, and found it as strict.
-
 
 ## Moves between members
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.NodeService;
+import io.oxbow.service.NodeStatus;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
@@ -18,6 +19,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -31,6 +34,9 @@ final class WitnessedVerdictTest {
   private static final List<String> ALL_NODES =
       Stream.concat(COMMIT_NODES.stream(), NODES.stream()).toList();
   private static final long TIMEOUT_MILLIS = 120_000;
+
+  /** The backlog in flight is a second of throughput, and the status is up to 100 ms old. */
+  private static final long MAX_LAG_MILLIS = 1_150;
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster =
@@ -83,7 +89,7 @@ final class WitnessedVerdictTest {
     setWitnessBandwidth(400_000);
     simulation.getNetwork().healAll();
     long startMillis = simulation.getNowMillis();
-    waitUntil(() -> countTentativeWrites() == 0);
+    assertThat(measureMaxLagMillisOfDrain()).isLessThan(MAX_LAG_MILLIS);
     assertThat(simulation.getNowMillis() - startMillis).isGreaterThan(5_000);
     assertThat(simulation.getCounterTotal("commit_witness_timeouts")).isZero();
   }
@@ -103,6 +109,36 @@ final class WitnessedVerdictTest {
     waitUntil(() -> !member.isUnprotected(Long.MAX_VALUE));
     assertThat(countTentativeWrites()).isPositive();
     waitUntil(() -> countTentativeWrites() == 0);
+  }
+
+  /** Waits for the drain, and returns the longest time from a commit to its second witness. */
+  private long measureMaxLagMillisOfDrain() {
+    NodeService leader =
+        COMMIT_NODES.stream()
+            .map(cluster::findService)
+            .filter(member -> member.getStatus().leader())
+            .findFirst()
+            .orElseThrow();
+    NavigableMap<Long, Long> commitMillisByIndex = new TreeMap<>();
+    long deadlineMillis = simulation.getNowMillis() + TIMEOUT_MILLIS;
+    long maxLagMillis = 0;
+    while (countTentativeWrites() > 0) {
+      simulation.runFor(2);
+      long nowMillis = simulation.getNowMillis();
+      assertThat(nowMillis).isLessThan(deadlineMillis);
+      NodeStatus status = leader.getStatus();
+      commitMillisByIndex.putIfAbsent(getIndex(status, "group", "commit_index"), nowMillis);
+      Map.Entry<Long, Long> oldest =
+          commitMillisByIndex.higherEntry(getIndex(status, "protection", "witnessed_index"));
+      if (oldest != null) {
+        maxLagMillis = Math.max(maxLagMillis, nowMillis - oldest.getValue());
+      }
+    }
+    return maxLagMillis;
+  }
+
+  private static long getIndex(NodeStatus status, String section, String field) {
+    return (Long) WitnessAudit.getDetails(status, section).get(field);
   }
 
   private void verifyMarks(long protectedCsn, long unprotectedCsn) {

@@ -77,6 +77,19 @@ An independent reader (a model) judged these:
 - `WitnessAudit` is stricter until the first suspension. It is looser only while the former synchronous seeds add witnesses, which is now meant to stop nothing.
 - `ProgressProbe` is right to pause, and its limit applies again as soon as the witnesses run.
 
+### A review of the freight checks
+
+An independent reader (a model) compared each with its form at 0.7.0, and ran the first two with planted bugs.
+
+| Check | Finding |
+| --- | --- |
+| `PartlyContendedDrainTest.rebaseTakesAllBatchesOfAFullQueue` | **The old one was wrong, and the product has not regressed.** Seed 4 exceeded the limit before the change, with 12,666 replays. The mean of the six seeds was 10,336 before it, and 10,523 on a later commit. With [its bug](bug-full-queue-rebases-once-per-batch.md) planted again, the seeds gave 18,871 to 27,576, and the mean 22,789. A mean would not notice one bad seed among six, but that bug shows in each |
+| `CatchUpCostTest.memberWithAShortLogRedirectsToOneThatHasIt` | **The old one was wrong, and its replacement was weaker.** The old one failed only its check that a redirection had occurred, at no cost. The replacement passed with a site that ignores the named member, which the old one had caught. It now lets the site reach only hq-1, or only hq-2, until the redirection. Both cases fail with that planted bug |
+| The checker's freight model | **Looser for `set_attributes`.** It accepts any `attributes_changed` of a site's call that would change the attributes, so it cannot notice a needless one. It also cannot notice a missing rejection of a site's duplicate. Only the pack's own tests check those. The other rules are as strict |
+| `PalletTest`, `ImportRuleTest`, `RevertTest.readRecords`, the pack's `UpgradeTest`, `LoadedStoreTest`, and the two scripts | As strict |
+| `QuarantineTest`, which the table lacks | Stricter. An expected failure became an assertion |
+| The planted bug `recall-is-waived-for-a-site-that-knew`, which the table lacks | Its text no longer matched `GuardRunner`, and now does. It was not run |
+
 ## Release 0.7.0: the replaced recovery
 
 [Resubmission](resubmission.md) promises less than the former recovery where no witness survives. These tests were carried over with another expectation:

@@ -90,13 +90,18 @@ final class CatchUpCostTest extends SessionTestBase {
         .isEqualTo(installedCount + 1);
   }
 
-  @Test
-  void memberWithAShortLogRedirectsToOneThatHasIt() {
-    String memberWithLog = cutSiteAndRebuildItsMembers();
+  /** Only hq-5 has the log. It follows neither member, so trying the next one takes a snapshot. */
+  @ParameterizedTest
+  @ValueSource(strings = {"hq-1", "hq-2"})
+  void memberWithAShortLogRedirectsToOneThatHasIt(String firstMember) {
+    cutSiteAndRebuildItsMembers();
     Cost before = readCost();
-    // Otherwise the site may ask that member first.
     simulation.getNetwork().healAll();
-    SITE_NODES.forEach(node -> simulation.getNetwork().cut(node, memberWithLog));
+    for (String member : SimulatedCluster.COMMIT_NODES) {
+      if (!member.equals(firstMember)) {
+        SITE_NODES.forEach(node -> simulation.getNetwork().cut(node, member));
+      }
+    }
     simulation.runUntil(() -> sumCounts(SITE_NODES, "site_feed_redirects") > 0, 15_000);
 
     assertThat(measureHeal()).isEqualTo(new Cost(0, 0, 0));

@@ -13,6 +13,6 @@
 | The first change of a pallet that arrived before its title cannot be reverted | The rules let no import create a provisional pallet or a title | They let a revert restore both together |
 
 - **Not chosen: a new `count_id` for a revert.** Every concurrent receipt would be listed, and the revert of an older write would conflict.
-- **Limit.** The history is checked by the member, since an execution sees no versions. Two writes that restore a value within the milliseconds between that check and the revert's commit are missed.
+- **Limit.** The history is checked by the member, since an execution sees no versions. Two writes that restore a value between that check and the revert's commit [are missed](bug-revert-misses-concurrent-writes.md).
 - **Cost.** A count or an imported stock record takes one more read. A count that overlaps any revert of its stock must be repeated. A run with `--after` commits one `noop`.
 - **Tests.** `RevertTest`, `RevertCommandTest`, `OwnedPartitionTest.revertConflictsWithMovesThatCommitWhileItWaits` and `PhysicalGoodsTest`.

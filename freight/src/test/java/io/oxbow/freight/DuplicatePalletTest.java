@@ -1,9 +1,11 @@
 package io.oxbow.freight;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.transaction.AuditRunner;
+import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Role;
 import io.oxbow.engine.write.WriteRequest;
 import java.util.List;
@@ -58,6 +60,20 @@ final class DuplicatePalletTest {
   @Test
   void creationOfAnOwnerStandsAndIsListedAtBothSites() throws Exception {
     assertThat(commitCreation("b")).isEqualTo("APPLIED duplicate_pallet@b duplicate_pallet@a");
+  }
+
+  /** A site's token sees the key of a cause only if it may read the cause's partition. */
+  @Test
+  void causeOfEachSiteNamesThePartitionOfThatSite() throws Exception {
+    FreightStore cut = new FreightStore(admin.getCatalog(), new TreeMap<>(), "b", Role.SCANNER);
+    cut.assertApplied("create_pallet", PALLET + "'b'");
+
+    assertThat(admin.commitExecutions(cut).getFirst().getCauses())
+        .extracting(
+            cause -> cause.replicaSet(), cause -> Values.toJavaMap(cause.reason()).get("details"))
+        .containsExactly(
+            tuple("b", Map.of("partition", "b", "key", "pallet/P", "other_partition", "a")),
+            tuple("a", Map.of("partition", "a", "key", "pallet/P", "other_partition", "b")));
   }
 
   @Test

@@ -201,6 +201,29 @@ class HandoverTest {
   }
 
   @Test
+  void titleFollowsAPalletThatReturnsBeforeItsCorrectedReceiptIsMatched() throws Exception {
+    List<String> verdicts =
+        List.of(
+            receivePallet("b", "mistyped"),
+            shipPallet("b", "s2", "c"),
+            receivePallet("b", "s1"),
+            receivePallet("c", "s2"),
+            shipPallet("c", "s3", "b"),
+            receivePallet("b", "s3"));
+    assertThat(verdicts).containsOnly("APPLIED");
+    assertThat(shipPallet("a", "s1", "b")).startsWith("APPLIED");
+
+    String verdict = claimPallet("b");
+
+    ExpectedFailure.expectFailure(
+        "return-replaces-corrected-receipt", () -> assertThat(verdict).isEqualTo("APPLIED"));
+    // The documented repair: scan both receipts again, in the order of the route.
+    assertThat(receivePallet("b", "s1")).isEqualTo("APPLIED receipt_corrected@b");
+    assertThat(receivePallet("b", "s3")).isEqualTo("APPLIED");
+    assertThat(claimPallet("b")).isEqualTo("APPLIED");
+  }
+
+  @Test
   void mistakenReceiptMatchesNoShipmentToAnotherPartition() throws Exception {
     assertThat(receivePallet("a", "s1")).isEqualTo("MERGED");
     assertThat(shipPallet("a", "s1", "b")).isEqualTo("APPLIED");

@@ -302,6 +302,17 @@ final class QuarantineTest {
         .startsWith("APPLIED [pallet_quarantined");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void onwardShipmentThatWasPredictedToFailIsRejected(Kind kind) throws Exception {
+    FreightStore hub = new FreightStore(admin.getCatalog(), new TreeMap<>(), "site", Role.SCANNER);
+    hub.assertVerdict("ship_pallet", ONWARD_SHIPMENT, "unknown_pallet");
+    place(kind);
+    admin.assertApplied("receive_pallet", RECEIPT);
+
+    assertThat(admin.commitWrites(hub)).containsExactly(QUARANTINED);
+  }
+
   @Test
   void onwardShipmentIsListedWhenATitleThatNobodyKnewPassesIt() throws Exception {
     FreightStore source = admin.cutSiteAtCurrentCsn("second");

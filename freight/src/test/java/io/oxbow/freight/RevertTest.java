@@ -42,6 +42,15 @@ final class RevertTest {
       long csn, Write write, Execution execution, List<RecordChange> changes, RecordReader state) {}
 
   @Test
+  void auditOfPalletsLeavesNothingToRevert() throws Exception {
+    site.putRecord("site", "pallet/P", "{'location':'A','holder':null}");
+    Commit audit = record(admin, () -> admin.execute("audit_pallets", "'pallet_ids':['P']"));
+
+    assertThat(audit.changes()).isNotEmpty();
+    assertThat(planSteps(audit)).isEmpty();
+  }
+
+  @Test
   void receiptIsDeductedOnceFromStockThatHasChanged() throws Exception {
     commit("receive_stock", "'sku':'A','quantity':10");
     Commit mistake = commit("receive_stock", "'sku':'A','quantity':500");

@@ -8,11 +8,13 @@ import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Role;
 import io.oxbow.engine.write.WriteRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -159,6 +161,52 @@ class UpgradeTest {
 
     assertThat(verdicts.getFirst()).isEqualTo("APPLIED duplicate_pallet@site duplicate_pallet@hq");
     assertThat(verdicts.subList(1, 8)).containsOnly("APPLIED");
+  }
+
+  /** A member of 0.7.0 changes only the head, and a run on the whole record may store another. */
+  @Test
+  void recallReadsNoBodyForRetainedRestrictionsBeforeFinalization() throws Exception {
+    FreightStore fleet = new FreightStore(Catalog.EMPTY, new TreeMap<>(), "hq", Role.ADMIN);
+    fleet.executeRequest(
+        WriteRequest.createCall(
+            "setup", 1, FeatureVersion.FINALIZE_PROCEDURE, Map.of("feature_version", 2)));
+    registerRelease(fleet, "0.7.0");
+    fleet.registerPalletIndex();
+    Map<String, ?> pallet =
+        Map.of(
+            "location", "A",
+            "sku", "S",
+            "received_at", "2027-03-01T09:00:00Z",
+            "retailer", "x".repeat(500));
+    assertThat(
+            fleet
+                .importRecords("site", Map.of("pallet/P", pallet), /* isInline= */ false)
+                .isSuccess())
+        .isTrue();
+    Map<String, ?> recall =
+        Map.of("name", "r", "reason", "r", "index", "pallets_by_sku", "equals", List.of("T"));
+    assertThat(
+            fleet
+                .executeRequest(WriteRequest.createCall("setup", 1, "place_restriction", recall))
+                .isSuccess())
+        .isTrue();
+    FreightStore site = fleet.cutSite("site");
+    site.assertApplied("move_pallet", "'pallet_id':'P','from':'A','to':'B'");
+    RecordKey bodyKey = SplitRecords.getBodyKey(RecordKey.of("site", "pallet/P"));
+    List<RecordKey> readKeys = new ArrayList<>();
+
+    Execution execution =
+        fleet.executor.execute(
+            fleet.getCatalog(),
+            site.getLastWrite(),
+            key -> {
+              readKeys.add(key);
+              return fleet.records.get(key);
+            });
+
+    assertThat(execution.isSuccess()).isTrue();
+    assertThat(fleet.records).containsKey(bodyKey);
+    assertThat(readKeys).doesNotContain(bodyKey);
   }
 
   @Test

@@ -82,6 +82,23 @@ final class ExceptionApiTest extends FleetTestBase {
   }
 
   @Test
+  void withheldResultIsNotExplainedAsAnotherResult() throws Exception {
+    Caller caller = new Caller("ana", "id", Role.SCANNER, "site-002");
+    byte[] result = Values.fromJava(Map.of("pallet_id", "P"));
+    ExceptionCause cause = ExceptionCause.create("duplicate_pallet", "two titles", Map.of());
+    service.exceptions.add(
+        new ExceptionRecord(
+            Write.create(createCall(5, "create_pallet", "P"), caller, "site-002", 1000)
+                .withPrediction(
+                    Execution.createSuccess(Outcome.APPLIED, result, new LinkedHashMap<>())),
+            new Verdict(5, 5, Outcome.APPLIED, result, 0, List.of("unreadable")),
+            List.of(cause.reason())));
+
+    assertThat(fetchJson(supervisor, "?after=4").at("/exceptions/0/explanation/happened").asText())
+        .startsWith("Done; its result is withheld. Note: duplicate_pallet");
+  }
+
+  @Test
   void shortageNamesAWinnerOnlyIfOneOtherSiteChangedTheRecord() throws Exception {
     addShortage(5, "stock/A");
     addShortage(6, "stock/B");

@@ -10,6 +10,8 @@ import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
+import io.oxbow.testkit.ExpectedFailure;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -134,6 +136,54 @@ class OwnedPartitionTest extends FreightFleetTestBase {
 
     assertThat(((Map<?, ?>) report.get("counts")).get("conflict")).isEqualTo(1L);
     assertThat(readRecord(SITE, "pallet/P")).containsEntry("location", "b");
+  }
+
+  @Test
+  void countHasFleetScopeWhileTheRevertOfAPickIsAnnounced() {
+    setOwnedPartitions(List.of(SITE));
+    String reservation = OWN + "'reservation_id':'r'";
+    fleet.commitWrite(
+        NODE_A, createCall("reserve_stock", reservation + ",'sku':'red','quantity':10"));
+    long csn = fleet.commitWrite(NODE_A, createCall("pick_stock", reservation)).csn();
+    assertThat(runRevert(csn, 0)).containsEntry("waiting", 1L);
+    runFor(5000);
+    cutSite();
+
+    // The revert would supersede this count.
+    assertThat(submitCall(NODE_A, "count_stock", OWN + "'sku':'red','counted':500").hasSiteScope())
+        .isFalse();
+    assertThat(submitCall(NODE_A, "count_stock", OWN + "'sku':'blue','counted':5").hasSiteScope())
+        .isTrue();
+  }
+
+  @Test
+  void revertConflictsWithMovesThatCommitAfterItsHistoryCheck() {
+    String pallet = SHARED + "'pallet_id':'P',";
+    fleet.commitWrite("hq-1", createCall("create_pallet", pallet + "'location':'a'"));
+    long csn =
+        fleet.commitWrite("hq-1", createCall("move_pallet", pallet + "'from':'a','to':'b'")).csn();
+    Map<String, Object> plan = runRevertCommand(RevertCommands.PLAN_COMMAND, Map.of("csns", csn));
+    List<WriteSubmission> moves =
+        List.of(
+            new WriteSubmission(createCall("move_pallet", pallet + "'from':'b','to':'c'")),
+            new WriteSubmission(createCall("move_pallet", pallet + "'from':'c','to':'b'")));
+    List<SimulatedCluster.Answer<List<WriteResult>>> answers = new ArrayList<>();
+    fleet.cluster.<List<WriteResult>>sendRequest(
+        "hq-1",
+        20_000,
+        (service, responder) -> service.submitWrites(NodePair.CONTEXT, moves, 10_000, responder),
+        answers::add);
+
+    Map<String, Object> report =
+        runRevertCommand(RevertCommands.APPLY_COMMAND, Map.of("plan_id", plan.get("plan_id")));
+
+    runFor(1000);
+    assertThat(answers.getFirst().value())
+        .hasSize(2)
+        .allMatch(each -> ((WriteStatus) each).outcome() == Outcome.APPLIED);
+    ExpectedFailure.expectFailure(
+        "revert-misses-concurrent-writes",
+        () -> assertThat(((Map<?, ?>) report.get("counts")).get("conflict")).isEqualTo(1L));
   }
 
   /** Returns the number of writes by status. */

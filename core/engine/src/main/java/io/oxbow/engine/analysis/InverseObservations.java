@@ -18,6 +18,8 @@ import io.oxbow.engine.write.WriteRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,8 @@ final class InverseObservations implements RecordReader {
   private final Catalog catalog;
   private final RecordReader stateAfterWrite;
   private final Map<RecordKey, byte @Nullable []> beforeImages = new HashMap<>();
+
+  private final SortedSet<RecordKey> writtenKeys = new TreeSet<>();
 
   InverseObservations(Catalog catalog, RecordReader stateAfterWrite, List<RecordChange> changes) {
     this.catalog = catalog;
@@ -55,12 +59,17 @@ final class InverseObservations implements RecordReader {
     transaction.overrideOwners();
     try {
       inverse.procedure().bindArguments(transaction.getFrame(), encoded, 0, encoded.length);
-      var _ = transaction.runProcedure(inverse.procedure());
+      writtenKeys.addAll(transaction.runProcedure(inverse.procedure()).copyEffects().keySet());
     } catch (AbortException | InvalidFieldException _) {
       // The steps after the observations expect the present state, and only that run counts.
     }
     byte[] observed = context.completeExecution(Execution.NO_CHANGE).getObserved();
     return observed == null ? null : Values.toJava(observed);
+  }
+
+  /** Returns the keys that the inverses wrote in {@link #observeValues}, except the write's own. */
+  List<RecordKey> listAdditionalKeys() {
+    return writtenKeys.stream().filter(key -> !beforeImages.containsKey(key)).toList();
   }
 
   @Override

@@ -20,6 +20,7 @@ import io.oxbow.engine.record.RecordReader;
 import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.engine.schedule.ScheduledCalls;
 import io.oxbow.engine.schedule.Seal;
+import io.oxbow.engine.transaction.AuditRunner;
 import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
@@ -154,7 +155,10 @@ public final class RevertPlanner {
       return List.of();
     }
     List<RecordChange> changes =
-        effects.stream().filter(each -> !Arrays.equals(each.before(), each.after())).toList();
+        effects.stream()
+            .filter(each -> !Arrays.equals(each.before(), each.after()))
+            .filter(each -> !each.key().getPartition().equals(AuditRunner.PARTITION))
+            .toList();
     List<RecordChange> recordChanges =
         changes.stream()
             .filter(each -> !each.key().isInternal() && !SplitRecords.isHiddenKey(each.key()))
@@ -179,6 +183,9 @@ public final class RevertPlanner {
         callInverse == null
             ? null
             : createCall(callInverse, procedure, write, result, observations);
+    if (call != null) {
+      operations.addAll(planOwnerMarks(observations.listAdditionalKeys()));
+    }
     return divideOperations(csn, procedure, operations, call);
   }
 
@@ -255,6 +262,19 @@ public final class RevertPlanner {
         isRestored ? planChange(procedure, key, before, after, observations) : null,
         replicaSets,
         RevertMarks.describeMark(key, holderSite == null ? null : markField, owner));
+  }
+
+  /** A prediction that uses an owned record which an inverse writes must not have site scope. */
+  private List<Operation> planOwnerMarks(List<RecordKey> keys) {
+    List<Operation> operations = new ArrayList<>();
+    for (RecordKey key : keys) {
+      String owner = catalog.getOwners().findOwner(key.getPartition());
+      if (owner != null) {
+        operations.add(
+            new Operation(key, null, Set.of(owner), RevertMarks.describeMark(key, null, owner)));
+      }
+    }
+    return operations;
   }
 
   /** The packs of earlier releases have holdings, but no rule that declares them. */

@@ -11,7 +11,7 @@ import java.util.Map;
 /**
  * The compensating write for one committed write, as {@code RevertPlanner} derives it.
  *
- * @param keys the records that the original changed
+ * @param keys the records that the original changed, and the owned ones that its inverse writes
  * @param restoredKeys those of them that get their former values, and not an inverse
  * @param replicaSets those that may be relying on the original, and whose seals it waits for
  * @param marks the encoded list of the {@link RevertMarks} that are set meanwhile

@@ -50,7 +50,9 @@ public record Restriction(
     Map<String, Object> fields =
         new TreeMap<>(Map.of("name", name, "reason", reason, "csn", placedCsn));
     if (index != null && values != null) {
+      fields.put("id", id);
       fields.put("index", index.name());
+      fields.put("fields", index.fields());
       fields.put("equals", Objects.requireNonNull(Values.toJava(values)));
     } else {
       fields.put("key_count", keys.size());

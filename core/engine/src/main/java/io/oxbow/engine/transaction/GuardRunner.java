@@ -1,6 +1,7 @@
 package io.oxbow.engine.transaction;
 
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.FeatureVersion;
 import io.oxbow.engine.catalog.Guard;
 import io.oxbow.engine.catalog.Restriction;
 import io.oxbow.engine.catalog.Restrictions;
@@ -243,11 +244,16 @@ public final class GuardRunner {
   }
 
   private boolean isSelected(Guard guard, RecordKey key, byte @Nullable [] row) {
-    Restrictions restrictions = catalog.getRestrictions();
     return row != null
         && (guard.findFieldValue(row, 0) != null
-            || (!restrictions.isEmpty()
-                && !matcher.listSelecting(restrictions, key.getKey(), row).isEmpty()));
+            || (!catalog.getRestrictions().isEmpty()
+                && !listSelecting(key.getKey(), row).isEmpty()));
+  }
+
+  /** A member of release 0.7.0 requires no body for retained restrictions, which changes rows. */
+  private List<Restriction> listSelecting(String key, byte[] row) {
+    return matcher.listSelecting(
+        catalog.getRestrictions(), key, row, catalog.hasFeatureVersion(FeatureVersion.RELEASE_0_8));
   }
 
   /** Implements {@code find_restriction}. The ints are references into {@code frame}. */
@@ -288,8 +294,7 @@ public final class GuardRunner {
         (isLostCommit || !catalog.getRestores().containsCsn(getWrite().getAcceptedCsn()))
             && isWaivedRecord(guard, keyName);
     List<Restriction> applying = new ArrayList<>();
-    for (Restriction restriction :
-        matcher.listSelecting(restrictions, keyName, frame.copyValue(record))) {
+    for (Restriction restriction : listSelecting(keyName, frame.copyValue(record))) {
       long liftedCsn = restrictions.getLiftedCsn(restriction);
       if (isWaivedAfterGap) {
         if (liftedCsn == Restrictions.NOT_LIFTED) {

@@ -21,7 +21,7 @@ public final class RestrictionMatcher {
   private static final RecordKey EMPTY_KEY = RecordKey.of("", "");
 
   /** Lists the ids of restrictions that select its record, whatever the other fields are. */
-  private static final String RETAINED_FIELD = "retained_restrictions";
+  public static final String RETAINED_FIELD = "retained_restrictions";
 
   private static final byte[] ENCODED_RETAINED_FIELD = Values.fromJava(RETAINED_FIELD);
 
@@ -44,7 +44,8 @@ public final class RestrictionMatcher {
     return restrictions.isEmpty() || key.isInternal()
         ? List.of()
         : new RestrictionMatcher()
-            .listSelecting(restrictions, key.getKey(), record).stream()
+                .listSelecting(restrictions, key.getKey(), record, /* includesRetained= */ true)
+                .stream()
                 .filter(each -> each.placedCsn() <= csn && csn < restrictions.getLiftedCsn(each))
                 .toList();
   }
@@ -56,8 +57,11 @@ public final class RestrictionMatcher {
   /**
    * Returns the restrictions, lifted ones included, that select the record {@code key} with {@code
    * row}. Throws {@code BodyRequiredException} if {@code row} is a head that does not decide that.
+   *
+   * @param includesRetained whether to read the field {@code retained_restrictions}
    */
-  List<Restriction> listSelecting(Restrictions restrictions, String key, byte[] row) {
+  List<Restriction> listSelecting(
+      Restrictions restrictions, String key, byte[] row, boolean includesRetained) {
     if (!restrictions.equals(groupedRestrictions)) {
       groupSelectors(restrictions);
     }
@@ -67,7 +71,7 @@ public final class RestrictionMatcher {
         continue;
       }
       RecordKey entry = evaluator.evaluateFields(group.index(), EMPTY_KEY, row);
-      List<?> retainedIds = listRetainedIds(row);
+      List<?> retainedIds = includesRetained ? listRetainedIds(row) : List.of();
       for (ValueSelector selector : group.selectors()) {
         if ((entry != null && entry.startsWith(selector.entryPrefix()))
             || retainedIds.contains(selector.restriction().id())) {
@@ -84,7 +88,7 @@ public final class RestrictionMatcher {
    */
   byte[] retainRestriction(
       Restrictions restrictions, Restriction restriction, String key, byte[] record) {
-    if (listSelecting(restrictions, key, record).stream()
+    if (listSelecting(restrictions, key, record, /* includesRetained= */ true).stream()
         .anyMatch(each -> each.id().equals(restriction.id()))) {
       return record;
     }

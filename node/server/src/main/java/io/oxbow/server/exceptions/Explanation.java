@@ -4,6 +4,7 @@ import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.schedule.ScheduledCalls;
 import io.oxbow.engine.value.Values;
+import io.oxbow.replication.Verdict;
 import io.oxbow.service.SiteChange;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -135,12 +136,14 @@ public record Explanation(
               : "Rejected, and nothing was changed: " + getMessage(detail) + ".";
       case MERGED -> describeAlternative(entry);
       case APPLIED, DEFERRED ->
-          (entry.getPredictedOutcome() == Outcome.APPLIED
-                      && entry.write().differsFromPrediction(Outcome.APPLIED, detail)
-                  ? "Done, but with another result"
-                  : "Done as requested")
-              + formatResult(detail)
-              + ".";
+          Verdict.isWithheld(Outcome.APPLIED, detail)
+              ? "Done; its result is withheld."
+              : (entry.getPredictedOutcome() == Outcome.APPLIED
+                          && entry.write().differsFromPrediction(Outcome.APPLIED, detail)
+                      ? "Done, but with another result"
+                      : "Done as requested")
+                  + formatResult(detail)
+                  + ".";
     };
   }
 

@@ -96,7 +96,7 @@ public final class RecallCommand {
       RecallProgress recall = waitForSites(client, name, waitTimeout);
       output.printResult(recall.formatText(), recall.toJson());
       // This reads every pallet, so it must not delay the list of the sites to telephone.
-      output.printProgress(selection.describeMatches(client));
+      output.printProgress(selection.describeMatches(client.getFleetReader(), recall));
     }
   }
 

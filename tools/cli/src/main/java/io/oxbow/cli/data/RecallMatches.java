@@ -5,6 +5,7 @@ import io.oxbow.api.FleetRecord;
 import io.oxbow.cli.TextTable;
 import io.oxbow.engine.catalog.IndexRecord;
 import io.oxbow.engine.transaction.IndexFields;
+import io.oxbow.engine.transaction.RestrictionMatcher;
 import io.oxbow.engine.value.Values;
 import java.math.BigDecimal;
 import java.text.Normalizer;
@@ -56,13 +57,16 @@ final class RecallMatches {
 
   private final IndexFields fields;
   private final List<?> values;
+  private final List<String> selectionIds;
   private final Set<String> partitions = new HashSet<>();
   private final PalletList similarPallets = new PalletList();
   private final PalletList unindexedPallets = new PalletList();
   private long storedCount;
   private long transitCount;
 
-  RecallMatches(IndexRecord index, List<?> values) {
+  /** A pallet that retains one of {@code selectionIds} is recalled, whatever its values are. */
+  RecallMatches(IndexRecord index, List<?> values, List<String> selectionIds) {
+    this.selectionIds = selectionIds;
     fields = new IndexFields(index);
     this.values = values;
   }
@@ -105,6 +109,12 @@ final class RecallMatches {
   private boolean matchPallet(String name, JsonNode pallet) {
     if (!pallet.isObject()) {
       return false;
+    }
+    if (pallet
+        .path(RestrictionMatcher.RETAINED_FIELD)
+        .valueStream()
+        .anyMatch(id -> selectionIds.contains(id.asText()))) {
+      return true;
     }
     byte[] record = Values.fromJson(pallet.toString());
     List<?> actual = fields.evaluateValues(record);

@@ -5,10 +5,16 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.oxbow.api.ApiJson;
 import io.oxbow.api.StatusReply;
 import io.oxbow.cli.TextTable;
+import io.oxbow.engine.catalog.IndexRecord;
+import io.oxbow.engine.compiler.ProcedureCompiler;
+import io.oxbow.engine.value.ValueNode;
+import io.oxbow.engine.value.Values;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A recall, and how far the sites have learned of it, from a commit node's status.
@@ -57,6 +63,35 @@ record RecallProgress(
       }
     }
     return new RecallProgress(name, selections, csn, sites.size(), pendingSites);
+  }
+
+  /**
+   * Compiles the index {@code indexName} of the newest selection that has it, since only an admin
+   * may read the catalog. Returns null if the status is of release 0.7.0, which omits its fields.
+   */
+  @Nullable IndexRecord findIndex(String indexName) {
+    JsonNode selection =
+        selections.stream()
+            .filter(each -> each.path("index").asText().equals(indexName) && each.has("fields"))
+            .max(Comparator.comparingLong(each -> each.path("csn").asLong()))
+            .orElse(null);
+    if (selection == null) {
+      return null;
+    }
+    List<String> fields = selection.path("fields").valueStream().map(JsonNode::asText).toList();
+    byte[] program =
+        ProcedureCompiler.compileIndex(ValueNode.decode("fields", Values.fromJava(fields)));
+    return IndexRecord.decode(
+        IndexRecord.encodeRegistration(indexName, /* prefix= */ "", fields, program),
+        /* version= */ 0);
+  }
+
+  /** Returns the ids by which a pallet can retain one of the selections. */
+  List<String> listSelectionIds() {
+    return selections.stream()
+        .filter(each -> each.has("id"))
+        .map(each -> each.path("id").asText())
+        .toList();
   }
 
   boolean isComplete() {

@@ -7,10 +7,7 @@ import io.oxbow.cli.JsonInput;
 import io.oxbow.cli.TextTable;
 import io.oxbow.client.FleetQuery;
 import io.oxbow.client.FleetReader;
-import io.oxbow.client.OxbowClient;
-import io.oxbow.client.View;
 import io.oxbow.engine.builtin.RestrictionProcedures;
-import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.IndexRecord;
 import io.oxbow.engine.value.Names;
 import io.oxbow.engine.value.Values;
@@ -124,20 +121,18 @@ final class RecallSelection {
   }
 
   /** Says which committed pallets are selected now, so that a mistyped value shows. */
-  String describeMatches(OxbowClient client) {
-    FleetReader reader = client.getFleetReader();
+  String describeMatches(FleetReader reader, RecallProgress recall) {
     if (indexOptions != null) {
-      String name = indexOptions.index;
-      byte[] definition =
-          client
-              .getRecord(Catalog.SYSTEM_PARTITION, IndexRecord.KEY_PREFIX + name, View.LATEST)
-              .map(record -> Values.fromJson(record.value().toString()))
-              .orElseThrow(() -> new CommandException("index '" + name + "' has been dropped"));
+      IndexRecord index = recall.findIndex(indexOptions.index);
+      if (index == null) {
+        return "The pallets are not counted, because that commit node runs an earlier release.";
+      }
       RecallMatches matches =
           new RecallMatches(
-              IndexRecord.decode(definition, /* version= */ 0),
+              index,
               (List<?>)
-                  Objects.requireNonNull(Values.toJava(Values.fromJson(indexOptions.equalsJson))));
+                  Objects.requireNonNull(Values.toJava(Values.fromJson(indexOptions.equalsJson))),
+              recall.listSelectionIds());
       RecallMatches.KEY_PREFIXES.forEach(
           prefix ->
               reader

@@ -4,6 +4,7 @@ import io.oxbow.engine.catalog.IndexRecord;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.record.RecordReader;
 import io.oxbow.engine.row.SplitRecords;
+import io.oxbow.engine.value.RecordHead;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateView;
@@ -20,7 +21,7 @@ public final class DetachedScan {
   /** The most tentative records under an index's prefix that are copied. */
   private static final int MAX_INDEXED_RECORDS = 10_000;
 
-  /** Rows of this size fill a page, although a head and its body exceed the record's size. */
+  /** Records of this size fill a page and leave another one, so the page gets a cursor. */
   private static final long MAX_COPIED_BYTES = 2L * CommittedReads.MAX_PAGE_BYTES;
 
   private final ScanRequest request;
@@ -29,7 +30,7 @@ public final class DetachedScan {
   /** The bodies, and the records that index entries may refer to. */
   private final Map<RecordKey, Effect> otherRows = new HashMap<>();
 
-  /** The size of the copied rows, without deletions. */
+  /** At most the size of the copied records in a page. Their heads and bodies can be larger. */
   private long copiedBytes;
 
   private DetachedScan(ScanRequest request) {
@@ -105,12 +106,19 @@ public final class DetachedScan {
             : null;
     if (body != null) {
       otherRows.put(body.key(), body);
-      countBytes(body);
     }
   }
 
   private void countBytes(Effect row) {
     byte[] value = row.value();
-    copiedBytes += value == null ? 0 : row.key().getEncoded().length + value.length;
+    if (value == null) {
+      return;
+    }
+    copiedBytes += row.key().getEncoded().length + value.length;
+    if (SplitRecords.isHead(row.key(), value)) {
+      // The record has the cold fields in place of the head's descriptor.
+      RecordHead head = new RecordHead(value, 0);
+      copiedBytes += head.getColdByteCount() - head.getFieldsStart();
+    }
   }
 }

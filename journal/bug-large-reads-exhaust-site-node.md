@@ -7,4 +7,4 @@
   `pending` ends at 4 MiB of results, and `PageEncoder` encodes it.
 - **Cost.** A client refreshes only the predictions that fit into 4 MiB. The later writes still get their verdicts.
 - **Tests.** `DetachedScanTest`, and `LargeScanTest.statusOfASessionWithLargeResultsEndsAtItsByteLimit`.
-- **Not changed.** What [the earlier fix](bug-long-reads-block-the-loop.md) left on the loop. From reading, a member's fleet reads and log reads also wait for a flush without a deadline. Blocking a simulated member's disk did not show that.
+- **Not changed.** [Lists of verdicts](bug-verdict-list-blocks-the-loop.md), and [reads that wait for a flush](bug-log-read-has-no-deadline.md).

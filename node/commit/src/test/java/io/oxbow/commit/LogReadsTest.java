@@ -21,6 +21,7 @@ import io.oxbow.service.HistoryRequest;
 import io.oxbow.service.LogPage;
 import io.oxbow.service.LogRequest;
 import io.oxbow.service.RequestContext;
+import io.oxbow.service.Responders;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.SiteChange;
 import io.oxbow.testkit.ExpectedFailure;
@@ -227,6 +228,30 @@ final class LogReadsTest {
         .stream()
         .map(SiteChange::site)
         .toList();
+  }
+
+  /** A blocked simulated disk stalls only syncs, which the read does not wait for. */
+  @Test
+  void historyReadEndsAtAMemberWhoseFlushStalls() {
+    TestGroup group = new TestGroup(8, settings);
+    group.addSite("site-1");
+    group.waitUntilReady();
+    group.runAdminWrite("receive_stock", Map.of("partition", "global", "sku", "A", "quantity", 1));
+    List<Object> replies = new ArrayList<>();
+    group
+        .getMember("hq-2")
+        .readHistory(
+            new RequestContext(TestGroup.ADMIN, SessionToken.EMPTY),
+            new HistoryRequest(STOCK, Long.MAX_VALUE, 10),
+            page -> page,
+            Responders.create((page, _) -> replies.add(page), replies::add));
+    group.simulation.runFor(20);
+    assertThat(replies).isEmpty();
+
+    group.simulation.getNode("hq-2").setBackgroundDelayMillis(600_000);
+    group.simulation.runFor(120_000);
+
+    ExpectedFailure.expectFailure("log-read-has-no-deadline", () -> assertThat(replies).hasSize(1));
   }
 
   @Test

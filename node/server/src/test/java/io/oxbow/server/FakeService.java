@@ -73,6 +73,10 @@ final class FakeService implements NodeService {
   volatile boolean isReady = true;
   volatile boolean isAlone;
   volatile long unprotectedAfterCsn = Long.MAX_VALUE;
+
+  /** The thread that last called {@link #isUnprotected}, as the encoding of a verdict does. */
+  volatile String verdictEncoderThreadName;
+
   volatile boolean acceptsResends;
   volatile RuntimeException readFailure;
   volatile int listedVerdictCount;
@@ -323,6 +327,7 @@ final class FakeService implements NodeService {
 
   @Override
   public boolean isUnprotected(long csn) {
+    verdictEncoderThreadName = Thread.currentThread().getName();
     return csn > unprotectedAfterCsn;
   }
 

@@ -6,6 +6,7 @@ import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteStatus;
+import io.oxbow.testkit.ExpectedFailure;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -53,6 +54,21 @@ final class VerdictStreamTest extends FleetTestBase {
       assertThat(readEvent(stream)).startsWith("event: prediction");
       assertThat(readEvent(stream)).startsWith("id: 3");
     }
+  }
+
+  @Test
+  void largeListOfVerdictsIsEncodedOnAWorker() throws Exception {
+    for (int sequence = 1; sequence <= 60; sequence++) {
+      service.addVerdict(createVerdict(sequence, Values.fromJava("x".repeat(60_000))));
+    }
+
+    TestClient.Reply reply = scanner.get("/v1/sessions/s/verdicts?after=0");
+
+    assertThat(reply.response().body().length()).isGreaterThan(60 * 60_000);
+    assertThat(service.verdictEncoderThreadName).isNotNull();
+    ExpectedFailure.expectFailure(
+        "verdict-list-blocks-the-loop",
+        () -> assertThat(service.verdictEncoderThreadName).doesNotContain("main-loop"));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.site.SiteSettings;
+import io.oxbow.testkit.ExpectedFailure;
 import io.oxbow.testkit.SimulatedDisk;
 import io.oxbow.testkit.SimulatedNetwork;
 import java.util.ArrayList;
@@ -227,6 +228,26 @@ final class PeerSiteTrafficTest {
     fleet.waitUntil(() -> SECOND_NODES.stream().allMatch(this::holdsOptionalPartition));
 
     assertThat(fleet.simulation.getNowMillis() - startMillis).isLessThan(10_000);
+  }
+
+  /** The snapshot takes about 100 s from the peer site, and 25 minutes from the commit group. */
+  @Test
+  void slowerUplinkLeavesThePeerSiteItsSnapshot() {
+    commitRecords(SimulatedCluster.OPTIONAL_PARTITION);
+    fleet.cutSite(SECOND_SITE);
+    healLinks(FIRST_NODES, SECOND_NODES);
+    throttleLinks(FIRST_NODES, SECOND_NODES, 50_000);
+    fleet.administrator.putSite(FIRST_SITE, true);
+    fleet.simulation.runFor(61_000);
+    assertThat(SECOND_NODES).noneMatch(this::holdsOptionalPartition);
+
+    network.healAll();
+    throttleLinks(SECOND_NODES, COMMIT_NODES, 3_000);
+    fleet.simulation.runFor(180_000);
+
+    ExpectedFailure.expectFailure(
+        "slower-uplink-replaces-snapshot",
+        () -> assertThat(SECOND_NODES).allMatch(this::holdsOptionalPartition));
   }
 
   @Test

@@ -90,6 +90,8 @@ An independent reader (a model) compared each with its form at 0.7.0, and ran th
 | `QuarantineTest`, which the table lacks | Stricter. An expected failure became an assertion |
 | The planted bug `recall-is-waived-for-a-site-that-knew`, which the table lacks | Its text no longer matched `GuardRunner`, and now does. It was not run |
 
+An independent reader (a model) found `HelloTest`, `LinkTest` and `UpgradeProgressTest` as strict or stricter. The fixes of large reads, redundant transfers, incremental checkpoints, reverts that meet damage and the upgrade's checks only added tests.
+
 ## Release 0.7.0: the replaced recovery
 
 [Resubmission](resubmission.md) promises less than the former recovery where no witness survives. These tests were carried over with another expectation:

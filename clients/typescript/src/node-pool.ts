@@ -152,6 +152,7 @@ export class NodePool {
     if (bearerToken !== (request.bearerToken ?? bearerToken)) {
       throw new UnavailableError("bearerToken has changed since the request was made");
     }
+    request.checkCredential?.();
     const sessionTokens = this.getSessionTokens(principal);
     if (!request.dropsReadGuarantees) {
       await sessionTokens.pendingDrop?.catch(() => {});

@@ -18,6 +18,8 @@ export interface NodeRequest {
   principal?: string;
   /** If set, the request is sent only with this bearer token. */
   bearerToken?: string;
+  /** Called once the source has given the bearer token. If it throws, the request is not sent. */
+  checkCredential?: () => void;
   /** Whether the application does not see a refusal of this request. */
   isBackground?: boolean;
   /** The node to ask first. Default: the current one. */

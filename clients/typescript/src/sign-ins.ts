@@ -386,9 +386,10 @@ export class SignIns {
   /** Returns whether the current principal's writes must let earlier principals' go first. */
   #awaitsDelivery(): boolean {
     const { principal, suppliedToken, latest } = this.pool.credentials;
+    const { key } = this.state;
     // The next poll signs with another token's key.
     return (
-      (this.state.key?.tokenHash ?? latest.tokenHash) !== latest.tokenHash ||
+      (key?.certificate !== undefined && key.tokenHash !== latest.tokenHash) ||
       (!this.#hasFinishedRound &&
         suppliedToken !== this.#signedOutToken &&
         this.#listDeliverableBatches(principal).length > 0)

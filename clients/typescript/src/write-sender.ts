@@ -17,6 +17,9 @@ const SCOPE_RESEND_MILLIS = 25;
 /** The `field` of a 413 that concerns the request line or the headers, not the body. */
 const HEADERS_FIELD = "headers";
 
+/** A batch was not sent, because its bearer token is new and signed writes must precede it. */
+class DeliveryPendingError extends Error {}
+
 /** Sends a chain's writes in order, one batch at a time, until `signal` aborts. */
 export class WriteSender {
   readonly #budget = new BatchBudget();
@@ -65,7 +68,7 @@ export class WriteSender {
         this.window.resendFrom(firstWrite.sequence);
 
         this.window.markWritesDelayed();
-        if (!this.signal.aborted) {
+        if (!this.signal.aborted && !(error instanceof DeliveryPendingError)) {
           this.callbacks.reportError(error);
         }
         await sleep(this.signal, backoff.getNextDelayMillis());
@@ -132,6 +135,11 @@ export class WriteSender {
       namesValidationScope: true,
       principal: this.window.queue.principal,
       bearerToken: isUnverified ? bearerToken : undefined,
+      checkCredential: () => {
+        if (this.window.queue.awaitsDelivery) {
+          throw new DeliveryPendingError();
+        }
+      },
       isBackground: true,
       firstNodeIndex: this.#confirmingNodes.at(-1),
       serviceTimeMillis: this.#budget.getTransferMillis(text.length),

@@ -11,6 +11,7 @@ import {
   CALL,
   MemoryStore,
   MockSite,
+  answerWrites,
   createProblem,
   createRefusal,
   createToken,
@@ -191,6 +192,48 @@ test("the age of a signed batch includes device sleep", async (context) => {
   await session.close();
   assert.ok(ageMillis! >= 2 ** 32);
 });
+
+for (const signsOut of [true, false]) {
+  test(`signed writes precede a resend with a new token; signsOut=${signsOut}`, async (context) => {
+    const { directory, site } = await createDevice(context);
+    const createExpiringToken = (jti: string) => {
+      const claims = JSON.stringify({ sub: "ana", exp: 2 ** 32, jti });
+      return `e30.${Buffer.from(claims).toString("base64url")}.signature`;
+    };
+    const [revokedToken, nextToken] = [createExpiringToken("1"), createExpiringToken("2")];
+    site.token = revokedToken;
+    const paths: string[] = [];
+    const answerOthers = site.answerBatch;
+    site.answerBatch = (writes, request) => {
+      const { pathname } = request.url;
+      if (pathname === "/v1/signing-keys") {
+        return answerOthers(writes, request);
+      }
+      if (request.headers.Authorization!.endsWith(revokedToken)) {
+        return createRefusal(createProblem(401, "unauthorized"));
+      }
+      paths.push(pathname);
+      return pathname === "/v1/writes/signed"
+        ? Response.json({ accepted_count: 1, durability: "replicated" })
+        : answerWrites(writes);
+    };
+    const { session, errors, events } = await site.openSession({ store: new FileStore(directory) });
+    while (!(await session.hasCertifiedKey())) {
+      await setTimeout(5);
+    }
+    await session.submitWrite(CALL);
+    await waitUntil(() => errors.length > 0);
+    if (signsOut) {
+      await session.signOut();
+    }
+    site.token = nextToken;
+
+    await waitUntil(() => events.length > 0);
+
+    await session.close();
+    assert.equal(paths[0], "/v1/writes/signed");
+  });
+}
 
 test("a damaged signing store does not keep the outbox from opening", async (context) => {
   const { directory, site } = await createDevice(context);

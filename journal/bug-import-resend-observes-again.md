@@ -7,4 +7,4 @@
 - **A second command** kept nothing of the first, and so had the same fault. `ObservationFile` now saves the observations under `$XDG_STATE_HOME` until the verdicts, and a rerun sends them. A batch's first attempt waits only 1 s for its verdicts, since an acknowledgement that is still waiting cannot be saved.
 - **What remains.** A rerun from another machine, or after an interruption within that second, is a resend whose acknowledgement was lost. It counts the stock as of that moment.
 - **Cost.** A batch that takes over 1 s to commit is sent to its node twice, with one synced file write.
-- **Test.** `ChunkUploaderTest`.
+- **Tests.** `ChunkUploaderTest` and `CommandLineTest.rerunOnTheSameMachineKeepsAReservation`. `rerunOnAnotherMachineKeepsAReservation` is expected to fail.

@@ -92,6 +92,16 @@ An independent reader (a model) compared each with its form at 0.7.0, and ran th
 
 An independent reader (a model) found `HelloTest`, `LinkTest` and `UpgradeProgressTest` as strict or stricter. The fixes of large reads, redundant transfers, incremental checkpoints, reverts that meet damage and the upgrade's checks only added tests.
 
+### A review of the checks of the mirror and the importers
+
+An independent reader (a model) compared each with its form at 0.7.0.
+
+| Check | Finding |
+| --- | --- |
+| `ChunkUploaderTest`, `LogReaderTest` and `PostgresServer` | As strict. Code moved into helpers, and no assertion changed. No reproduction script of this area changed |
+| The new tests of these fixes | They can fail. With the fixes taken out, all 14 new system test cases failed, apart from the expected failure, which was not run. So did the new cases of `LogReaderTest` and `ChunkUploaderTest`. Two of `ImportLedgerTest`'s three cases failed with a ledger that ignores other imports |
+| `BulkImportInputTest.bothImportersFindTheSameRows`, changed by that reader and not reviewed again | **Looser.** Its row `503,ID` now follows line 50. The guess that accepted it in line 2 [imported other files wrongly](bug-title-is-taken-for-header.md). The refusal of such a row is an expected failure |
+
 ## Release 0.7.0: the replaced recovery
 
 [Resubmission](resubmission.md) promises less than the former recovery where no witness survives. These tests were carried over with another expectation:

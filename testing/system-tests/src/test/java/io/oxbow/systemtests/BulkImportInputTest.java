@@ -4,6 +4,7 @@ import static io.oxbow.systemtests.Commands.runForError;
 import static io.oxbow.systemtests.Commands.runForJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** {@code import --bulk} accepts and refuses the files that an ordinary import does. */
 class BulkImportInputTest {
   private static final String LOAD = "import --bulk %s --allow-unknown-partition";
+  private static final String DRY_RUN = "import %s --partition global --dry-run";
 
   @TempDir private Path directory;
 
@@ -50,16 +52,38 @@ class BulkImportInputTest {
       })
   void bothImportersFindTheSameRows(String content) throws IOException {
     String options = " --key item/{id} --type Cases=integer";
-    writeFile("leeds.csv", "id,owner\n503,ID\n");
+    writeFile("leeds.csv", "id,owner\n" + "\n".repeat(49) + "503,ID\n");
     Path input = writeFile("global.csv", content);
 
     assertThat(
-            runForJson(
-                    "import %s --partition global --dry-run" + options, input.resolve("global.csv"))
-                .path("record_count")
-                .asInt())
+            runForJson(DRY_RUN + options, input.resolve("global.csv")).path("record_count").asInt())
         .isEqualTo(2);
     assertThat(runForJson(LOAD + options, input).path("record_count").asInt()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"address", "address1", "2027"})
+  void headerBelowATitleIsNeverImportedAsData(String columnName) throws IOException {
+    Path input = writeFile("global.csv", "Sorted by,SKU\nsku," + columnName + "\nBOLT,A-01\n");
+    String expectedMessage = "line 2: this row and line 1 both have the column names sku";
+
+    assertThat(runForError(LOAD + " --key item/{sku}", input)).contains(expectedMessage);
+    assertThat(runForError(DRY_RUN + " --key item/{sku}", input.resolve("global.csv")))
+        .contains(expectedMessage);
+  }
+
+  @Test
+  void cellThatEqualsTheKeyColumnNameIsData() throws IOException {
+    Path file = writeFile("global.csv", "id,owner\nBOLT,AB\nNUT,ID\n").resolve("global.csv");
+    String command = DRY_RUN + " --key item/{id}";
+    assertThat(runForJson(command + " --type owner=text", file).path("record_count").asInt())
+        .isEqualTo(2);
+
+    Commands.Result result = Commands.runCommand(command, file);
+
+    ExpectedFailure.expectFailure(
+        "data-row-is-refused-as-header",
+        () -> assertThat(result.errors()).doesNotContain("both have the column names"));
   }
 
   /** Returns the input directory. */

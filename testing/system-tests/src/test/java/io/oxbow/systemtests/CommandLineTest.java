@@ -521,6 +521,81 @@ class CommandLineTest {
   }
 
   @Test
+  void rerunOnTheSameMachineKeepsAReservation() throws Exception {
+    assertThat(rerunInterruptedCount("same-machine", /* keepsStateDirectory= */ true)).isEqualTo(2);
+  }
+
+  @Test
+  void rerunOnAnotherMachineKeepsAReservation() throws Exception {
+    int available = rerunInterruptedCount("other-machine", /* keepsStateDirectory= */ false);
+
+    ExpectedFailure.expectFailure(
+        "import-resend-observes-again", () -> assertThat(available).isEqualTo(2));
+  }
+
+  /**
+   * A cut site acknowledges an import that raises the stock from 10 to 12. Headquarters then
+   * reserves 10 and gets the rerun. Returns the available quantity.
+   */
+  private static int rerunInterruptedCount(String sku, boolean keepsStateDirectory)
+      throws Exception {
+    String load = IMPORT_STOCK.replace("--dir", "--overwrite --timeout 120s --dir");
+    String write = "write %s partition=region-01 sku=%s quantity=10 --wait 60s --dir %s";
+    Path file = Files.writeString(files.resolve(sku + ".csv"), "sku,available\n" + sku + ",12\n");
+    Path stateDirectory = files.resolve(sku);
+    File observations = stateDirectory.resolve("oxbow/observations").toFile();
+    runForJson(write, "receive_stock", sku, directory);
+    String get = "get region-01 stock/%s --view latest --dir %s";
+    try (LocalCluster cluster = LocalCluster.attach(directory)) {
+      String nodeName = "site-001-a";
+      waitUntil(
+          nodeName + " has the stock",
+          () ->
+              runCommand("get region-01 stock/%s --node %s --dir %s", sku, nodeName, directory)
+                      .exitCode()
+                  == 0);
+      try (InterceptingProxy proxy =
+          new InterceptingProxy(
+              cluster.getNodes(nodeName).getFirst().url(), () -> cluster.cut("site-001"))) {
+        ProcessBuilder firstRun =
+            Commands.createProcess(
+                    files,
+                    load.replace("--dir %s", "--url %s --token-file %s"),
+                    file,
+                    "region-01",
+                    proxy.getUrl(),
+                    directory.resolve("admin.token"))
+                .redirectOutput(files.resolve(sku + ".log").toFile());
+        firstRun.environment().put("XDG_STATE_HOME", stateDirectory.toString());
+        Process process = firstRun.start();
+        try {
+          waitUntil(
+              "the import has saved its observations",
+              () -> {
+                String[] names = observations.list((_, name) -> !name.endsWith(".tmp"));
+                return names != null && names.length > 0;
+              });
+        } finally {
+          process.destroyForcibly().waitFor();
+        }
+        runForJson(write + " reservation_id=%s", "reserve_stock", sku, directory, sku);
+
+        ProcessBuilder rerun = Commands.createProcess(files, load, file, "region-01", directory);
+        rerun
+            .environment()
+            .put(
+                "XDG_STATE_HOME",
+                (keepsStateDirectory ? stateDirectory : files.resolve("empty-state")).toString());
+        Commands.Result result = Commands.runProcess(rerun);
+        assertThat(result.exitCode()).as("%s", result).isZero();
+      } finally {
+        cluster.heal("site-001");
+      }
+    }
+    return runForJson(get, sku, directory).at("/value/available").asInt();
+  }
+
+  @Test
   void callThatNeverArrivedMayBeImportedAgain() throws Exception {
     String load = "import %s --procedure receive_stock --partition global --timeout 1s --dir %s";
     Path file = Files.writeString(files.resolve("unsent.csv"), "sku,quantity\nunsent,1\n");

@@ -109,8 +109,8 @@ final class CsvSource implements RecordSource {
   }
 
   /**
-   * A value can equal one column's name, as the owner {@code ID} does. That column then has no name
-   * in the row: it has a digit, or the row is too far down for the header to be its title.
+   * A value can equal one column's name, as the owner {@code ID} does. Within {@link
+   * #MAX_HEADER_LINE_NUMBER} lines, such a row could also be the header below a title.
    */
   private static boolean isDataRow(CsvHeader header, CsvRows.Row row) {
     List<String> sharedNames =
@@ -122,7 +122,7 @@ final class CsvSource implements RecordSource {
     }
     String cell = row.getCell(header.columnNames().indexOf(sharedNames.getFirst()));
     return !CsvHeader.normalizeName(cell).equals(sharedNames.getFirst())
-        && (row.lineNumber() > MAX_HEADER_LINE_NUMBER || cell.chars().anyMatch(Character::isDigit));
+        && row.lineNumber() > MAX_HEADER_LINE_NUMBER;
   }
 
   private CsvHeader findHeader() throws IOException {

@@ -1,0 +1,7 @@
+# A CSV row that has the key column's name is refused as a second header
+
+- **Found by** an independent tester (a model). It remains of [another bug](bug-bulk-import-reads-differently.md).
+- **Symptom.** With `--key item/{id}` and no `--type`, the row `NUT,ID` within the first 50 lines of a file with the header `id,owner` is refused. Nothing is loaded.
+- **Cause.** The two rows have the same form as the title `Sorted by,SKU` above the header `sku,name`.
+- **Status.** Open. A guess from the key's digits [imported other files wrongly](bug-title-is-taken-for-header.md). The error says what to do: name a second column, as with `--type owner=text`.
+- **Test.** `BulkImportInputTest.cellThatEqualsTheKeyColumnNameIsData`, which is expected to fail.

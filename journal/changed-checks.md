@@ -30,6 +30,7 @@
 | The benchmarks' pallet ids, except in the warehouse shape | They start with the partition's initial and number, and are up to 4 bytes longer | The id ranges of two partitions could overlap, which is now a duplicate |
 | `CallSchedulerTest.callOvertakesTheCostlyCallsOfAnotherSite` | Both sites' calls are due in the same millisecond. Those of headquarters are still issued first | The costly ones were due 1 ms earlier. With one more procedure to register, a walk read the clock at exactly that millisecond, so the other calls were rightly not due yet |
 | `ScannerDevice` | It carries a device to the site of a blocked write's partition only if that is a site's. Any other blocked write must resolve where the device is | A delivered write is now blocked at other sites, also in `global`. Seed 3 sent the device to a site of that name, and threw |
+| `SimulationTest` | **Weaker in coverage:** it no longer requires the counter `refused_operations` | A scan that is carried to a site without the right is no longer dropped on the device. In the seeds it is blocked until the device returns, which the required `blocked_writes` counts. None of 69 seeds had a refusal, and none of 50 a `forbidden` verdict, so only directed tests now cover `onRefusal`. A workload with invalid calls should bring that path back |
 | `HelloTest`, `LinkTest`, `UpgradeProgressTest` | They expect link protocol 8 and feature version 3. `LinkTest` also requires that a finalized fleet refuses protocol 7 | The release's versions |
 | `WitnessLosses` | It also empties a last witness that the restore refuses, and restores again | A gap restore used to ignore a witness that it could not use |
 | `ExactRestoreTest.backupOfLostCommitsIsRefusedBeforeAnyClaim` | It confirms the gap before it expects the refusal | [Until then the backup's commits are taken](bug-repeated-restore-loses-commits.md), which `RestorePlanTest` checks |

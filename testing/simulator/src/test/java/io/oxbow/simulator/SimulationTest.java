@@ -126,7 +126,6 @@ class SimulationTest {
           "device_other_site",
           "blocked_writes",
           "signed_deliveries",
-          "refused_operations",
           "detected_damage",
           "topology_changes",
           "expired_holds",

@@ -19,6 +19,12 @@ public final class StoreFetcher {
   /** Handing a slice to another thread costs about as much as one read from the block cache. */
   private static final int MIN_SLICE_KEY_COUNT = 4;
 
+  /**
+   * Concurrent tasks do not see each other's reads until those have ended. So each stops at this
+   * size, and a further task continues its slice.
+   */
+  private static final long MAX_TASK_BYTES = 256 << 10;
+
   private final CommitState state;
   private final Executor threads;
   private final int threadCount;
@@ -45,32 +51,57 @@ public final class StoreFetcher {
         state.useStore(store -> store.getKeyValueStore().overlapsReads())
             ? 1
             : Math.clamp(keys.size() / MIN_SLICE_KEY_COUNT, 1, threadCount);
-    AtomicLong remainingBytes = new AtomicLong(maxBytes);
-    AtomicInteger pendingSliceCount = new AtomicInteger(sliceCount);
-    Executor executor = sliceCount == 1 ? Runnable::run : threads;
+    Fetch fetch = new Fetch(keys, sliceCount, maxBytes, onRecord, onFinished);
     for (long slice = 0; slice < sliceCount; slice++) {
-      int start = (int) (keys.size() * slice / sliceCount);
-      int end = (int) (keys.size() * (slice + 1) / sliceCount);
-      executor.execute(
-          () -> {
-            List<@Nullable Effect> records = readSlice(keys.subList(start, end), remainingBytes);
-            for (int index = 0; index < records.size(); index++) {
-              onRecord.accept(records.get(index), start + index);
-            }
-            if (pendingSliceCount.decrementAndGet() == 0) {
-              onFinished.run();
-            }
-          });
+      fetch.submitSlice(
+          (int) (keys.size() * slice / sliceCount), (int) (keys.size() * (slice + 1) / sliceCount));
     }
   }
 
-  /** Slices may see different flushes; the final pass finds all such changes in the cache. */
-  private List<@Nullable Effect> readSlice(List<RecordKey> keys, AtomicLong remainingBytes) {
-    List<@Nullable Effect> records =
-        state.useStore(store -> store.getLeadingRecords(keys, remainingBytes.get()));
-    for (Effect record : records) {
-      remainingBytes.addAndGet(record == null ? 0 : -record.getSizeBytes());
+  /** One call of {@link #fetchRecords}. */
+  private final class Fetch {
+    private final List<RecordKey> keys;
+    private final ObjIntConsumer<@Nullable Effect> onRecord;
+    private final Runnable onFinished;
+    private final Executor executor;
+    private final long maxTaskBytes;
+    private final AtomicLong remainingBytes;
+    private final AtomicInteger pendingSliceCount;
+
+    Fetch(
+        List<RecordKey> keys,
+        int sliceCount,
+        long maxBytes,
+        ObjIntConsumer<@Nullable Effect> onRecord,
+        Runnable onFinished) {
+      this.keys = keys;
+      this.onRecord = onRecord;
+      this.onFinished = onFinished;
+      executor = sliceCount == 1 ? Runnable::run : threads;
+      maxTaskBytes = sliceCount == 1 ? Long.MAX_VALUE : MAX_TASK_BYTES;
+      remainingBytes = new AtomicLong(maxBytes);
+      pendingSliceCount = new AtomicInteger(sliceCount);
     }
-    return records;
+
+    void submitSlice(int start, int end) {
+      executor.execute(() -> readSlice(start, end));
+    }
+
+    /** Slices may see different flushes; the final pass finds all such changes in the cache. */
+    private void readSlice(int start, int end) {
+      long maxBytes = Math.min(remainingBytes.get(), maxTaskBytes);
+      List<@Nullable Effect> records =
+          state.useStore(store -> store.getLeadingRecords(keys.subList(start, end), maxBytes));
+      for (int index = 0; index < records.size(); index++) {
+        Effect record = records.get(index);
+        remainingBytes.addAndGet(record == null ? 0 : -record.getSizeBytes());
+        onRecord.accept(record, start + index);
+      }
+      if (start + records.size() < end && maxBytes == maxTaskBytes) {
+        submitSlice(start + records.size(), end);
+      } else if (pendingSliceCount.decrementAndGet() == 0) {
+        onFinished.run();
+      }
+    }
   }
 }

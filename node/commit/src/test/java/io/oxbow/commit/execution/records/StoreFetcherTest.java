@@ -69,6 +69,26 @@ final class StoreFetcherTest {
     assertThat(fetchedRecords.values()).filteredOn(record -> record != null).hasSize(1);
   }
 
+  /** Tasks that start together all see the whole limit, so none may read that much. */
+  @Test
+  void oneTaskReadsFewLargeRecordsAndLeavesTheRestToFurtherTasks() {
+    List<Effect> effects =
+        scatteredKeys.stream().map(key -> new Effect(key, 2, new byte[100_000])).toList();
+    state.getStore().apply(effects, Position.newBuilder().setCsn(2).build());
+    startFetch(scatteredKeys, 64 << 20);
+
+    while (!tasks.isEmpty()) {
+      assertThat(finishCount).isZero();
+      int previousCount = fetchedRecords.size();
+      tasks.removeFirst().run();
+      assertThat(fetchedRecords.size() - previousCount).isBetween(1, 3);
+    }
+
+    assertThat(finishCount).isOne();
+    assertThat(fetchedRecords).hasSize(KEY_COUNT);
+    fetchedRecords.forEach((key, record) -> assertThat(record.key()).isEqualTo(key));
+  }
+
   private void startFetch(List<RecordKey> keys, long maxBytes) {
     new StoreFetcher(state, tasks::add, THREAD_COUNT)
         .fetchRecords(

@@ -103,6 +103,18 @@ An independent reader (a model) compared each with its form at 0.7.0.
 | The new tests of these fixes | They can fail. With the fixes taken out, all 14 new system test cases failed, apart from the expected failure, which was not run. So did the new cases of `LogReaderTest` and `ChunkUploaderTest`. Two of `ImportLedgerTest`'s three cases failed with a ledger that ignores other imports |
 | `BulkImportInputTest.bothImportersFindTheSameRows`, changed by that reader and not reviewed again | **Looser.** Its row `503,ID` now follows line 50. The guess that accepted it in line 2 [imported other files wrongly](bug-title-is-taken-for-header.md). The refusal of such a row is an expected failure |
 
+### A review of the checks of confirmed hints
+
+An independent reader (a model) compared each with its earlier form, and measured the two of `AdmissionTest`.
+
+| Check | Finding |
+| --- | --- |
+| `AdmissionTest.leaderShedsItsSitesInAStorm` | **The old one was wrong, and its replacement was weaker.** In the seeds 7 to 26, the leader was down to three uploads within 1.4 s. The last move came within 1.7 s in 18 seeds, and at 2.5 s in two. By `UploadBalancer`'s costs it is a tie, which needs a follower that prepares 1 MiB in 50 ms. The replacement would have passed at half the pace of moves, so the test now also requires at most three uploads at 2 s. The third upload keeps the looser limit |
+| `AdmissionTest.earlyBacklogsEndLongBeforeLaterOnes` | **The old one was wrong, and the new one is as strict.** With the old timing, 18 or 19 of the first twenty were far ahead in the seeds 7 to 10, and the others ran with the late sites. That fits a late arrival, since all 120 start within about the time of one move. With backlogs served in rotation, the new one fails in all three seeds, with about 800 writes against the limit of 333 |
+| `SuppliedValuesTest.aMemberThatAuditsEveryRecordUsesNone` | **Its replacement was weaker.** Nothing checked that `pipeline.hint_audit_interval=1` gives the capacity 0. `onlyAMemberThatAuditsEveryHintUsesNoValue` now starts from the setting |
+| The audits of `HintValidationTest` and `SuppliedValuesTest` | Stricter on the records, and right not to expect a stop. They no longer check which key and member the report names |
+| The delivery of confirmations, `HintFaults` and `RepairTest` | As strict or stricter. In `RepairTest`, which the table lacks, an expected failure became an assertion |
+
 ## Release 0.7.0: the replaced recovery
 
 [Resubmission](resubmission.md) promises less than the former recovery where no witness survives. These tests were carried over with another expectation:

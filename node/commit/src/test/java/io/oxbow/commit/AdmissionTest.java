@@ -173,14 +173,9 @@ final class AdmissionTest {
 
     assertThat(List.of(liveSite.getUploadMember(), liveSite.getFeedMember()))
         .doesNotContain(leader);
-    // A site that is moving has no member.
-    group.waitUntil(
-        () ->
-            backlogSites.stream()
-                    .map(ScriptedSite::getUploadMember)
-                    .filter(member -> member == null || member.equals(leader))
-                    .count()
-                < 3);
+    // The move from three uploads to two also needs a follower that prepares 1 MiB in 50 ms.
+    assertThat(countUploadsAt(leader)).isLessThanOrEqualTo(3);
+    group.waitUntil(() -> countUploadsAt(leader) < 3);
     assertThat(backlogSites)
         .as("before 40% of any backlog has committed")
         .allMatch(site -> site.getCommittedTimestamp() < 2 * BACKLOG_WRITE_COUNT * 2 / 5);
@@ -371,6 +366,14 @@ final class AdmissionTest {
 
     assertThat(site.closedUploadCount).isEqualTo(1);
     assertThat(site.getCommittedTimestamp()).isLessThan(2_000);
+  }
+
+  /** Includes the sites that are moving, which have no member. */
+  private long countUploadsAt(String memberName) {
+    return backlogSites.stream()
+        .map(ScriptedSite::getUploadMember)
+        .filter(member -> member == null || member.equals(memberName))
+        .count();
   }
 
   private long getCsn(String member) {

@@ -12,6 +12,7 @@ import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.wire.Hint;
+import io.oxbow.testkit.ExpectedFailure;
 import io.oxbow.testkit.SimulatedDisk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -209,6 +210,25 @@ final class HintValidationTest {
     deliverHint(prepareBlock(block), true);
 
     assertAuditKeepsOwnResult(block);
+  }
+
+  @Test
+  void anUnauditedWrongExecutionChangesNoRecord() {
+    preparer.publishState(lastIndex, 0, TestBlocks.createCatalog(List.of()));
+    Command.Section block = site.buildReceipts(range(0, 20));
+    deliverHint(prepareBlock(block), false);
+    Command command = new Command(0, 64 << 20, List.of(block));
+    TestMember reference = createMember();
+    reference.applyWithoutSpeculation(++lastIndex, command);
+
+    receiver.addEntry(lastIndex, command);
+    runTasks();
+
+    assertThat(receiver.state.getApplied().index()).isEqualTo(lastIndex);
+    assertThat(receiver.takeCount("commit_unconfirmed_hints")).isZero();
+    ExpectedFailure.expectFailure(
+        "wrong-hinted-result-is-installed",
+        () -> assertThat(receiver.listRecords()).isEqualTo(reference.listRecords()));
   }
 
   @Test

@@ -13,6 +13,9 @@ import io.oxbow.commit.execution.supply.UnpredictedReads;
 import io.oxbow.commit.execution.supply.ValueSupplier;
 import io.oxbow.commit.hints.HintStore.HeldHint;
 import io.oxbow.commit.log.Command;
+import io.oxbow.commit.settings.PipelineSettings;
+import io.oxbow.commit.settings.WriteLogSettings;
+import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.catalog.StartRecord;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
@@ -227,12 +230,18 @@ final class SuppliedValuesTest {
     assertThat(receiver.takeCount("commit_peer_differences")).isZero();
   }
 
-  @Test
-  void aMemberWithoutMemoryForValuesUsesNone() {
-    SuppliedValues values = new SuppliedValues(0);
-    values.addBatch(createBatch(0));
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void onlyAMemberThatAuditsEveryHintUsesNoValue(int auditInterval) {
+    PipelineSettings settings = TestMember.createSettings("hintAuditInterval", auditInterval);
+    try (CommitState state =
+        new CommitState(new SimulatedDisk(1), settings, WriteLogSettings.DEFAULTS, receiver)) {
+      SuppliedValues values = state.getSuppliedValues();
+      values.addBatch(createBatch(0));
 
-    assertThat(values.takeValue(createKey(0), 0, 5, receiver.state.getCache())).isNull();
+      assertThat(values.takeValue(createKey(0), 0, 5, receiver.state.getCache()) == null)
+          .isEqualTo(auditInterval == 1);
+    }
   }
 
   @Test

@@ -210,13 +210,18 @@ final class TestMember implements Metrics, AutoCloseable {
   }
 
   static PipelineSettings createSettings() {
+    return createSettings("cacheBytes", CACHE_BYTES);
+  }
+
+  /** Returns the default settings, with {@code value} for the component {@code name}. */
+  static PipelineSettings createSettings(String name, Object value) {
     try {
       RecordComponent[] components = PipelineSettings.class.getRecordComponents();
       Object[] values = new Object[components.length];
       for (int index = 0; index < values.length; index++) {
         values[index] =
-            components[index].getName().equals("cacheBytes")
-                ? CACHE_BYTES
+            components[index].getName().equals(name)
+                ? value
                 : components[index].getAccessor().invoke(PipelineSettings.DEFAULTS);
       }
       Class<?>[] types =

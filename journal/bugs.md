@@ -1,4 +1,41 @@
-# Bugs found by the fault tests
+# Bugs
+
+## Release 0.8.0
+
+Independent testers (models) found about fifty kinds of bug in release 0.7.0. Each fix has a file `bug-NAME.md` with its cause, test and cost. The README lists what is open, and [changed-checks.md](changed-checks.md#release-080) has every change to a test or a checker.
+
+### Fixes and their costs
+
+| Area | Fixed | Cost |
+| --- | --- | --- |
+| Inputs that stopped nodes | [catalog changes](bug-catalog-changes-exhaust-members.md), [expiry](bug-exception-expiry-exhausts-members.md), [range bounds](bug-long-range-bound-stops-site.md), [similar keys](bug-similar-keys-stop-json-parsers.md), [large reads](bug-large-reads-exhaust-site-node.md), [a checkpoint without room](bug-incremental-checkpoint-fills-disk.md) | Up to 0.1 µs for each parsed write. An incremental checkpoint needs three times its size free |
+| Stale answers | [a cut member](bug-stale-member-reports-fleet-state.md), [a recall's CSN](bug-latest-read-omits-recall.md) | A read index for each such request, which fails while the group cannot commit |
+| Final refusals | [forwarded writes](bug-forwarded-write-refused-but-committed.md), [linked writes](bug-linked-write-passes-refused-predecessor.md) | More `outcome_unknown`. Command version 5 |
+| Wrong records | [hints](bug-wrong-value-spreads-through-hints.md), [repairs](bug-repair-copies-diverged-peer.md) | **The members' store reads doubled** in `bench commit --workload cold`. Its heal took 9% longer, in three noisy pairs on three shared cores |
+| Witnesses | [commits without them](bug-commits-without-witnesses.md), [outdated files](bug-outdated-topology-drops-witnesses.md), [a restore's wait for sites](bug-restore-misses-site-positions.md) | No verdict and no `latest` read while two are down, until an admin suspends the protection |
+| Restores | [repeated restores](bug-repeated-restore-loses-commits.md), [the drill](bug-drill-passes-where-restore-refuses.md), [the schedule](bug-schedule-destroys-good-backups.md), [branches](bug-restore-confuses-override-branches.md) | An empty backup or archive directory needs an admin's file |
+| Conflicts | [a refused scan](bug-refused-scan-commits-later.md), [a mistyped one](bug-refused-call-stops-reads.md), [a lagging node](bug-conflict-binds-after-read.md), [a resend's choice](bug-resend-names-another-choice.md), [its observations](bug-resend-observes-again.md) | Write format 6. A client that sends no `attempt` can get `deferred` at a cut site |
+| Freight | [recalls](bug-recalled-pallet-leaves-unlisted.md), [their audit](bug-recall-audit-is-incomplete.md), [titles](bug-pallet-has-two-titles.md), [reverts](bug-revert-ignores-later-writes.md), [attributes](bug-late-attributes-overwrite.md) | Program format 7, one more record for each pallet, and ids that are unique in the fleet. The speed is not measured |
+| Devices | [older nodes](bug-older-node-costs-write.md), [tokens](bug-unverified-token-acts-as-worker.md), [restarts](bug-restart-loses-monotonic-reads.md), [clocks](bug-clock-correction-ages-write.md), [failed scans](bug-device-hides-failed-scans.md), [signed scans](bug-signed-scans-stranded-or-overtaken.md) | One sync in each read that changes the token. An outbox reserves three to four times its size |
+| Tools | [the mirror's cursor](bug-mirror-cursor-outlives-table.md), [freezing](bug-mirror-prevents-freezing.md), [its exits](bug-mirror-stops-in-ordinary-databases.md), [bulk loads](bug-bulk-import-reads-differently.md), [repeated calls](bug-import-ledger-is-local.md), [upgrade checks](bug-upgrade-checks-miss-old-nodes.md), [built-in names](bug-built-in-hides-stored-procedure.md) | Three commits for each 1,000 imported calls, and a record of each call for 7 days |
+| Thin uplinks | [copies for a peer site](bug-copies-fill-thin-uplink.md) | The two recorded seeds pass in 120 and 155 s, against a limit of 180 |
+
+`bench upgrade --sites 3 --rate 30 --late-writes 3000` from 0.7.0 checked 42,148 writes without a violation. No storm has been measured with these fixes, and no upgrade from 0.6.0 under load.
+
+### Open without a test
+
+- After a gap: headquarters' lost writes are named only by a range; a rejection's details can be lost; a late site's writes can run out of order; a lifted recall can return; a repeated recall lists lawful claims; writes that 0.6.0 undid can return from an older backup; and one cursor expired across a restore.
+- An excluded site that is upgraded after its link has returned acknowledges writes on one disk.
+- A resent write whose commit is in a long rebase waits up to 2 s for its acknowledgement (`SessionState.isDecidedInRebase`). `FailoverDuringDrainTest` showed that at commit 1b5f3454. Later commits changed its schedule, and 12 seeds then passed, so the cause is still there.
+
+### Leads
+
+- Two short `torture` runs with seed 5 and three sites failed, on four cores of an overloaded machine. One had 39 stalls and a recall without a verdict after 180 s, and in the other a restarted member stayed 27 s behind. Neither has been repeated on idle cores, so the cause is unknown.
+- `apply-topology` failed once under load with `commit_unreachable`, which it did not retry.
+- By reading: `restore --accept-gap` without two witnesses may ignore a used generation; `audit-pallets` misses two duplicates that are both in transit; a leader that reaches one intact and one new witness never hands over; and witnesses never read their logs again, so damage there stays hidden.
+- Most of these fixes have directed tests, but no trigger in the random seeds or in `torture`.
+
+## Earlier finds of the simulator and of reviews
 
 A seed reproduces its failure at the parent of the commit that fixed it. Bugs that a module's own tests found are in that module's entry.
 

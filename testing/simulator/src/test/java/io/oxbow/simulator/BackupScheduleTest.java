@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.commit.BackupDirectory;
 import io.oxbow.commit.BackupDirectory.StoredBackup;
+import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.BackupSettings;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteSubmission;
+import io.oxbow.site.SiteSettings;
+import io.oxbow.testkit.ExpectedFailure;
 import io.oxbow.witness.WitnessSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -97,6 +100,28 @@ final class BackupScheduleTest {
     Files.createFile(backups.resolve("accept-empty-directory"));
     fleet.waitUntil(() -> BackupDirectory.listBackups(backups).size() == 2);
     fleet.waitUntil(() -> sumGauge("commit_backup_failing") == 0);
+  }
+
+  @Test
+  void emptyMountPointGetsNoBackupInAFleetWithoutWitnesses() throws IOException {
+    backups = Files.createDirectory(directory.resolve("scheduled"));
+    CommitSettings settings =
+        SettingsRecords.replaceComponents(
+            SettingsRecords.SMALL_CACHE, Map.of("backup", new BackupSettings(INTERVAL_MILLIS, 2)));
+    fleet = new RecoveryCluster(1, SiteSettings.DEFAULTS, settings, "site-001");
+    fleet.cluster.setBackupDirectory(backups);
+    fleet.killNodes(COMMIT_NODES);
+    fleet.startNodes(COMMIT_NODES);
+    fleet.waitUntil(() -> BackupDirectory.listBackups(backups).size() == 2);
+    fleet.killNodes(COMMIT_NODES);
+    Files.move(backups, directory.resolve("unmounted"));
+    Files.createDirectory(backups);
+    fleet.startNodes(COMMIT_NODES);
+
+    fleet.simulation.runFor(3 * INTERVAL_MILLIS);
+
+    ExpectedFailure.expectFailure(
+        "schedule-destroys-good-backups", () -> assertThat(backups).isEmptyDirectory());
   }
 
   @Test

@@ -20,11 +20,16 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 | Tools | [the mirror's cursor](bug-mirror-cursor-outlives-table.md), [freezing](bug-mirror-prevents-freezing.md), [its exits](bug-mirror-stops-in-ordinary-databases.md), [bulk loads](bug-bulk-import-reads-differently.md), [repeated calls](bug-import-ledger-is-local.md), [upgrade checks](bug-upgrade-checks-miss-old-nodes.md), [built-in names](bug-built-in-hides-stored-procedure.md) | Three commits for each 1,000 imported calls, and a record of each call for 7 days |
 | Thin uplinks | [copies for a peer site](bug-copies-fill-thin-uplink.md) | The two recorded seeds pass in 120 and 155 s, against a limit of 180 |
 
-`bench upgrade --sites 3 --rate 30 --late-writes 3000` from 0.7.0 checked 42,148 writes without a violation. No storm has been measured with these fixes, and no upgrade from 0.6.0 under load.
+`bench upgrade --sites 3 --rate 30 --late-writes 3000` from 0.7.0 checked 42,148 writes without a violation, before the testers' last fixes.
+
+A new tester then attacked each group of fixes. They found about twenty more bugs, most of them caused by a fix, and fixed or listed each. Their own fixes have had no such attack.
+
+No storm has been measured with these fixes, and no upgrade from 0.6.0 under load.
 
 ### Open without a test
 
 - After a gap: headquarters' lost writes are named only by a range; a rejection's details can be lost; a late site's writes can run out of order; a lifted recall can return; a repeated recall lists lawful claims; writes that 0.6.0 undid can return from an older backup; and one cursor expired across a restore.
+- After a gap, the dry run of an import at a site can be listed as `verdict_changed`.
 - An excluded site that is upgraded after its link has returned acknowledges writes on one disk.
 - A resent write whose commit is in a long rebase waits up to 2 s for its acknowledgement (`SessionState.isDecidedInRebase`). `FailoverDuringDrainTest` showed that at commit 1b5f3454. Later commits changed its schedule, and 12 seeds then passed, so the cause is still there.
 
@@ -33,6 +38,7 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 - Two short `torture` runs with seed 5 and three sites failed, on four cores of an overloaded machine. One had 39 stalls and a recall without a verdict after 180 s, and in the other a restarted member stayed 27 s behind. Neither has been repeated on idle cores, so the cause is unknown.
 - `apply-topology` failed once under load with `commit_unreachable`, which it did not retry.
 - By reading: `restore --accept-gap` without two witnesses may ignore a used generation; `audit-pallets` misses two duplicates that are both in transit; a leader that reaches one intact and one new witness never hands over; and witnesses never read their logs again, so damage there stays hidden.
+- On saturated cores, two upgraded members of a mixed group each stayed unready for 90 s. A member of 0.8.0 ignores the hints of 0.7.0.
 - Most of these fixes have directed tests, but no trigger in the random seeds or in `torture`.
 
 ## Earlier finds of the simulator and of reviews

@@ -115,6 +115,10 @@ An independent reader (a model) compared each with its earlier form, and measure
 | The audits of `HintValidationTest` and `SuppliedValuesTest` | Stricter on the records, and right not to expect a stop. They no longer check which key and member the report names |
 | The delivery of confirmations, `HintFaults` and `RepairTest` | As strict or stricter. In `RepairTest`, which the table lacks, an expected failure became an assertion |
 
+An independent reader (a model) judged the changes of `ScannerDevice` and `SimulationTest`. The first corrects the simulator, and loses no coverage. The second follows an intended change of the clients, but **it is not as strict, and has no replacement yet**: the seeds need invalid calls, and the counter must then return.
+
+No second reader has judged the three reversed tests of the clients' clocks, the moved row of `bothImportersFindTheSameRows`, or the limit of 1,150 ms for a drain over slow witnesses.
+
 ## Release 0.7.0: the replaced recovery
 
 [Resubmission](resubmission.md) promises less than the former recovery where no witness survives. These tests were carried over with another expectation:

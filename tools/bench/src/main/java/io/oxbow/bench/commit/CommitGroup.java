@@ -1,7 +1,6 @@
 package io.oxbow.bench.commit;
 
 import io.oxbow.bench.load.Fleet;
-import io.oxbow.bench.load.ProgressLog;
 import io.oxbow.cluster.LocalCluster;
 import io.oxbow.fleet.KeyDirectory;
 import io.oxbow.server.config.Topology;
@@ -13,7 +12,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,25 +41,6 @@ record CommitGroup(
           .forEach((name, processId) -> roles.put(processId, topology.getNode(name).getRole()));
     }
     return roles;
-  }
-
-  /** Kills a member of the local cluster, and starts it again as its supervisor would. */
-  void restartMember(String target) {
-    LocalCluster cluster = Objects.requireNonNull(localCluster);
-    String leader = cluster.waitForLeader(REQUEST_TIMEOUT).name();
-    String name =
-        switch (target) {
-          case DrainPlan.LEADER -> leader;
-          case DrainPlan.FOLLOWER ->
-              listMemberNames().stream()
-                  .filter(member -> !member.equals(leader))
-                  .findFirst()
-                  .orElseThrow();
-          default -> target;
-        };
-    ProgressLog.printMessage("killing " + name);
-    cluster.kill(name);
-    cluster.restart(name);
   }
 
   Fleet createFleet() {

@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
@@ -93,7 +92,8 @@ final class Drain {
       long startNanos = System.nanoTime();
       DrainTimeline timeline =
           new DrainTimeline(timelineFile, fleet::findHighestCsn, liveLatencyMicros);
-      CompletableFuture<Void> restart = scheduleRestart();
+      CompletableFuture<Void> drainEnd = new CompletableFuture<>();
+      CompletableFuture<Void> fault = scheduleFault(drainEnd);
       double seconds;
       try (timeline;
           LogConsumers consumers = new LogConsumers(group, plan.logConsumerCount())) {
@@ -104,6 +104,8 @@ final class Drain {
         if (plan.logConsumerCount() > 0) {
           report.putField("log_consumed_writes_per_second", consumers.getWriteCount() / seconds);
         }
+      } finally {
+        drainEnd.complete(null);
       }
       double verdictCount = (double) (fleet.findHighestCsn() - startCsn);
       UplinkTraffic traffic = sumBacklogTraffic().subtractTraffic(trafficBefore);
@@ -122,7 +124,7 @@ final class Drain {
               .mapToObj(index -> (loopNanos[index] - loopNanosBefore[index]) / 1e9 / seconds)
               .toList());
       reportResources(resources.measureUse());
-      ParallelTasks.awaitResult(restart);
+      ParallelTasks.awaitResult(fault);
       countersAfter = MemberCounters.fetchCounters(group);
       countersAfter.reportSince(countersBefore, verdictCount, report);
     }
@@ -163,13 +165,11 @@ final class Drain {
     Thread.sleep(Duration.ofNanos(Math.max(0, endNanos - System.nanoTime())));
   }
 
-  private CompletableFuture<Void> scheduleRestart() {
-    String member = plan.killedMember();
-    return member == null
+  private CompletableFuture<Void> scheduleFault(CompletableFuture<Void> drainEnd) {
+    MemberFault fault = plan.fault();
+    return fault == null
         ? CompletableFuture.allOf()
-        : CompletableFuture.runAsync(
-            () -> group.restartMember(member),
-            CompletableFuture.delayedExecutor(plan.killDelay().toMillis(), TimeUnit.MILLISECONDS));
+        : fault.scheduleFault(Objects.requireNonNull(group.localCluster()), drainEnd);
   }
 
   private List<SiteHeal> healSites(long startNanos) {
@@ -212,6 +212,7 @@ final class Drain {
     if (latencyMicros.getTotalCount() > 0) {
       report.putField("live_verdict_p50_ms", latencyMicros.getValueAtPercentile(50) / 1e3);
       report.putFigure(Figure.LIVE_VERDICT_P99_MS, latencyMicros.getValueAtPercentile(99) / 1e3);
+      report.putField("live_verdict_max_ms", latencyMicros.getMaxValue() / 1e3);
     }
   }
 

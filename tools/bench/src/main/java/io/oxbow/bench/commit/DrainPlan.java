@@ -7,20 +7,12 @@ import org.jspecify.annotations.Nullable;
  * What happens once an outage ends.
  *
  * @param spread the sites reconnect evenly over this time
- * @param killedMember a member's name, {@link #LEADER} or {@link #FOLLOWER}. It is killed and
- *     started again {@code killDelay} after the first site reconnects
+ * @param fault null for a drain without one
  * @param settleTime how long the members' work is still measured after the last verdict
  * @param logConsumerCount the clients that follow the write log during the drain
  */
 public record DrainPlan(
-    Duration spread,
-    @Nullable String killedMember,
-    Duration killDelay,
-    Duration settleTime,
-    int logConsumerCount) {
-  static final String LEADER = "leader";
-  static final String FOLLOWER = "follower";
-
+    Duration spread, @Nullable MemberFault fault, Duration settleTime, int logConsumerCount) {
   public DrainPlan {
     if (logConsumerCount < 0 || spread.isNegative()) {
       throw new IllegalArgumentException(

@@ -78,6 +78,7 @@ record MemberCounters(Map<String, Map<String, Double>> valuesByMember, double se
     MemberCounters work = subtractCounters(earlier);
     report.putField("members", List.copyOf(valuesByMember.keySet()));
     report.putField("restarted_members", listRestartedMembers(earlier));
+    report.putField("member_elections_won", work.listValues("consensus_elections_won", 1));
     report.putField("member_busy_cores", work.listValues(CPU_NANOS, 1e9 * work.seconds));
     report.putField(
         "member_busy_ratio",

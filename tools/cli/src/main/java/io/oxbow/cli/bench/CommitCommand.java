@@ -3,6 +3,7 @@ package io.oxbow.cli.bench;
 import io.oxbow.bench.commit.CommitBenchmark;
 import io.oxbow.bench.commit.CommitPlan;
 import io.oxbow.bench.commit.DrainPlan;
+import io.oxbow.bench.commit.MemberFault;
 import io.oxbow.bench.commit.UplinkShape;
 import io.oxbow.bench.report.BenchmarkReport;
 import io.oxbow.bench.scenario.LocalSetup;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -138,9 +140,22 @@ final class CommitCommand extends ReportCommand {
   @Nullable String killedMember;
 
   @Option(
-      names = "--kill-after",
+      names = "--pause",
+      paramLabel = "MEMBER",
+      description = "Like --kill, but stops the member with SIGSTOP for up to 15 s.")
+  @Nullable String pausedMember;
+
+  @Option(
+      names = "--slow",
+      paramLabel = "MEMBER",
+      description =
+          "Like --kill, but stops the member for half of the time, about 10 ms at once, until the drain ends.")
+  @Nullable String slowMember;
+
+  @Option(
+      names = {"--fault-after", "--kill-after"},
       paramLabel = "DURATION",
-      description = "From the start of the drain. Default: 5s.")
+      description = "From the start of the drain to --kill, --pause or --slow. Default: 5s.")
   Duration killDelay = Duration.ofSeconds(5);
 
   @Option(
@@ -189,9 +204,9 @@ final class CommitCommand extends ReportCommand {
     } catch (IllegalArgumentException e) {
       throw new CommandException(String.valueOf(e.getMessage()), e);
     }
-    if (runningGroup != null && (killedMember != null || localOptions.usesDirectReads)) {
+    if (runningGroup != null && (plan.drain().fault() != null || localOptions.usesDirectReads)) {
       throw new CommandException(
-          "--kill and --direct-reads need a local group; with --topology, kill the member yourself, and set pipeline.direct_reads at its machine");
+          "--kill, --pause, --slow and --direct-reads need a local group; with --topology, signal the member yourself, and set pipeline.direct_reads at its machine");
     }
     if (measuresTransfers && (runningGroup != null || !plan.shape().isWarehouse())) {
       throw new CommandException("--transfers needs a local group and --workload warehouse");
@@ -235,10 +250,24 @@ final class CommitCommand extends ReportCommand {
         measuresTransfers,
         new DrainPlan(
             Duration.ofMillis((long) (spreadSeconds * 1000)),
-            killedMember,
-            killDelay,
+            createFault(),
             settleTime,
             logConsumerCount));
+  }
+
+  private @Nullable MemberFault createFault() {
+    if (Stream.of(killedMember, pausedMember, slowMember).filter(Objects::nonNull).count() > 1) {
+      throw new CommandException("--kill, --pause and --slow are mutually exclusive");
+    }
+    if (killedMember != null) {
+      return new MemberFault(MemberFault.Kind.KILL, killedMember, killDelay);
+    }
+    if (pausedMember != null) {
+      return new MemberFault(MemberFault.Kind.PAUSE, pausedMember, killDelay);
+    }
+    return slowMember == null
+        ? null
+        : new MemberFault(MemberFault.Kind.SLOW, slowMember, killDelay);
   }
 
   /** Small caches make the default data several times a member's memory for records. */

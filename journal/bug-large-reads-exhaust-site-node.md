@@ -7,4 +7,4 @@
   `pending` ends at 4 MiB of results, and `PageEncoder` encodes it.
 - **Cost.** A client refreshes only the predictions that fit into 4 MiB. The later writes still get their verdicts.
 - **Tests.** `DetachedScanTest`, and `LargeScanTest.statusOfASessionWithLargeResultsEndsAtItsByteLimit`.
-- **Not changed.** [Lists of verdicts](bug-verdict-list-blocks-the-loop.md), and [reads that wait for a flush](bug-log-read-has-no-deadline.md).
+- **Not changed.** [Lists of verdicts](bug-verdict-list-blocks-the-loop.md), which were fixed later, and [reads that wait for a flush](bug-log-read-has-no-deadline.md).

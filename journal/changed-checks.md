@@ -4,6 +4,7 @@
 
 | Check | Change | Why |
 | --- | --- | --- |
+| `VerdictStreamTest.largeListOfVerdictsIsEncodedOnAWorker` | It took the caller of `isUnprotected` for the encoding thread. It now records the thread that iterates over the page last, and also requires that only the main loop calls `isUnprotected` | The fix separates the two |
 | `WitnessedVerdictTest.backlogDrainsAtPaceOfSlowWitnessesWithoutTimeout` | Its text is unchanged, but `commit_witness_timeouts` now counts a second without progress, and not a lag of a second. That is weaker: the drain's lag had reached 1,002 ms | A lag no longer costs protection, and [`waiting` was false](bug-commits-without-witnesses.md) while verdicts flowed |
 | The testers' scripts that commit without witnesses | They run `admin suspend-protection` after the cut. The script of the silent loss now requires that the default gives no verdict. Those of the outdated topology and of the reinstated leader let that leader resign, and keep their final assertions | [The group waits by default](bug-commits-without-witnesses.md) |
 | `WitnessGateTest`, `WitnessedVerdictTest`, `UnwitnessedCommitTest`, `ExactRestoreTest`, `RestartRuleOverrideTest`, `WitnessDeploymentTest` | A test that commits without witnesses first runs `suspend-protection`. Where one expected a verdict after 1 s, it now requires that there is none. `pauseOfLeaderIsNoTimeout` pauses all members for 1.4 s, since the limit is now fixed at 1 s | [The group waits by default](bug-commits-without-witnesses.md) |

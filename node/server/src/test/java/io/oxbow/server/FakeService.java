@@ -42,10 +42,14 @@ import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.SiteIdentity;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -74,8 +78,10 @@ final class FakeService implements NodeService {
   volatile boolean isAlone;
   volatile long unprotectedAfterCsn = Long.MAX_VALUE;
 
-  /** The thread that last called {@link #isUnprotected}, as the encoding of a verdict does. */
+  /** The thread that last iterated over a page of verdicts, as its encoding does. */
   volatile String verdictEncoderThreadName;
+
+  final Set<String> protectionReaderThreadNames = ConcurrentHashMap.newKeySet();
 
   volatile boolean acceptsResends;
   volatile RuntimeException readFailure;
@@ -262,11 +268,31 @@ final class FakeService implements NodeService {
                   .toList();
           if (!page.isEmpty()) {
             listedVerdictCount = (int) page.getLast().sequence();
-            responder.respond(page, SessionToken.fromCsn(page.getLast().csn()));
+            responder.respond(traceIterations(page), SessionToken.fromCsn(page.getLast().csn()));
           }
           return !page.isEmpty();
         },
         () -> responder.respond(List.of(), context.token()));
+  }
+
+  private List<WriteStatus> traceIterations(List<WriteStatus> page) {
+    return new AbstractList<>() {
+      @Override
+      public WriteStatus get(int index) {
+        return page.get(index);
+      }
+
+      @Override
+      public int size() {
+        return page.size();
+      }
+
+      @Override
+      public Iterator<WriteStatus> iterator() {
+        verdictEncoderThreadName = Thread.currentThread().getName();
+        return page.iterator();
+      }
+    };
   }
 
   @Override
@@ -327,7 +353,7 @@ final class FakeService implements NodeService {
 
   @Override
   public boolean isUnprotected(long csn) {
-    verdictEncoderThreadName = Thread.currentThread().getName();
+    protectionReaderThreadNames.add(Thread.currentThread().getName());
     return csn > unprotectedAfterCsn;
   }
 

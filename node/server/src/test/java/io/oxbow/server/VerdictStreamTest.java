@@ -6,7 +6,6 @@ import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.value.Values;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteStatus;
-import io.oxbow.testkit.ExpectedFailure;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -62,13 +61,29 @@ final class VerdictStreamTest extends FleetTestBase {
       service.addVerdict(createVerdict(sequence, Values.fromJava("x".repeat(60_000))));
     }
 
+    service.unprotectedAfterCsn = 159;
+
     TestClient.Reply reply = scanner.get("/v1/sessions/s/verdicts?after=0");
 
     assertThat(reply.response().body().length()).isGreaterThan(60 * 60_000);
-    assertThat(service.verdictEncoderThreadName).isNotNull();
-    ExpectedFailure.expectFailure(
-        "verdict-list-blocks-the-loop",
-        () -> assertThat(service.verdictEncoderThreadName).doesNotContain("main-loop"));
+    assertThat(reply.response().body())
+        .containsOnlyOnce("unprotected")
+        .contains("\"csn\":160,\"unprotected\":true");
+    assertThat(service.verdictEncoderThreadName).doesNotContain("main-loop");
+    assertThat(service.protectionReaderThreadNames)
+        .singleElement()
+        .asString()
+        .contains("main-loop");
+  }
+
+  @Test
+  void largePageOfAStreamIsEncodedOnAWorker() throws Exception {
+    service.addVerdict(createVerdict(1, Values.fromJava("x".repeat(60_000))));
+    try (BufferedReader stream = openStream("")) {
+      assertThat(readEvent(stream)).startsWith("id: 1");
+      assertThat(readEvent(stream)).startsWith("event: token");
+    }
+    assertThat(service.verdictEncoderThreadName).doesNotContain("main-loop");
   }
 
   @Test

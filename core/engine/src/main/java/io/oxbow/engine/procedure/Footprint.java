@@ -27,7 +27,15 @@ public final class Footprint {
 
     /** Returns the string for these arguments, or null if it is not known. */
     public @Nullable String resolve(Map<String, ?> arguments) {
-      Object suffix = parameter == null ? "" : arguments.get(parameter);
+      return appendSuffix(parameter == null ? "" : arguments.get(parameter));
+    }
+
+    /** Like {@link #resolve}, for a valid encoded map, of which it decodes only one argument. */
+    public @Nullable String resolveEncoded(byte[] arguments) {
+      return appendSuffix(parameter == null ? "" : KeyTemplate.findString(arguments, parameter));
+    }
+
+    private @Nullable String appendSuffix(@Nullable Object suffix) {
       return isExact && suffix instanceof String text && text.length() <= MAX_TEXT_LENGTH
           ? prefix + text
           : null;

@@ -67,17 +67,27 @@ public final class KeyTemplate {
       output.writeRaw(buffer, start, length);
       return true;
     }
+  }
 
-    private static int findField(byte[] buffer, int map, byte[] encodedName) {
-      int end = Encoding.getEnd(buffer, map);
-      for (int name = Encoding.getContentStart(buffer, map); name < end; ) {
-        int value = Encoding.getEnd(buffer, name);
-        if (Arrays.equals(buffer, name, value, encodedName, 0, encodedName.length)) {
-          return value;
-        }
-        name = Encoding.getEnd(buffer, value);
+  /**
+   * Returns the argument {@code parameter} of the valid map {@code arguments}, if it is a string.
+   */
+  static @Nullable String findString(byte[] arguments, String parameter) {
+    int value = findField(arguments, 0, Values.fromJava(parameter));
+    return value == NOT_FOUND || !Encoding.isString(arguments[value])
+        ? null
+        : Encoding.readString(arguments, value);
+  }
+
+  private static int findField(byte[] buffer, int map, byte[] encodedName) {
+    int end = Encoding.getEnd(buffer, map);
+    for (int name = Encoding.getContentStart(buffer, map); name < end; ) {
+      int value = Encoding.getEnd(buffer, name);
+      if (Arrays.equals(buffer, name, value, encodedName, 0, encodedName.length)) {
+        return value;
       }
-      return NOT_FOUND;
+      name = Encoding.getEnd(buffer, value);
     }
+    return NOT_FOUND;
   }
 }

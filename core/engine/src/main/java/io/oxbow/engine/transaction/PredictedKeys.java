@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * result. Any other call stores their hashes as {@link WriteExtension#GUARDED_KEYS}.
  */
 final class PredictedKeys {
+  private static final byte[] NO_ARGUMENTS = Values.fromJava(Map.of());
+
   private PredictedKeys() {}
 
   static byte[] encodeHashes(List<String> keys) {
@@ -49,25 +51,25 @@ final class PredictedKeys {
    */
   static boolean containsKey(
       Catalog catalog, Write write, byte @Nullable [] result, String prefix, String key) {
-    if (containsText(decodeResult(result), List.of(key, key.substring(prefix.length())))) {
-      return true;
-    }
+    return canChangeOnlyKey(catalog, write, prefix, key)
+        || containsText(decodeResult(result), List.of(key, key.substring(prefix.length())));
+  }
+
+  private static boolean canChangeOnlyKey(Catalog catalog, Write write, String prefix, String key) {
     ProcedureRecord record = catalog.getProcedure(write);
     if (record == null && !write.isInline()) {
       // An import changes exactly the keys in its arguments.
       return true;
     }
     Procedure procedure = record == null ? Procedure.link(write.getProgram()) : record.procedure();
-    Map<String, ?> arguments = record == null ? Map.of() : Values.toJavaMap(write.getArgs());
+    byte[] arguments = record == null ? NO_ARGUMENTS : write.getArgs();
     for (Footprint.Target target : procedure.getFootprint().getTargets()) {
-      String resolved = target.key().resolve(arguments);
       String start = target.key().prefix();
-      boolean mayBeOtherKey =
-          resolved == null
-              ? start.startsWith(prefix) || prefix.startsWith(start)
-              : resolved.startsWith(prefix) && !resolved.equals(key);
-      if (mayBeOtherKey) {
-        return false;
+      if (start.startsWith(prefix) || prefix.startsWith(start)) {
+        String resolved = target.key().resolveEncoded(arguments);
+        if (resolved == null || (resolved.startsWith(prefix) && !resolved.equals(key))) {
+          return false;
+        }
       }
     }
     return true;

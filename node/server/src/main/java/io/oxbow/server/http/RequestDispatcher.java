@@ -45,7 +45,7 @@ final class RequestDispatcher {
     PageEncoder encoder =
         new PageEncoder(
             api.threads().getMainLoop(), api.threads().createWorkerPool("page-encoder", 1));
-    writes = new WriteEndpoints(api, new KnownCredentials(api, authenticator));
+    writes = new WriteEndpoints(api, new KnownCredentials(api, authenticator), encoder);
     signedWrites = new SignedWriteEndpoints(api);
     sessions = new SessionEndpoints(api, authenticator, encoder);
     records = new RecordEndpoints(context, pages, encoder);

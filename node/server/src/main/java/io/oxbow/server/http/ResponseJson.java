@@ -14,11 +14,15 @@ import io.oxbow.replication.ResultChange;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.RecordResult;
 import io.oxbow.service.Refusal;
+import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON objects that several responses share, streamed straight from canonical values. */
@@ -54,9 +58,26 @@ final class ResponseJson {
 
   private ResponseJson() {}
 
+  /** Asks {@code service} now, so that any thread may encode {@code results} later. */
+  static LongPredicate readUnprotectedCsns(
+      NodeService service, List<? extends WriteResult> results) {
+    Set<Long> csns = new HashSet<>();
+    for (WriteResult result : results) {
+      if (result instanceof WriteStatus status
+          && !status.isTentative()
+          && service.isUnprotected(status.csn())) {
+        csns.add(status.csn());
+      }
+    }
+    return csns::contains;
+  }
+
   /** Writes a status. An acknowledgement states its durability even if it has a verdict. */
   static void writeWriteStatus(
-      JsonGenerator json, NodeService service, WriteStatus status, boolean isAcknowledgement)
+      JsonGenerator json,
+      LongPredicate isUnprotected,
+      WriteStatus status,
+      boolean isAcknowledgement)
       throws IOException {
     json.writeStartObject();
     json.writeFieldName(SESSION);
@@ -72,7 +93,7 @@ final class ResponseJson {
       json.writeString(status.isRejected() ? REJECTED : COMMITTED);
       json.writeFieldName(CSN);
       json.writeNumber(status.csn());
-      if (service.isUnprotected(status.csn())) {
+      if (isUnprotected.test(status.csn())) {
         json.writeBooleanField("unprotected", true);
       }
     }
@@ -108,11 +129,11 @@ final class ResponseJson {
   }
 
   static void writeWriteStatuses(
-      JsonGenerator json, NodeService service, String field, List<WriteStatus> statuses)
+      JsonGenerator json, LongPredicate isUnprotected, String field, List<WriteStatus> statuses)
       throws IOException {
     json.writeArrayFieldStart(field);
     for (WriteStatus status : statuses) {
-      writeWriteStatus(json, service, status, false);
+      writeWriteStatus(json, isUnprotected, status, false);
     }
     json.writeEndArray();
   }

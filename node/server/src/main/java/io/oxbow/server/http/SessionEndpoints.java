@@ -2,12 +2,12 @@ package io.oxbow.server.http;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.engine.write.SessionKey;
-import io.oxbow.replication.Verdict;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.SessionStatus;
 import io.oxbow.service.WriteStatus;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +55,8 @@ final class SessionEndpoints {
         status ->
             exchange.sendJson(
                 HttpResponseStatus.OK,
-                json -> ResponseJson.writeWriteStatus(json, service, status, false)));
+                json ->
+                    ResponseJson.writeWriteStatus(json, service::isUnprotected, status, false)));
   }
 
   private static @Nullable Long parseContentHash(@Nullable String text) {
@@ -71,19 +72,16 @@ final class SessionEndpoints {
     exchange.<SessionStatus>callService(
         responder -> service.getSession(exchange.getContext(), session, responder),
         status ->
-            // A tentative status is encoded without a call of the service, so a worker may do it.
             encoder.sendPage(
                 exchange,
-                status.pending().stream()
-                    .mapToLong(write -> Verdict.estimateBytes(write.detail()))
-                    .sum(),
+                PageEncoder.estimateBytes(status.pending()),
                 json -> {
                   json.writeStartObject();
                   json.writeStringField("session", session);
                   json.writeNumberField("next_sequence", status.nextSequence());
                   json.writeNumberField("verdict_sequence", status.verdictSequence());
                   json.writeNumberField("pending_count", status.pendingCount());
-                  ResponseJson.writeWriteStatuses(json, service, "pending", status.pending());
+                  ResponseJson.writeWriteStatuses(json, _ -> false, "pending", status.pending());
                   json.writeEndObject();
                 }));
   }
@@ -93,7 +91,7 @@ final class SessionEndpoints {
     long after = exchange.getQuery().getAfter();
     if (EventStream.isRequested(exchange)) {
       long resumeAfter = EventStream.getResumeId(exchange, MAX_SEQUENCE);
-      new VerdictStream(api, authenticator, exchange, session, resumeAfter).start();
+      new VerdictStream(api, authenticator, encoder, exchange, session, resumeAfter).start();
       return;
     }
     int limit = exchange.getQuery().getLimit();
@@ -102,15 +100,18 @@ final class SessionEndpoints {
         responder ->
             service.listVerdicts(
                 exchange.getContext(), session, after, limit, waitMillis, responder),
-        verdicts ->
-            exchange.sendJson(
-                HttpResponseStatus.OK,
-                json -> {
-                  json.writeStartObject();
-                  ResponseJson.writeWriteStatuses(json, service, "verdicts", verdicts);
-                  json.writeNumberField(
-                      "next", verdicts.isEmpty() ? after : verdicts.getLast().sequence());
-                  json.writeEndObject();
-                }));
+        verdicts -> {
+          LongPredicate isUnprotected = ResponseJson.readUnprotectedCsns(service, verdicts);
+          encoder.sendPage(
+              exchange,
+              PageEncoder.estimateBytes(verdicts),
+              json -> {
+                json.writeStartObject();
+                ResponseJson.writeWriteStatuses(json, isUnprotected, "verdicts", verdicts);
+                json.writeNumberField(
+                    "next", verdicts.isEmpty() ? after : verdicts.getLast().sequence());
+                json.writeEndObject();
+              });
+        });
   }
 }

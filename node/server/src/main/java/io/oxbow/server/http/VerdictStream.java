@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.WriteStatus;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A session's verdicts and predictions as an {@link EventStream}. */
@@ -16,6 +17,7 @@ final class VerdictStream {
   private static final int PAGE_SIZE = 512;
 
   private final ApiContext api;
+  private final PageEncoder encoder;
   private final EventStream stream;
   private final Exchange exchange;
   private final Channel socket;
@@ -26,10 +28,12 @@ final class VerdictStream {
   VerdictStream(
       ApiContext api,
       Authenticator authenticator,
+      PageEncoder encoder,
       Exchange exchange,
       String session,
       long afterSequence) {
     this.api = api;
+    this.encoder = encoder;
     this.stream = new EventStream(api, authenticator, exchange, this::cancelPredictions);
     this.exchange = exchange;
     this.socket = exchange.getConnection().getSocket();
@@ -58,22 +62,32 @@ final class VerdictStream {
   }
 
   private void sendPage(List<WriteStatus> verdicts) {
+    afterSequence = verdicts.isEmpty() ? afterSequence : verdicts.getLast().sequence();
+    LongPredicate isUnprotected = ResponseJson.readUnprotectedCsns(api.service(), verdicts);
+    encoder.encodeContent(
+        exchange,
+        PageEncoder.estimateBytes(verdicts),
+        () -> encodeVerdicts(verdicts, isUnprotected),
+        events -> {
+          events.writeCharSequence(
+              verdicts.isEmpty()
+                  ? ":\n\n"
+                  : "event: token\ndata: " + exchange.getToken().encodeToken() + "\n\n",
+              US_ASCII);
+          stream.sendPage(events, this::continueStream);
+        });
+  }
 
+  private ByteBuf encodeVerdicts(List<WriteStatus> verdicts, LongPredicate isUnprotected) {
     ByteBuf events = socket.alloc().ioBuffer();
     for (WriteStatus verdict : verdicts) {
-      afterSequence = verdict.sequence();
-      events.writeCharSequence("id: " + afterSequence + "\n", US_ASCII);
+      events.writeCharSequence("id: " + verdict.sequence() + "\n", US_ASCII);
       EventStream.appendEvent(
           events,
           "verdict",
-          json -> ResponseJson.writeWriteStatus(json, exchange.getService(), verdict, false));
+          json -> ResponseJson.writeWriteStatus(json, isUnprotected, verdict, false));
     }
-    events.writeCharSequence(
-        verdicts.isEmpty()
-            ? ":\n\n"
-            : "event: token\ndata: " + exchange.getToken().encodeToken() + "\n\n",
-        US_ASCII);
-    stream.sendPage(events, this::continueStream);
+    return events;
   }
 
   private void continueStream() {
@@ -90,7 +104,8 @@ final class VerdictStream {
       EventStream.appendEvent(
           event,
           "prediction",
-          json -> ResponseJson.writeWriteStatus(json, exchange.getService(), prediction, false));
+          json ->
+              ResponseJson.writeWriteStatus(json, api.service()::isUnprotected, prediction, false));
       var _ = socket.writeAndFlush(new DefaultHttpContent(event));
     }
   }

@@ -5,11 +5,11 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.acceptance.WriteValidator;
 import io.oxbow.engine.write.WriteRefusedException;
+import io.oxbow.replication.Verdict;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.runtime.Invariants;
 import io.oxbow.server.http.WriteParser.ParsedWrite;
 import io.oxbow.service.DryRun;
-import io.oxbow.service.NodeService;
 import io.oxbow.service.Refusal;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** The requests that submit writes. */
 final class WriteEndpoints {
@@ -36,6 +37,7 @@ final class WriteEndpoints {
   private final ApiContext api;
   private final KnownCredentials credentials;
   private final BatchGate batchGate;
+  private final PageEncoder encoder;
 
   /** Parses large batches. The budget for request bodies bounds its queue. */
   private final Executor parser;
@@ -43,7 +45,8 @@ final class WriteEndpoints {
   /** Compiles expressions. The first compilation loads cel-java, which takes about a second. */
   private final Executor compiler;
 
-  WriteEndpoints(ApiContext api, KnownCredentials credentials) {
+  WriteEndpoints(ApiContext api, KnownCredentials credentials, PageEncoder encoder) {
+    this.encoder = encoder;
     this.api = api;
     this.credentials = credentials;
     // A commit node answers only after a Raft round, and has a large heap.
@@ -100,7 +103,7 @@ final class WriteEndpoints {
     exchange.<DryRun>callService(
         responder ->
             api.service().dryRunWrite(exchange.getContext(), submission.request(), responder),
-        run -> exchange.sendJson(HttpResponseStatus.OK, json -> writeDryRun(json, run)));
+        run -> encoder.sendPage(exchange, estimateBytes(run), json -> writeDryRun(json, run)));
   }
 
   private void submitParsedBatch(Exchange exchange, List<ParsedWrite> writes, Runnable onResults) {
@@ -109,9 +112,11 @@ final class WriteEndpoints {
         writes,
         results -> {
           onResults.run();
-          exchange.sendJson(
-              HttpResponseStatus.OK,
-              json -> writeBatchResults(exchange.getService(), json, writes, results));
+          LongPredicate isUnprotected = ResponseJson.readUnprotectedCsns(api.service(), results);
+          encoder.sendWriteReply(
+              exchange,
+              PageEncoder.estimateBytes(results),
+              json -> writeBatchResults(isUnprotected, json, writes, results));
         });
   }
 
@@ -135,7 +140,9 @@ final class WriteEndpoints {
         ResponseJson.isSingleDisk(status)
             ? HttpResponseStatus.ACCEPTED
             : HttpResponseStatus.CREATED,
-        json -> ResponseJson.writeWriteStatus(json, exchange.getService(), status, true));
+        json ->
+            ResponseJson.writeWriteStatus(
+                json, exchange.getService()::isUnprotected, status, true));
   }
 
   private void submitWrites(
@@ -243,13 +250,16 @@ final class WriteEndpoints {
   }
 
   private static void writeBatchResults(
-      NodeService service, JsonGenerator json, List<ParsedWrite> writes, List<WriteResult> results)
+      LongPredicate isUnprotected,
+      JsonGenerator json,
+      List<ParsedWrite> writes,
+      List<WriteResult> results)
       throws IOException {
     json.writeStartObject();
     json.writeArrayFieldStart("results");
     for (int index = 0; index < results.size(); index++) {
       switch (results.get(index)) {
-        case WriteStatus status -> ResponseJson.writeWriteStatus(json, service, status, true);
+        case WriteStatus status -> ResponseJson.writeWriteStatus(json, isUnprotected, status, true);
         case Refusal refusal -> {
           json.writeStartObject();
           writeId(json, writes.get(index));
@@ -261,6 +271,15 @@ final class WriteEndpoints {
     }
     json.writeEndArray();
     json.writeEndObject();
+  }
+
+  private static long estimateBytes(DryRun run) {
+    long byteCount = Verdict.estimateBytes(run.detail());
+    for (Effect change : run.changes()) {
+      byte[] value = change.value();
+      byteCount += change.key().getEncoded().length + (value == null ? 0 : value.length);
+    }
+    return byteCount;
   }
 
   private static void writeDryRun(JsonGenerator json, DryRun run) throws IOException {

@@ -9,6 +9,7 @@ import io.oxbow.site.pacing.IntervalTimer;
 import io.oxbow.site.pacing.PacingPolicy;
 import io.oxbow.site.replica.FrameApplier;
 import io.oxbow.site.replica.Replica;
+import io.oxbow.site.request.RequestWaiters;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 
@@ -28,6 +29,7 @@ final class ViewDriver {
   private final FrameApplier applier;
   private final PacingPolicy policy;
   private final DemandMonitor demand;
+  private final RequestWaiters waiters;
   private final int stepBudget;
   private final Runnable requestRound;
   private final LongPredicate isCsnStable;
@@ -57,6 +59,7 @@ final class ViewDriver {
     this.applier = parts.applier;
     this.policy = parts.policy;
     this.demand = parts.demand;
+    this.waiters = parts.waiters;
     this.stepBudget = stepBudget;
     this.requestRound = requestRound;
     applyTimer = new IntervalTimer(environment, requestRound);
@@ -138,7 +141,8 @@ final class ViewDriver {
               TimeUnit.NANOSECONDS.toMillis(unpausedReplayNanos),
               replica.getTotalCostSteps() - startCostSteps);
       unpausedReplayNanos -= TimeUnit.MILLISECONDS.toNanos(pauseMillis);
-      if (!isLagging && !demand.getDemand().forbidsDelay()) {
+      // A large request would fill the pause with writes, which the rebase must then visit too.
+      if (!isLagging && !demand.getDemand().forbidsDelay() && !waiters.hasLargeRequest()) {
         pauseMillis = Math.max(pauseMillis, PacingPolicy.computeBusyPauseMillis(busyNanos));
       }
       long deadlineNanos = startNanos + sliceNanos + TimeUnit.MILLISECONDS.toNanos(pauseMillis);

@@ -39,6 +39,12 @@ final class FollowerSuspension {
             != null;
   }
 
+  /** Returns false if {@link #isSuspended} is false for every write. */
+  static boolean maySuspendWrites(Catalog catalog) {
+    return catalog.getSites().stream()
+        .anyMatch(site -> site.history().getLastUnsubscriptionCsn() != 0);
+  }
+
   /** Returns the deferral of a suspended {@code write}, which its successor finds. */
   static Execution createDeferral(Write write) {
     return Execution.DEFERRED.withEffectIfAbsent(

@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 public final class PublishedView {
   private final Replica replica;
 
+  /** The catalog for which {@link #maySuspendWrites} was computed. */
+  private Catalog checkedCatalog = Catalog.EMPTY;
+
+  private boolean maySuspendWrites;
+
   public PublishedView(Replica replica) {
     this.replica = replica;
   }
@@ -88,8 +93,14 @@ public final class PublishedView {
 
   /** Returns whether {@link FollowerSuspension} hides the write. */
   public boolean isSuspendedFollower(SessionKey session, long sequence) {
-    return replica.getView().get(VirtualRecords.createSuspendedFollowerKey(session, sequence))
-        != null;
+    Catalog catalog = getPrefix().getCatalog();
+    if (!catalog.equals(checkedCatalog)) {
+      checkedCatalog = catalog;
+      maySuspendWrites = FollowerSuspension.maySuspendWrites(catalog);
+    }
+    return maySuspendWrites
+        && replica.getView().get(VirtualRecords.createSuspendedFollowerKey(session, sequence))
+            != null;
   }
 
   public boolean hasDeferredWrite(SessionKey session) {

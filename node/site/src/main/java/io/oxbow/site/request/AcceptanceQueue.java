@@ -52,6 +52,7 @@ public final class AcceptanceQueue {
   private final WriteAcceptor acceptor;
   private final PublishedView published;
   private final RecentAppends recentAppends;
+  private final RequestWaiters waiters;
   private final EventLoop mainLoop;
   private final Runnable onEntryClosed;
   private List<WriteAcceptance> requests = new ArrayList<>();
@@ -69,6 +70,7 @@ public final class AcceptanceQueue {
     this.acceptor = acceptor;
     this.published = support.published();
     this.recentAppends = support.recentAppends();
+    this.waiters = support.waiters();
     this.mainLoop = support.environment().getMainLoop();
     this.onEntryClosed = onEntryClosed;
   }
@@ -173,6 +175,7 @@ public final class AcceptanceQueue {
       mainLoop.schedule(0, this::advanceLargeRequest);
     }
     largeRequests.add(request);
+    waiters.setHasLargeRequest(true);
   }
 
   private void advanceLargeRequest() {
@@ -192,6 +195,7 @@ public final class AcceptanceQueue {
         moveSessionToEnd(request.getNextSessionKey());
       }
     }
+    waiters.setHasLargeRequest(!largeRequests.isEmpty());
     if (!largeRequests.isEmpty()) {
       mainLoop.schedule(PacingPolicy.computeCostPauseMillis(costSteps), this::advanceLargeRequest);
     }

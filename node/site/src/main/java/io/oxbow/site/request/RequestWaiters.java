@@ -17,6 +17,7 @@ public final class RequestWaiters implements PublicationListener {
 
   private final Waiters<String> stateWaiters;
   private final Waiters<SessionKey> verdictWaiters;
+  private boolean hasLargeRequest;
 
   public RequestWaiters(EventLoop loop) {
     stateWaiters = new Waiters<>(loop);
@@ -29,6 +30,15 @@ public final class RequestWaiters implements PublicationListener {
 
   public boolean isViewAwaited() {
     return stateWaiters.hasWaiters(VIEW);
+  }
+
+  /** Returns whether a large request takes every turn of the loop that a rebase leaves it. */
+  public boolean hasLargeRequest() {
+    return hasLargeRequest;
+  }
+
+  void setHasLargeRequest(boolean hasLargeRequest) {
+    this.hasLargeRequest = hasLargeRequest;
   }
 
   /** Retries {@code attempt} whenever the view gains an entry or a commit. */

@@ -14,6 +14,6 @@
   - *Stage the group's snapshot beside the store.* The site would keep serving, but from records that are known to be wrong, and it needs twice the disk.
 - **Tests.** In `RepairTest`, `repairsEachNodeOnceIfAllNodesOfASiteHaveTheSameDivergedRecord`, `repairsADivergedNodeFromAPeerThatAgreesWithTheGroup` and `rebuildsEachOfTwoEquallyDivergedCommitNodesOnce` failed before the fix.
   `repairsChecksumDamageFromAPeerWhileTheSiteIsCutOff` guards what must not change.
-- **Not covered.** The vote covers the range that differed, and not the source's other records. A peer of an earlier release offers its snapshot without a vote. The rotation is as slow as before: a site node compares 1.4 GiB a day, so divergence that nothing reports can still be [served for days](bug-divergence-is-found-late.md).
+- **Not covered.** The vote covers the range that differed, and not the source's other records. A peer of an earlier release offers its snapshot without a vote. Divergence that nothing reports is served until [the weekly pass](bug-divergence-is-found-late.md) reaches it.
 - **Cost.** A site whose nodes have all diverged serves nothing until the commit group's copy has arrived. A diverged node whose site is cut off stays unready until the uplink returns. Otherwise its repair starts about three seconds later.
   `PeerStatus` and `DigestRequest` each gain a field, and a site node the file `diverged-range`.

@@ -8,7 +8,7 @@ Most arguments have one form: two runs that a node cannot tell apart need differ
 | Limit | Why | What the system detects |
 | --- | --- | --- |
 | A `single_disk` write is lost with its disk | A lone node must stay writable, and has one disk | The reply says so, `min_copies: 2` refuses, and the clients resend from their outboxes |
-| Damage to a log's last records passes for a torn tail | A power loss within an append leaves the same bytes | Damage before a later sync mark stops the node. A peer or an outbox has the writes |
+| Damage to a log's last append passes for a torn tail. So can damage to the 16 before it, if a power loss has also torn an append across sectors | A power loss within an append leaves the same bytes. A torn append can destroy both trailers, and only a second disk write for each acknowledgement would keep one | Damage before a later sync mark or trailer stops the node. A peer or an outbox has the writes |
 | A token that names a lost write gets `session_ahead` | A lost disk and a cut-off node look alike, and answering in the second case would break read-your-writes | Resending the write ends it |
 | Losing all five commit disks loses headquarters' unarchived writes, and CSNs change | No copy exists, and the gaps cannot be filled. Reusing a CSN would make old cursors and tokens silently wrong | The report has the missing CSNs and the changed verdicts. Old cursors get `history_forked` |
 | A recovery lacks writes beyond `site.retained_write_bytes`, and the order of expired verdicts | A site's disk is bounded, and the age of the last backup is not | The report has the missing CSNs |
@@ -23,7 +23,7 @@ Most arguments have one form: two runs that a node cannot tell apart need differ
 | A scheduled call has no deadline, and a dead node delays an expiry | That node may be cut off, and may have acknowledged a pick | `pending_seal` names the node |
 | A result can be withheld | It can quote records that the token may not read | The verdict itself is always given |
 | A compromised site node writes as any principal | A cut site authenticates its scanners alone, and sees their bearer tokens | The commit group limits it to the site's partitions |
-| Divergence is served until a digest finds it | A wrong record with a right checksum shows only in a comparison, which a cut site cannot make | `digest_mismatches` |
+| Divergence is served until a digest finds it | A wrong record with a right checksum shows only in a comparison, which reads both stores, and which a cut site cannot make. A pass takes up to a week | `digest_mismatches` |
 | A watcher that is slower than its prefix never becomes current | No bounded buffer lets it catch up | |
 | A token shows the verdicts of only eight sessions, so a lagging node can call an older session's write tentative again | A token is a header of bounded size, and a client's sessions are unbounded. Two clients with one token then differ in whether they saw the verdict, and a cut node must acknowledge the resend of the one that did not | Reads still wait for the token's CSN. The client libraries keep a verdict in the outbox, so theirs never reverts |
 | A session keeps 512 ranges of skipped sequences | Each write rewrites the session's record, so it must be bounded. Beyond the bound, a skipped sequence and a used one look alike, and running the copy could double a write | The copy is listed as `duplicate_unverifiable` |

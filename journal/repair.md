@@ -54,7 +54,7 @@ reports a state as new as its replacement. With three rebuilds unfinished, a nod
 refuses to start. A checkpoint is [verified](../docs/internals/consensus.md#catching-up) before it is installed, so damage does not spread to its receiver.
 
 **Digests** find what checksums cannot, such as a bug or bad memory. About every `digest.interval_millis`, each node compares the next
-`digest.range_bytes` of its records with a commit node, leaving out the keys that have changed since its own CSN. A commit node
+`digest.range_bytes` of its records with a commit node, leaving out the keys that have changed since its own CSN. A node
 compares more often if a pass over its records would take more than a week, up to 50 times a second; 2 TB needs 6 to 7. A difference is logged and
 counted in `digest_mismatches`, and the other members are asked. A node that differs from a majority of the group stops as damaged.
 

@@ -54,8 +54,8 @@ A directory from release 0.1.0 names no owner. It is refused if its content show
 
 Opening a log verifies its last segment and the headers of the others; their records are verified
 when they are read. Three kinds of loss look like an older disk, and replication repairs them as
-such: a deleted newest segment, a damaged end of RocksDB's manifest, and damage to the last 17
-synced groups if a power loss also dropped the sync mark that followed them. If such a loss takes a site node's
+such: a deleted log directory, a damaged end of RocksDB's manifest, and damage to the last synced
+group if a power loss also dropped the sync mark that followed it ([the earlier groups](bug-damage-passes-for-old-disk.md) are covered). If such a loss takes a site node's
 committed state below the CSN at which it last deleted a log segment (`commit-log/truncation-csn`), the node treats it as damage.
 So it does when the oldest segment of its tentative log is missing (`tentative-log/start-position`); it then takes its tentative writes from a peer.
 

@@ -26,6 +26,10 @@ public final class LogPrefixReader implements AutoCloseable {
     position = segmentNames.isEmpty() ? 0 : SegmentLog.parseStartPosition(segmentNames.getFirst());
   }
 
+  public boolean hasSegments() {
+    return segment != null || !segmentNames.isEmpty();
+  }
+
   /** Returns the position of the next record. */
   public long getPosition() {
     return position;

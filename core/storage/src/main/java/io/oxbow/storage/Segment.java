@@ -15,14 +15,21 @@ import org.jspecify.annotations.Nullable;
  * mark moves to the other of two slots once it is durable, so that tearing one leaves the other.
  *
  * <p>Most groups of records are synced without the header's page, which would be a third disk
- * request beside the records' page and the cache flush.
+ * request beside the records' page and the cache flush. So each group's write ends with a trailer,
+ * which has the position that was durable before it. The trailer is no record, and the next group
+ * overwrites it.
  */
 final class Segment implements AutoCloseable {
   static final int FORMAT_VERSION = 1;
   static final int RECORD_HEADER_BYTES = 2 * Integer.BYTES;
+  static final int TRAILER_BYTES = 2 * Long.BYTES + Integer.BYTES;
   static final String DAMAGE_MESSAGE_PREFIX = "log segment ";
 
   private static final int MAGIC = 0x4f58_4c47; // "OXLG"
+
+  /** "OXTR", and a length of 0, which no record has. */
+  private static final long TRAILER_PREFIX = 0x4f58_5452_0000_0000L;
+
   private static final int IDENTITY_BYTES = 3 * Integer.BYTES + Long.BYTES;
   private static final int MARK_BYTES = Long.BYTES + Integer.BYTES;
   private static final int HEADER_BYTES = IDENTITY_BYTES + 2 * MARK_BYTES;
@@ -35,6 +42,7 @@ final class Segment implements AutoCloseable {
   private final DiskFile file;
   private final long startPosition;
   private volatile long endPosition;
+  private long syncedPosition;
   private long fileBytes;
   private int nextMarkSlot;
   private int unsyncedMarkCount;
@@ -45,6 +53,7 @@ final class Segment implements AutoCloseable {
     this.file = file;
     this.startPosition = startPosition;
     this.endPosition = startPosition;
+    this.syncedPosition = startPosition;
     this.fileBytes = file.getSizeBytes();
   }
 
@@ -84,17 +93,14 @@ final class Segment implements AutoCloseable {
     for (byte[] record; (record = reader.readRecord(this, position)) != null; ) {
       position = SegmentLog.getNextPosition(position, record);
     }
-    if (position < markPosition) {
-      throw createDamageError(
-          "has an invalid record at position %d, but was synced to %d"
-              .formatted(position, markPosition));
-    }
+    checkNotSynced(position, markPosition);
     return position;
   }
 
   /** Finds the last valid record, and removes what follows it. */
   void recoverTail(int readAheadBytes) {
     long position = verifyRecords(readAheadBytes);
+    checkTrailers(position, readAheadBytes);
     // Records above the mark may be in the page cache only. After a failed sync their pages count
     // as clean, so syncing them takes a second write.
     for (long start = readMark(); start < position; start += readAheadBytes) {
@@ -144,15 +150,20 @@ final class Segment implements AutoCloseable {
     advanceEnd(records.getLength());
   }
 
-  /** Like {@link #write}, and then makes all records durable. */
+  /** Like {@link #write}, but adds a trailer to {@code records}, and makes all records durable. */
   void writeAndSync(ByteWriter records) {
+    int recordBytes = records.getLength();
+    long offset = getOffset(endPosition);
+    records.writeRaw(encodeTrailer(endPosition + recordBytes, syncedPosition));
     if (hasUnsyncedRecords || unsyncedMarkCount >= MAX_UNMARKED_GROUPS) {
-      write(records);
+      file.write(offset, records.getBuffer(), 0, records.getLength());
       syncFile();
     } else {
-      file.writeDurably(getOffset(endPosition), records.getBuffer(), 0, records.getLength());
-      advanceEnd(records.getLength());
+      file.writeDurably(offset, records.getBuffer(), 0, records.getLength());
     }
+    fileBytes = Math.max(fileBytes, offset + records.getLength());
+    advanceEnd(recordBytes);
+    syncedPosition = endPosition;
     writeMark(endPosition);
   }
 
@@ -169,6 +180,7 @@ final class Segment implements AutoCloseable {
   void truncate(long position) {
     syncMarks(position);
     endPosition = position;
+    syncedPosition = position;
     fileBytes = getOffset(position);
     file.truncate(fileBytes);
     syncFile();
@@ -209,6 +221,39 @@ final class Segment implements AutoCloseable {
         ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(position).putInt(length).array());
     checksum.update(bytes, offset, length);
     return (int) checksum.getValue();
+  }
+
+  private void checkNotSynced(long invalidPosition, long knownSyncedPosition) {
+    if (invalidPosition < knownSyncedPosition) {
+      throw createDamageError(
+          "has an invalid record at position %d, but was synced to %d"
+              .formatted(invalidPosition, knownSyncedPosition));
+    }
+  }
+
+  /** Searches the rest of the file, since an invalid record's length cannot be trusted. */
+  private void checkTrailers(long invalidPosition, int readAheadBytes) {
+    for (long start = invalidPosition; start < endPosition; start += readAheadBytes) {
+      int length = (int) Math.min(readAheadBytes + TRAILER_BYTES - 1, endPosition - start);
+      ByteBuffer bytes = ByteBuffer.wrap(read(start, length));
+      for (int offset = 0; offset <= length - TRAILER_BYTES; offset++) {
+        if (bytes.getLong(offset) == TRAILER_PREFIX) {
+          long position = bytes.getLong(offset + Long.BYTES);
+          ByteBuffer expected = ByteBuffer.wrap(encodeTrailer(start + offset, position));
+          if (bytes.slice(offset, TRAILER_BYTES).equals(expected)) {
+            checkNotSynced(invalidPosition, position);
+          }
+        }
+      }
+    }
+  }
+
+  private static byte[] encodeTrailer(long trailerPosition, long syncedPosition) {
+    ByteBuffer trailer =
+        ByteBuffer.allocate(TRAILER_BYTES).putLong(TRAILER_PREFIX).putLong(syncedPosition);
+    return trailer
+        .putInt(computeChecksum(trailerPosition, trailer.array(), 0, trailer.position()))
+        .array();
   }
 
   private long readMark() {

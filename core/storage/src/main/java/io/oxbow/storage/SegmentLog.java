@@ -41,6 +41,7 @@ public final class SegmentLog implements AutoCloseable {
   private final Disk disk;
   private final String directory;
   private final SegmentLogOptions options;
+  private final LastSegmentMarker lastSegmentMarker;
   private final ConcurrentNavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
 
   /** Serializes deletions of the first segments, which must not delay a sync. It is taken first. */
@@ -64,6 +65,7 @@ public final class SegmentLog implements AutoCloseable {
     this.disk = disk;
     this.directory = directory;
     this.options = options;
+    lastSegmentMarker = new LastSegmentMarker(disk, directory);
   }
 
   /**
@@ -201,6 +203,10 @@ public final class SegmentLog implements AutoCloseable {
     changeFiles(
         () -> {
           if (position < durablePosition) {
+            if (getLastSegment().getStartPosition() > position) {
+              lastSegmentMarker.setPosition(Objects.requireNonNull(segments.floorKey(position)));
+              disk.syncDirectory(directory);
+            }
             while (getLastSegment().getStartPosition() > position) {
               Segment segment = getLastSegment();
               removeSegment(segment);
@@ -286,8 +292,11 @@ public final class SegmentLog implements AutoCloseable {
         segments.put(position, Segment.open(disk, getSegmentPath(position), position));
       } else if (name.endsWith(".log.tmp")) {
         disk.delete(directory + "/" + name);
+      } else {
+        lastSegmentMarker.loadPosition(name);
       }
     }
+    lastSegmentMarker.checkLastSegment(segments.isEmpty() ? -1 : segments.lastKey());
     if (segments.isEmpty()) {
       segments.put(0L, Segment.create(disk, getSegmentPath(0), 0));
       return;
@@ -302,6 +311,7 @@ public final class SegmentLog implements AutoCloseable {
         segment.recoverFinished(nextStartPosition);
       }
     }
+    lastSegmentMarker.setPosition(getLastSegment().getStartPosition());
     durablePosition = getLastSegment().getEndPosition();
     endPosition = durablePosition;
   }
@@ -325,7 +335,8 @@ public final class SegmentLog implements AutoCloseable {
   }
 
   private void writeAndSyncRecords(List<byte[]> records, long totalBytes) {
-    ByteWriter output = new ByteWriter((int) Math.min(totalBytes, WRITE_BUFFER_BYTES));
+    ByteWriter output =
+        new ByteWriter((int) Math.min(totalBytes, WRITE_BUFFER_BYTES) + Segment.TRAILER_BYTES);
     Segment segment = getLastSegment();
     long position = durablePosition;
     for (byte[] record : records) {
@@ -349,6 +360,7 @@ public final class SegmentLog implements AutoCloseable {
     getLastSegment().finish();
     long position = getLastSegment().getEndPosition();
     segments.put(position, Segment.create(disk, getSegmentPath(position), position));
+    lastSegmentMarker.setPosition(position);
   }
 
   private @Nullable Segment removeFirstSegmentBelow(long position) {

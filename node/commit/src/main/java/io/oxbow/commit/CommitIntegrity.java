@@ -14,6 +14,7 @@ import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.KeyRange;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.Environment;
+import io.oxbow.storage.Disk;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -45,6 +46,7 @@ final class CommitIntegrity implements DigestSource {
    */
   void startDigests(
       Environment environment,
+      Disk disk,
       DigestSettings settings,
       String nodeName,
       Supplier<List<String>> commitNodeNames,
@@ -53,7 +55,8 @@ final class CommitIntegrity implements DigestSource {
     DigestAuditor.Subject subject =
         new DigestAuditor.Subject(
             nodeName, this, _ -> listPartitions(), () -> !isDraining.getAsBoolean());
-    DigestAuditor auditor = new DigestAuditor(environment, settings, subject, commitNodeNames);
+    DigestAuditor auditor =
+        new DigestAuditor(environment, disk, settings, subject, commitNodeNames);
     DigestServer.start(
         environment,
         settings,

@@ -279,6 +279,7 @@ public final class CommitNode implements NodeService {
     new CommitIntegrity(state, feedLog, readiness, readers)
         .startDigests(
             environment,
+            disk,
             settings.digest(),
             nodeName,
             commitNodeNames,

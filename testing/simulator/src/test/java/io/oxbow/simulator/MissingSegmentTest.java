@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.testkit.SimulatedNode;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,6 +20,21 @@ final class MissingSegmentTest extends SessionTestBase {
   @ParameterizedTest
   @ValueSource(ints = {0, 100})
   void replicatedWritesSurviveTheLossOfOneNodesOldestSegment(int committedWriteCount) {
+    assertRepairAfterDeletion(committedWriteCount, paths -> List.of(paths.getFirst()));
+  }
+
+  @Test
+  void lossOfTheNewestSegmentIsRepaired() {
+    assertRepairAfterDeletion(100, paths -> List.of(paths.getLast()));
+  }
+
+  @Test
+  void lossOfAllSegmentsIsRepaired() {
+    assertRepairAfterDeletion(0, paths -> paths);
+  }
+
+  private void assertRepairAfterDeletion(
+      int committedWriteCount, UnaryOperator<List<String>> pathSelector) {
     SiteSettings settings =
         Stream.generate(new RandomSettings(new SplittableRandom(1))::drawSiteSettings)
             .filter(drawn -> drawn.logRetentionBytes() < 16 << 10)
@@ -34,7 +52,11 @@ final class MissingSegmentTest extends SessionTestBase {
     SimulatedNode node = cluster.getSimulation().getNode(NODE_A);
     cluster.getCsnMonitor().recordDiskLoss(NODE_A);
     node.kill();
-    node.getDisk().delete(node.getDisk().getFileSizes("tentative-log/0").firstKey());
+    List<String> segmentPaths =
+        node.getDisk().getFileSizes("tentative-log/0").keySet().stream()
+            .filter(path -> path.endsWith(".log"))
+            .toList();
+    pathSelector.apply(segmentPaths).forEach(node.getDisk()::delete);
 
     cluster.startNode(NODE_A);
     cluster.getSimulation().runFor(5000);

@@ -2,7 +2,6 @@ package io.oxbow.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -58,7 +57,7 @@ final class SegmentLogFaultTest {
   }
 
   @Test
-  void detectsDamageBeforeTheLast17GroupsAfterAPowerLoss() {
+  void detectsDamageBeforeTheLastGroupAfterAPowerLoss() {
     SegmentLogOptions options = new SegmentLogOptions(1 << 20, 0);
     int headerBytes = 44;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
@@ -74,10 +73,12 @@ final class SegmentLogFaultTest {
 
       assertThat(SegmentLog.open(disk.copy(), "log", options).getEndPosition())
           .isEqualTo(endPosition);
-      long damagedOffset = headerBytes + positions.get(positions.size() - 18);
-      disk.flipBit(disk.getFileSizes("").firstKey(), damagedOffset * Byte.SIZE);
-      assertThatThrownBy(() -> SegmentLog.open(disk, "log", options))
-          .isInstanceOf(DamagedDataException.class);
+      for (long position : positions.subList(positions.size() - 18, positions.size() - 1)) {
+        SimulatedDisk damaged = disk.copy();
+        damaged.flipBit(disk.getFileSizes("").firstKey(), (headerBytes + position) * Byte.SIZE);
+        assertThatThrownBy(() -> SegmentLog.open(damaged, "log", options))
+            .isInstanceOf(DamagedDataException.class);
+      }
     }
   }
 
@@ -87,18 +88,29 @@ final class SegmentLogFaultTest {
     writeRecords(disk);
     disk.delete(disk.getFileSizes("").lastKey());
 
-    Throwable failure = catchThrowable(() -> SegmentLog.open(disk, "log", OPTIONS));
+    assertThatThrownBy(() -> SegmentLog.open(disk, "log", OPTIONS))
+        .isInstanceOf(DamagedDataException.class)
+        .hasMessageEndingWith(".log is missing");
+  }
 
-    ExpectedFailure.expectFailure(
-        "damage-passes-for-old-disk",
-        () -> assertThat(failure).isInstanceOf(DamagedDataException.class));
+  @Test
+  void detectsTheLossOfTheOnlyRemainingSegment() {
+    SimulatedDisk disk = new SimulatedDisk(1);
+    writeRecords(disk);
+    try (SegmentLog log = SegmentLog.open(disk, "log", OPTIONS)) {
+      log.truncatePrefix(log.getEndPosition());
+    }
+    listSegmentPaths(disk).forEach(disk::delete);
+
+    assertThatThrownBy(() -> SegmentLog.open(disk, "log", OPTIONS))
+        .isInstanceOf(DamagedDataException.class);
   }
 
   @Test
   void detectsAMissingOrShortenedSegment() {
     SimulatedDisk original = new SimulatedDisk(1);
     writeRecords(original);
-    List<String> paths = List.copyOf(original.getFileSizes("").keySet());
+    List<String> paths = listSegmentPaths(original);
     SimulatedDisk missing = original.copy();
     missing.delete(paths.get(1));
     assertThatThrownBy(() -> SegmentLog.open(missing, "log", OPTIONS))
@@ -195,6 +207,10 @@ final class SegmentLogFaultTest {
     assertThat(node.getDisk().getSyncCount()).isEqualTo(syncCount);
     simulation.runFor(100);
     assertThat(reported).containsExactly(log.getEndPosition());
+  }
+
+  private static List<String> listSegmentPaths(SimulatedDisk disk) {
+    return disk.getFileSizes("").keySet().stream().filter(path -> path.endsWith(".log")).toList();
   }
 
   private static NavigableMap<Long, String> writeRecords(SimulatedDisk disk) {

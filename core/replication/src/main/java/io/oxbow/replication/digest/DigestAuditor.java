@@ -15,6 +15,7 @@ import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.storage.DamagedDataException;
+import io.oxbow.storage.Disk;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -71,6 +72,7 @@ public final class DigestAuditor {
   private final EventLoop loop;
   private final DigestSettings settings;
   private final Subject subject;
+  private final DigestCursorFile cursorFile;
   private final Supplier<List<String>> memberNames;
   private final Metrics.Counter matches;
   private final Metrics.Counter mismatches;
@@ -79,7 +81,7 @@ public final class DigestAuditor {
   /** The open votes, oldest first. They precede the rotation. */
   private final Queue<RangeVote> votes = new ArrayDeque<>();
 
-  /** Where the next range starts. Null before the first, which starts at a random partition. */
+  /** Where the next range starts. Null before the first, which starts at the stored cursor. */
   private byte @Nullable [] nextKey;
 
   private int memberIndex;
@@ -94,6 +96,7 @@ public final class DigestAuditor {
 
   public DigestAuditor(
       Environment environment,
+      Disk disk,
       DigestSettings settings,
       Subject subject,
       Supplier<List<String>> memberNames) {
@@ -102,6 +105,7 @@ public final class DigestAuditor {
     this.settings = settings;
     this.delayMillis = settings.intervalMillis();
     this.subject = subject;
+    cursorFile = new DigestCursorFile(disk);
     this.memberNames = memberNames;
     Metrics metrics = environment.getMetrics();
     matches = metrics.getCounter("digest_matches", "Key ranges that equal a commit node's");
@@ -226,7 +230,11 @@ public final class DigestAuditor {
                     });
                 return;
               }
-              KeyRange range = votedRange == null ? selectRange(partitions, startKey) : votedRange;
+              KeyRange range = votedRange;
+              if (range == null) {
+                range = selectRange(partitions, startKey == null ? cursorFile.readKey() : startKey);
+                cursorFile.writeKey(range.startKey());
+              }
               RangeScan scan =
                   RangeScan.scanRange(view, range, position.getCsn(), settings.rangeBytes());
               long storedCount = subject.source().estimateRecordCount();
@@ -235,7 +243,10 @@ public final class DigestAuditor {
             });
   }
 
-  /** Returns the first keys at or after {@code startKey} that lie in one of {@code partitions}. */
+  /**
+   * Returns the first keys at or after {@code startKey} that lie in one of {@code partitions}, or a
+   * random partition if {@code startKey} is null.
+   */
   private KeyRange selectRange(List<String> partitions, byte @Nullable [] startKey) {
     if (startKey == null) {
       return KeyRange.ofPartition(

@@ -7,8 +7,8 @@ import io.oxbow.runtime.Setting;
 /**
  * The pace of the comparison between replicas.
  *
- * @param intervalMillis the mean time between a node's comparisons, unless a pass over a commit
- *     node's records would then take over a week
+ * @param intervalMillis the mean time between a node's comparisons, unless a pass over its records
+ *     would then take over a week
  * @param rangeBytes the records that one comparison reads on each side
  */
 public record DigestSettings(

@@ -8,11 +8,6 @@ public interface DigestSource {
   /** Calls {@code reader} with the latest state, on a thread that may block on the disk. */
   void readState(Consumer<StateView> reader);
 
-  /**
-   * Returns about the number of stored records, or 0 to keep the configured pace whatever their
-   * number. It is called inside {@link #readState}.
-   */
-  default long estimateRecordCount() {
-    return 0;
-  }
+  /** Returns about the number of stored records. It is called inside {@link #readState}. */
+  long estimateRecordCount();
 }

@@ -5,21 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
-import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.Environment;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.StoreOptions;
-import io.oxbow.testkit.ExpectedFailure;
+import io.oxbow.testkit.SimulatedDisk;
 import io.oxbow.testkit.SimulatedNode;
 import io.oxbow.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The duration of a pass over stores that the configured interval would take years to cover. */
@@ -29,20 +28,6 @@ final class DigestPaceTest {
 
   /** One comparison covers one record. */
   private static final DigestSettings SETTINGS = new DigestSettings(DAY_MILLIS / 4, 1);
-
-  private record StoreSource(CommittedStore store, boolean hasEstimate) implements DigestSource {
-    @Override
-    public void readState(Consumer<StateView> reader) {
-      try (StateView view = store.openView()) {
-        reader.accept(view);
-      }
-    }
-
-    @Override
-    public long estimateRecordCount() {
-      return hasEstimate ? store.getKeyValueStore().estimateKeyCount() : 0;
-    }
-  }
 
   private final Simulation simulation = new Simulation(1);
 
@@ -69,10 +54,23 @@ final class DigestPaceTest {
   @ParameterizedTest
   @CsvSource({"500, 14", "20, 1"})
   void siteNodeFindsTheWrongRecordDespiteALargeStoreOrRestarts(int recordCount, int uptimeDays) {
-    List<Throwable> failures = runDivergedSiteNode(recordCount, uptimeDays);
+    assertThat(runDivergedSiteNode(recordCount, uptimeDays))
+        .singleElement()
+        .isInstanceOf(DamagedDataException.class);
+  }
 
-    ExpectedFailure.expectFailure(
-        "divergence-is-found-late", () -> assertThat(failures).isNotEmpty());
+  @ParameterizedTest
+  @EnumSource(SimulatedDisk.Damage.class)
+  void damagedCursorFileIsIgnored(SimulatedDisk.Damage damage) {
+    SimulatedDisk disk = new SimulatedDisk(1);
+    DigestCursorFile file = new DigestCursorFile(disk);
+    file.writeKey(createKey(123_456).getEncoded());
+    file.writeKey(createKey(1).getEncoded());
+    assertThat(file.readKey()).isEqualTo(createKey(1).getEncoded());
+
+    disk.damageRandomFile("", damage);
+
+    assertThat(file.readKey()).isNull();
   }
 
   /** Returns the failures of 14 days at a node whose last record is wrong. */
@@ -94,24 +92,25 @@ final class DigestPaceTest {
 
   private static void startMember(SimulatedNode node, int recordCount) {
     Environment environment = node.start();
-    StoreSource source = new StoreSource(createStore(node, recordCount), /* hasEstimate= */ true);
+    DigestSource source = new StoreDigestSource(Runnable::run, createStore(node, recordCount));
     DigestServer.start(environment, SETTINGS, source, (_, _) -> true, _ -> {});
-    startAuditor(environment, node.getName(), source);
+    startAuditor(environment, node, source);
   }
 
-  /** A site node's source has no estimate of its record count. */
   private static void startDivergedSiteNode(SimulatedNode node, int recordCount) {
     Environment environment = node.start();
     CommittedStore store = createStore(node, recordCount);
     store.apply(
         List.of(new Effect(createKey(recordCount - 1), 1, new byte[] {1})), store.getPosition());
-    startAuditor(environment, node.getName(), new StoreSource(store, /* hasEstimate= */ false));
+    startAuditor(environment, node, new StoreDigestSource(Runnable::run, store));
   }
 
-  private static void startAuditor(Environment environment, String name, DigestSource source) {
+  private static void startAuditor(
+      Environment environment, SimulatedNode node, DigestSource source) {
     DigestAuditor.Subject subject =
-        new DigestAuditor.Subject(name, source, _ -> List.of("global"), () -> true);
-    new DigestAuditor(environment, SETTINGS, subject, () -> MEMBERS).scheduleComparison();
+        new DigestAuditor.Subject(node.getName(), source, _ -> List.of("global"), () -> true);
+    new DigestAuditor(environment, node.getDisk(), SETTINGS, subject, () -> MEMBERS)
+        .scheduleComparison();
   }
 
   private static CommittedStore createStore(SimulatedNode node, int recordCount) {

@@ -28,7 +28,8 @@ public final class TailStart {
   public static boolean hasLostSegment(Disk disk) {
     try (LogPrefixReader log = new LogPrefixReader(disk, LogDirectories.TAIL_DIRECTORY)) {
       byte[] stored = disk.readSmallFile(FILE, FORMAT_VERSION);
-      return stored != null && log.getPosition() > new ByteReader(stored).readLong();
+      return stored != null
+          && (!log.hasSegments() || log.getPosition() > new ByteReader(stored).readLong());
     } catch (DamagedDataException _) {
       return false;
     }

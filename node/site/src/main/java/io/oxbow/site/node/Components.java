@@ -4,7 +4,7 @@ import io.oxbow.replay.ScopedView;
 import io.oxbow.replay.memory.PageCache;
 import io.oxbow.replay.memory.PageCheckpoints;
 import io.oxbow.replication.digest.DigestAuditor;
-import io.oxbow.replication.state.StateView;
+import io.oxbow.replication.digest.StoreDigestSource;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
@@ -47,7 +47,6 @@ import io.oxbow.storage.Disk;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 
 /** Recovers the parts of a site node from its disk, and connects them. Owned by the main loop. */
 final class Components implements AutoCloseable {
@@ -208,11 +207,12 @@ final class Components implements AutoCloseable {
     DigestAuditor.Subject subject =
         new DigestAuditor.Subject(
             identity.nodeName(),
-            this::readState,
+            new StoreDigestSource(storeLoop, storage.getStore()),
             view -> view.getPosition().getPartitionsList(),
             uplink::hasSpareCapacity);
     DigestAuditor auditor =
-        new DigestAuditor(environment, settings.digest(), subject, identity.commitNodeNames());
+        new DigestAuditor(
+            environment, disk, settings.digest(), subject, identity.commitNodeNames());
     auditor.scheduleComparison();
     handoff.getRepairSources().start(auditor, replica.hasState());
   }
@@ -255,14 +255,5 @@ final class Components implements AutoCloseable {
     replica.close();
     logIndexPages.close();
     storage.close();
-  }
-
-  private void readState(Consumer<StateView> reader) {
-    storeLoop.execute(
-        () -> {
-          try (StateView view = storage.getStore().openView()) {
-            reader.accept(view);
-          }
-        });
   }
 }

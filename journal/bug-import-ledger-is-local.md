@@ -13,5 +13,5 @@
 | An internal partition, read through a write's result | Chosen. It works at a site too, and a restore rolls it back with the calls |
 
 - **Cost.** Three more commits for each 1,000 calls, and one record for each call for 7 days. Later claims delete the expired ones. These writes appear in the write log, also those of a dry run. The procedure needs feature version 3; until then the local ledger serves as before.
-- **What remains.** [Two simultaneous imports](bug-simultaneous-imports-share-calls.md) of one principal can still share a call, and so can [an import after a gap](bug-gap-hides-imported-calls.md). The calls of a reverted import still count as made, so repeating them needs `--run`.
+- **What remains.** [Two simultaneous imports](bug-simultaneous-imports-share-calls.md) and [an import after a gap](bug-gap-hides-imported-calls.md) needed fixes of their own. The calls of a reverted import still count as made, so repeating them needs `--run`.
 - **Tests.** `ImportLedgerTest`, and `anotherAdminRepeatsNoCall` and `resumedImportRepeatsNoCallOfALaterOne` of `CommandLineTest`.

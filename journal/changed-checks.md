@@ -44,6 +44,8 @@
 | `QueuedWriteTest.acknowledgedWriteIsLeftToItsFirstSite` | The scripted site refuses the resend with `on_refusal`, as another site's node does | The node now makes that decision |
 | The benchmarks' `SiteContext.recordRefusal` | **Looser.** A refusal of `resend_age_ms`, `attempt` or `on_predicted_conflict` is not recorded, and does not end the run | An older node refuses them during `bench upgrade`, and the client [resends without them](bug-older-node-costs-write.md) |
 | The clients' tests of a clock correction within a process | An unanswered write and a signed batch must have the wall clock's age, where they had to have none. A write that was never sent must still have none | They required [a wrong answer](bug-sleep-hides-resend-age.md) |
+| `CommandLineTest`'s simultaneous imports and reruns, and `ImportAfterGapTest` | Expected failures became assertions. The rerun from another machine had to succeed at headquarters. It must now be refused there, and succeed at the first run's site. The stock must still be 2 | [Only that site has the first observations](bug-import-resend-observes-again.md) |
+| `BulkImportInputTest.cellThatEqualsTheKeyColumnNameIsData` | The expected failure became `ambiguousHeaderIsRefusedUntilASecondColumnIsNamed`, which requires the refusal | [No rule reads such a file rightly](bug-data-row-is-refused-as-header.md) |
 | `SegmentLogFaultTest`, `MissingSegmentTest`, `DigestPaceTest` | Stricter. Expected failures became assertions, and damage to each of the 17 groups before the last must be found. The first two select the files `*.log`, and the third gives the site node the product's own source | [A log's directory has a marker file](bug-damage-passes-for-old-disk.md), and [a site node estimates its records](bug-divergence-is-found-late.md) |
 
 An independent reader (a model) read the client libraries' rows, from `DeviceScenarios` to `SiteContext`. The changes of set-up keep their assertions, and `session.test.ts` still compares the whole call and its ordering fields. `WriteIdentityTest` follows an intended change, which another test checks. `SiteContext` is looser than it needs to be: it also ignores such a refusal by a node of this release, which is left to the conformance tests. An ignored refusal cannot hide a lost write from the final audit. That reader reversed the tests of a clock correction, and nobody else has read that change.

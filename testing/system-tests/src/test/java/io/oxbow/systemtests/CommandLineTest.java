@@ -12,7 +12,6 @@ import io.oxbow.client.OxbowClient;
 import io.oxbow.client.View;
 import io.oxbow.cluster.LocalCluster;
 import io.oxbow.fleet.ProcessGroup;
-import io.oxbow.testkit.ExpectedFailure;
 import java.io.File;
 import java.net.URI;
 import java.nio.file.Files;
@@ -501,23 +500,65 @@ class CommandLineTest {
   @Test
   void simultaneousImportsMakeACallOnce() throws Exception {
     String load = "import %s --procedure receive_stock --partition global --timeout 120s";
-    Path first = Files.writeString(files.resolve("first.csv"), "sku,quantity\nboth,1\nown,1\n");
+    Path first =
+        Files.writeString(files.resolve("first.csv"), "sku,quantity\nbefore,1\nboth,1\nown,1\n");
     Path second = Files.writeString(files.resolve("second.csv"), "sku,quantity\nboth,1\n");
     URI nodeUrl =
         URI.create(runForJson("cluster status --dir %s", directory).at("/nodes/0/url").asText());
+    Commands.Result result;
     try (InterceptingProxy proxy =
-        new InterceptingProxy(nodeUrl, () -> runCommand(load + " --dir %s", second, directory))) {
-      runCommand(
-          load + " --url %s --token-file %s",
-          first,
-          proxy.getUrl(),
-          directory.resolve("admin.token"));
+        new InterceptingProxy(nodeUrl, () -> runForJson(load + " --dir %s", second, directory))) {
+      result =
+          runCommand(
+              load + " --url %s --token-file %s",
+              first,
+              proxy.getUrl(),
+              directory.resolve("admin.token"));
     }
 
-    JsonNode stock = runForJson("get global stock/both --view latest --dir %s", directory);
-    ExpectedFailure.expectFailure(
-        "simultaneous-imports-share-calls",
-        () -> assertThat(stock.at("/value/available").asInt()).isOne());
+    String get = "get global stock/%s --view latest --dir %s";
+    assertThat(runForJson(get, "both", directory).at("/value/available").asInt()).isOne();
+    assertThat(result.errors()).contains("has cancelled the call on line 2");
+    assertThat(runForError(load + " --dir %s", first, directory)).contains("on the lines 3.");
+    Files.writeString(first, "sku,quantity\nbefore,1\nown,1\n");
+    runForJson(load + " --dir %s", first, directory);
+    for (String sku : List.of("before", "both", "own")) {
+      assertThat(runForJson(get, sku, directory).at("/value/available").asInt()).as(sku).isOne();
+    }
+  }
+
+  @Test
+  void cancelledImportRunsAgainIfTheOtherMadeNoCall() throws Exception {
+    String load = "import %s --procedure receive_stock --partition global --timeout 1s --dir %s";
+    Path first = Files.writeString(files.resolve("one.csv"), "sku,quantity\ntwice,1\n");
+    Path second = Files.writeString(files.resolve("two.csv"), "sku,quantity\ntwice,1\nextra,1\n");
+    Commands.runInterceptedImport(
+        load,
+        first,
+        directory,
+        () -> {
+          throw new IllegalStateException("the link is down");
+        });
+    URI nodeUrl =
+        URI.create(runForJson("cluster status --dir %s", directory).at("/nodes/0/url").asText());
+    // The cancellation takes two batches, and the third has the second file's calls.
+    String loadDirectly = load.replace(" --timeout 1s", "");
+    try (InterceptingProxy proxy =
+        new InterceptingProxy(nodeUrl, 2, () -> runForJson(loadDirectly, first, directory))) {
+      assertThat(
+              runForError(
+                  load.replace("1s --dir %s", "120s --url %s --token-file %s"),
+                  second,
+                  proxy.getUrl(),
+                  directory.resolve("admin.token")))
+          .contains("has cancelled the call on line 2");
+    }
+
+    assertThat(
+            runForJson("get global stock/twice --view latest --dir %s", directory)
+                .at("/value/available")
+                .asInt())
+        .isOne();
   }
 
   @Test
@@ -527,15 +568,14 @@ class CommandLineTest {
 
   @Test
   void rerunOnAnotherMachineKeepsAReservation() throws Exception {
-    int available = rerunInterruptedCount("other-machine", /* keepsStateDirectory= */ false);
-
-    ExpectedFailure.expectFailure(
-        "import-resend-observes-again", () -> assertThat(available).isEqualTo(2));
+    assertThat(rerunInterruptedCount("other-machine", /* keepsStateDirectory= */ false))
+        .isEqualTo(2);
   }
 
   /**
    * A cut site acknowledges an import that raises the stock from 10 to 12. Headquarters then
-   * reserves 10 and gets the rerun. Returns the available quantity.
+   * reserves 10 and gets the rerun, which it refuses without the saved observations. The import is
+   * then run at the site. Returns the available quantity.
    */
   private static int rerunInterruptedCount(String sku, boolean keepsStateDirectory)
       throws Exception {
@@ -587,9 +627,32 @@ class CommandLineTest {
                 "XDG_STATE_HOME",
                 (keepsStateDirectory ? stateDirectory : files.resolve("empty-state")).toString());
         Commands.Result result = Commands.runProcess(rerun);
-        assertThat(result.exitCode()).as("%s", result).isZero();
+        if (keepsStateDirectory) {
+          assertThat(result.exitCode()).as("%s", result).isZero();
+        } else {
+          assertThat(result.output()).contains("Resume it at site-001");
+        }
       } finally {
         cluster.heal("site-001");
+      }
+      waitUntil(
+          "site-001 is connected",
+          () ->
+              runCommand(
+                          "get region-01 stock/%s --view latest --site site-001 --dir %s",
+                          sku, directory)
+                      .exitCode()
+                  == 0);
+      runForJson(load + " --site site-001", file, "region-01", directory);
+      if (!keepsStateDirectory) {
+        String list = "exceptions list --site site-001 --dir %s";
+        JsonNode exception = runForJson(list, directory).at("/exceptions/0");
+        assertThat(exception.path("code").asText()).isEqualTo("concurrent_count");
+        runForJson(
+            "exceptions clear %s --site site-001 --dir %s", exception.path("csn"), directory);
+        waitUntil(
+            "the exception is cleared",
+            () -> runForJson(list, directory).path("exceptions").isEmpty());
       }
     }
     return runForJson(get, sku, directory).at("/value/available").asInt();

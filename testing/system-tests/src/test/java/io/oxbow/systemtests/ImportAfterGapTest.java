@@ -6,7 +6,6 @@ import static io.oxbow.systemtests.Commands.runForJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.cluster.LocalCluster;
-import io.oxbow.testkit.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -46,8 +45,13 @@ final class ImportAfterGapTest {
           "site-001 has resubmitted its calls",
           () -> runCommand(get, "last", directory).exitCode() == 0);
       int available = runForJson(get, "both", directory).at("/value/available").asInt();
-      ExpectedFailure.expectFailure(
-          "gap-hides-imported-calls", () -> assertThat(available).as("%s", result).isOne());
+      assertThat(available).as("%s", result).isOne();
+      assertThat(result.errors()).contains("have not resubmitted them");
+      Commands.waitUntil(
+          "the ledger has the resubmitted calls",
+          () -> runCommand(load, second, directory).errors().contains("on the lines 2."));
+      Files.writeString(second, "sku,quantity\nnew,1\n");
+      runForJson(load + " --site site-001", second, directory);
     }
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Forwards a client's requests to a node, and runs an action before the first batch of writes. */
 final class InterceptingProxy implements AutoCloseable {
@@ -22,8 +23,15 @@ final class InterceptingProxy implements AutoCloseable {
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private final URI nodeUrl;
   private final FutureTask<?> action;
+  private final AtomicInteger skippedBatchCount;
 
   InterceptingProxy(URI nodeUrl, Runnable action) throws IOException {
+    this(nodeUrl, 0, action);
+  }
+
+  /** Forwards {@code skippedBatchCount} batches before it runs {@code action}. */
+  InterceptingProxy(URI nodeUrl, int skippedBatchCount, Runnable action) throws IOException {
+    this.skippedBatchCount = new AtomicInteger(skippedBatchCount);
     this.nodeUrl = nodeUrl;
     this.action = new FutureTask<>(action, null);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
@@ -37,7 +45,8 @@ final class InterceptingProxy implements AutoCloseable {
 
   private void forwardRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
-      if (exchange.getRequestURI().getPath().equals("/v1/writes/batch")) {
+      if (exchange.getRequestURI().getPath().equals("/v1/writes/batch")
+          && skippedBatchCount.getAndDecrement() <= 0) {
         action.run();
         action.get();
       }

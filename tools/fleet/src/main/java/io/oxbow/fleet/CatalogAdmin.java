@@ -3,6 +3,7 @@ package io.oxbow.fleet;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.oxbow.api.ApiJson;
 import io.oxbow.api.BatchReply;
+import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReply;
@@ -30,12 +31,19 @@ import java.util.stream.Collectors;
 /** Changes the catalog by an admin's writes, and waits until they have committed. */
 public final class CatalogAdmin {
   private static final Duration VERDICT_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration RESEND_TIMEOUT = Duration.ofSeconds(20);
 
   private final OxbowClient client;
+  private final Duration resendTimeout;
 
   /** {@code client} holds an admin's token. */
   public CatalogAdmin(OxbowClient client) {
+    this(client, RESEND_TIMEOUT);
+  }
+
+  CatalogAdmin(OxbowClient client, Duration resendTimeout) {
     this.client = client;
+    this.resendTimeout = resendTimeout;
   }
 
   /**
@@ -163,15 +171,56 @@ public final class CatalogAdmin {
       for (int index = verdicts.size(); index < end; index++) {
         batch.add(calls.get(index).toBody(session, index + 1, 0));
       }
-      List<BatchReply.Result> results = client.sendBatch(batch, Duration.ZERO).results();
+      List<BatchReply.Result> results = sendBatchUntilAccepted(batch);
       for (int index = 0; index < batch.size(); index++) {
-        verdicts.add(awaitCommit(batch.get(index).procedure(), results.get(index)));
+        verdicts.add(awaitCommit(batch.get(index), results.get(index)));
       }
     }
     return verdicts;
   }
 
-  private WriteReply awaitCommit(String procedure, BatchReply.Result result) {
+  /**
+   * Resends {@code batch} during an election. A write that one attempt may have delivered keeps the
+   * error {@code outcome_unknown}, since a later refusal does not undo that attempt.
+   */
+  private List<BatchReply.Result> sendBatchUntilAccepted(List<WriteBody> batch) {
+    List<BatchReply.Result> results =
+        new ArrayList<>(client.sendBatch(batch, Duration.ZERO).results());
+    Polling.waitUntil(
+        resendTimeout,
+        () -> {
+          if (results.stream().noneMatch(CatalogAdmin::needsResend)) {
+            return true;
+          }
+          List<BatchReply.Result> retried = client.sendBatch(batch, Duration.ZERO).results();
+          for (int index = 0; index < batch.size(); index++) {
+            BatchReply.Result previous = results.get(index);
+            if (retried.get(index).write() != null
+                || (previous.write() == null && !hasError(previous, ErrorCode.OUTCOME_UNKNOWN))) {
+              results.set(index, retried.get(index));
+            }
+          }
+          return false;
+        });
+    return results;
+  }
+
+  private static boolean needsResend(BatchReply.Result result) {
+    return hasError(result, ErrorCode.COMMIT_UNREACHABLE)
+        || hasError(result, ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  private static boolean hasError(BatchReply.Result result, ErrorCode code) {
+    return result.error() != null && result.error().hasCode(code);
+  }
+
+  private WriteReply awaitCommit(WriteBody body, BatchReply.Result result) {
+    String procedure = body.procedure();
+    if (hasError(result, ErrorCode.OUTCOME_UNKNOWN)) {
+      throw new ClusterException(
+          "%s has no verdict, and may still commit; see `oxbow verdict %s %d`"
+              .formatted(procedure, body.session(), body.sequence()));
+    }
     if (result.error() != null) {
       String field = result.error().field() == null ? "" : " at " + result.error().field();
       throw new ClusterException(

@@ -46,6 +46,11 @@ public final class ImportLedger extends BuiltInProcedure {
   /** The same, and records that the batch's other calls have committed. */
   public static final String FINISH = "finish";
 
+  /** Has no effect. It takes the write id of a call, and names the import in its result. */
+  public static final String CANCEL = "cancel";
+
+  public static final String CANCELLED_ID_FIELD = "cancelled_import_id";
+
   private static final String PARTITION = "_imports";
   private static final int MAX_EXPIRED_CLAIM_COUNT = 2;
 
@@ -65,8 +70,8 @@ public final class ImportLedger extends BuiltInProcedure {
   void checkArguments(Catalog catalog, Write write) {
     FeatureVersion.requireVersion(catalog, FeatureVersion.RELEASE_0_8, "procedure", NAME);
     ValueNode action = decodeArguments(write).getField("action");
-    if (!Set.of(CHECK, CLAIM, RELEASE, FINISH).contains(action.getString())) {
-      throw action.createError("must be check, claim, release or finish");
+    if (!Set.of(CHECK, CLAIM, RELEASE, FINISH, CANCEL).contains(action.getString())) {
+      throw action.createError("must be check, claim, release, finish or cancel");
     }
   }
 
@@ -119,6 +124,8 @@ public final class ImportLedger extends BuiltInProcedure {
         if (batch != null && action.equals(FINISH)) {
           putBatch(batch.getField("site").getString(), getLong(batch, "time_ms"), true);
         }
+      } else if (action.equals(CANCEL)) {
+        result = Values.fromJava(Map.of(CANCELLED_ID_FIELD, importId));
       } else {
         result = checkCalls(/* claimsCalls= */ action.equals(CLAIM));
       }

@@ -37,6 +37,10 @@ final class ChunkSpool implements Closeable {
     return hasDependentChunk;
   }
 
+  long getChunkCount() {
+    return chunkCount;
+  }
+
   boolean isEmpty() {
     return chunkCount == 0;
   }

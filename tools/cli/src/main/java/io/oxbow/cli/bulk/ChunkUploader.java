@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.oxbow.api.BatchReply;
+import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
 import io.oxbow.api.Protocol;
 import io.oxbow.api.Reason;
@@ -76,6 +77,7 @@ final class ChunkUploader {
   private final ObservationFile observations;
 
   private Duration verdictWait = FIRST_VERDICT_WAIT;
+  private volatile boolean hasDecidedNewBatch;
 
   /** Replaced by the batch in flight. */
   private OxbowClient client;
@@ -100,6 +102,16 @@ final class ChunkUploader {
     this.observations = observations;
     observations.removeThrough(checkpoint.decidedSequence());
     observations.saveChanges();
+  }
+
+  /** Returns whether an earlier run saved the reply to its last batch. Precedes the first chunk. */
+  boolean hasSavedAcknowledgement() {
+    return observations.hasAcknowledgement(checkpoint.decidedSequence() + 1);
+  }
+
+  /** Returns whether the batch that an earlier run can have left undecided has its verdicts. */
+  boolean hasDecidedNewBatch() {
+    return hasDecidedNewBatch;
   }
 
   void addChunk(Chunk chunk) {
@@ -163,7 +175,7 @@ final class ChunkUploader {
     verdictWait = VERDICT_WAIT;
     for (BatchReply.Result result : results) {
       WriteReply reply = result.write();
-      if (reply != null && reply.observations() != null) {
+      if (reply != null && !reply.hasVerdict()) {
         observations.addObservations(reply.sequence(), reply.observations());
       }
     }
@@ -171,6 +183,11 @@ final class ChunkUploader {
     for (BatchReply.Result result : results) {
       Problem problem = result.error();
       WriteReply reply = result.write();
+      if (problem != null && problem.hasCode(ErrorCode.SEQUENCE_REUSED) && plan.isCallPerRow()) {
+        throw new CommandException(
+            "another import that shares rows with this one has cancelled the call on line %d. Run this command again to see which rows were imported"
+                .formatted(remaining.getFirst().chunk().lineNumber()));
+      }
       if (problem != null && !problem.retrySafe()) {
         throw createStopError(remaining.getFirst(), "refused: " + problem.detail());
       }
@@ -183,6 +200,7 @@ final class ChunkUploader {
       }
       reportVerdict(remaining.removeFirst(), reply.reason());
     }
+    hasDecidedNewBatch = lastSequence > checkpoint.decidedSequence();
     observations.removeThrough(lastSequence);
     observations.saveChanges();
     return true;

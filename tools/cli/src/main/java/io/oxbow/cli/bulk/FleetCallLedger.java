@@ -3,25 +3,18 @@ package io.oxbow.cli.bulk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.NullNode;
 import io.oxbow.api.Reason;
 import io.oxbow.api.WriteReply;
-import io.oxbow.cli.CommandException;
-import io.oxbow.client.ClientOptions;
-import io.oxbow.client.OxbowClient;
-import io.oxbow.client.ProcedureCall;
 import io.oxbow.engine.builtin.ImportLedger;
 import io.oxbow.engine.builtin.PutRecords;
 import io.oxbow.engine.catalog.Catalog;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -30,10 +23,7 @@ import java.util.stream.Collectors;
  * them, whoever runs it and wherever. The import's one uploader calls it from one thread at a time.
  */
 final class FleetCallLedger implements ChunkUploader.Listener {
-  private static final Duration VERDICT_WAIT = Duration.ofSeconds(30);
-  private static final int MAX_ATTEMPT_COUNT = 4;
-
-  private record Call(String hash, long sequence, long lineNumber) {}
+  private record Call(String hash, long sequence, long lineNumber) implements LedgerClient.Entry {}
 
   /** Calls of an interrupted import that had no effect. */
   private record Release(String importId, long firstSequence, List<Call> calls) {}
@@ -44,7 +34,7 @@ final class FleetCallLedger implements ChunkUploader.Listener {
     COMMITTED
   }
 
-  private final ClientOptions options;
+  private final LedgerClient ledger;
   private final CallLedger.Scope scope;
   private final String principal;
   private final String importId;
@@ -60,24 +50,29 @@ final class FleetCallLedger implements ChunkUploader.Listener {
   private final BitSet repeatedLines = new BitSet();
   private final BitSet uncertainLines = new BitSet();
   private String unfinishedImport = "";
-  private OxbowClient client;
 
-  /** The ledger owns {@code options}, whose nodes it rotates. */
+  /** For each other import, the last sequence of a shared call that has not arrived. */
+  private final Map<String, Long> absentSequencesByImportId = new HashMap<>();
+
+  private boolean hasCancelledCalls;
+
   FleetCallLedger(
-      ClientOptions options,
+      LedgerClient ledger,
       CallLedger.Scope scope,
       String principal,
       String importId,
       ChunkUploader.Listener listener) {
-    this.options = options;
+    this.ledger = ledger;
     this.scope = scope;
     this.principal = principal;
     this.importId = importId;
     this.listener = listener;
-    client = new OxbowClient(options);
     isAtHeadquarters = scope.plan().validator().getSite().equals(Catalog.HEADQUARTERS);
     decidedSequence =
-        client.getSessionState(ImportUpload.formatCallSession(importId)).verdictSequence();
+        ledger
+            .getClient()
+            .getSessionState(ImportUpload.formatCallSession(importId))
+            .verdictSequence();
   }
 
   /** Throws {@link InputException} if another import has made one of the calls, or may have. */
@@ -100,11 +95,19 @@ final class FleetCallLedger implements ChunkUploader.Listener {
 
   /**
    * Takes the calls that {@link #checkNoneRepeated} found to have had no effect from their imports.
+   * Throws as that does if one of them arrives before its cancellation.
    */
-  void releaseUnsentCalls() {
+  void releaseUnsentCalls(ChunkSpool spool) throws IOException {
+    if (!absentSequencesByImportId.isEmpty()) {
+      absentSequencesByImportId.forEach(
+          (id, sequence) -> ImportCancellation.cancelCalls(ledger.createClient(), id, sequence));
+      hasCancelledCalls = true;
+      releases.clear();
+      checkNoneRepeated(spool);
+    }
     releases.forEach(
         each ->
-            commitAction(
+            ledger.commitAction(
                 ImportLedger.RELEASE, each.importId(), each.firstSequence(), each.calls()));
     releases.clear();
   }
@@ -143,7 +146,7 @@ final class FleetCallLedger implements ChunkUploader.Listener {
             .filter(call -> committedLines.contains(call.lineNumber()))
             .map(Call::hash)
             .collect(Collectors.toSet());
-    commitAction(
+    ledger.commitAction(
         ImportLedger.FINISH,
         importId,
         batch.getFirst().sequence(),
@@ -162,7 +165,7 @@ final class FleetCallLedger implements ChunkUploader.Listener {
     if (calls.isEmpty()) {
       return;
     }
-    JsonNode result = commitAction(action, importId, firstSequence, calls);
+    JsonNode result = ledger.commitAction(action, importId, firstSequence, calls);
     Map<String, Effect> effectsByHash = new HashMap<>();
     result.path("committed").forEach(hash -> effectsByHash.put(hash.asText(), Effect.COMMITTED));
     for (JsonNode unfinished : result.path("unfinished")) {
@@ -198,19 +201,23 @@ final class FleetCallLedger implements ChunkUploader.Listener {
     }
   }
 
-  /** A node that lacks a call proves nothing if a site may hold it, and upload it later. */
+  /** A call that a site may have acknowledged is never cancelled. */
   private Effect findEffect(JsonNode otherBatch, JsonNode sequences) {
-    boolean isAbsenceFinal =
-        isAtHeadquarters && otherBatch.path("site").asText().equals(Catalog.HEADQUARTERS);
+    String otherId = otherBatch.path("import_id").asText();
+    boolean canCancel =
+        !hasCancelledCalls
+            && isAtHeadquarters
+            && otherBatch.path("site").asText().equals(Catalog.HEADQUARTERS);
     Effect effect = Effect.NONE;
     for (JsonNode sequence : sequences) {
       WriteReply.Status status =
-          ImportUpload.findCallStatus(
-              client, otherBatch.path("import_id").asText(), sequence.asLong());
+          ImportUpload.findCallStatus(ledger.getClient(), otherId, sequence.asLong());
       if (status == WriteReply.Status.COMMITTED) {
         return Effect.COMMITTED;
       }
-      if (status == null ? !isAbsenceFinal : status == WriteReply.Status.TENTATIVE) {
+      if (status == null && canCancel) {
+        absentSequencesByImportId.merge(otherId, sequence.asLong(), Math::max);
+      } else if (status != WriteReply.Status.REJECTED) {
         effect = Effect.UNKNOWN;
       }
     }
@@ -232,35 +239,5 @@ final class FleetCallLedger implements ChunkUploader.Listener {
     if (!repeatedLines.isEmpty()) {
       throw CallLedger.createRepetitionError(repeatedLines, progress);
     }
-  }
-
-  /** Returns the action's result. */
-  private JsonNode commitAction(String action, String id, long firstSequence, List<Call> calls) {
-    ProcedureCall call =
-        ProcedureCall.of(
-            ImportLedger.NAME,
-            Map.of(
-                "action", action,
-                "import_id", id,
-                "first_sequence", firstSequence,
-                "calls",
-                    calls.stream()
-                        .map(each -> Map.of("hash", each.hash(), "sequence", each.sequence()))
-                        .toList()));
-    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      WriteReply reply = client.sendWrite(call, VERDICT_WAIT);
-      if (reply.reason() != null) {
-        throw new CommandException("cannot record the import's calls: " + reply.reason().message());
-      }
-      if (reply.hasVerdict()) {
-        return Objects.requireNonNullElse(reply.result(), NullNode.getInstance());
-      }
-      // An isolated node acknowledges writes, so the client itself would never leave it.
-      client = new OxbowClient(options.rotateNodes());
-    }
-    throw new CommandException(
-        "no commit for "
-            + MAX_ATTEMPT_COUNT * VERDICT_WAIT.toSeconds()
-            + " s; run the command again to resume");
   }
 }

@@ -78,6 +78,11 @@ public final class ImportCommand implements Callable<Integer> {
   private boolean allowsUnknownPartition;
 
   @Option(
+      names = "--allow-missing-nodes",
+      description = "Makes the calls although a node has not resubmitted what a gap lost.")
+  private boolean allowsMissingNodes;
+
+  @Option(
       names = "--type",
       split = ",",
       paramLabel = "COLUMN=TYPE",
@@ -223,7 +228,7 @@ public final class ImportCommand implements Callable<Integer> {
           check.checkChunks(spool);
         }
         if (!dryRun && !moves.isEmpty()) {
-          uploadChunks(client, plan, moves, movesId, report);
+          uploadChunks(client, plan.validator(), plan, moves, movesId, report);
         }
       }
       if (dryRun) {
@@ -234,7 +239,7 @@ public final class ImportCommand implements Callable<Integer> {
                 ? "valid"
                 : "well formed. An earlier run began this import, so they were not checked against the stored records");
       }
-      uploadChunks(client, plan, spool, importId, report);
+      uploadChunks(client, plan.validator(), plan, spool, importId, report);
       return printSummary(report);
     }
   }
@@ -246,28 +251,36 @@ public final class ImportCommand implements Callable<Integer> {
     try (ChunkSpool spool = new ChunkSpool()) {
       ImportReport report = readChunks(layout, plan, spool);
       String salt = ImportUpload.createSalt(plan, runName);
-      String importId = spool.finishWriting(salt);
+      String contentId = spool.finishWriting(salt);
+      String importId = ImportCancellation.resolveImportId(client, contentId);
       CallLedger.Scope ledgerScope =
           new CallLedger.Scope(client.getStatus().clusterId() + " " + salt, plan);
-      if (isNewImport(client, layout, plan, importId)) {
+      if (isNewImport(client, layout, plan, contentId)) {
         CallLedger.checkNoneRepeated(client, ledgerScope, importId, spool);
       }
       FleetCallLedger fleetLedger = null;
       if (plan.validator().getCatalog().hasFeatureVersion(FeatureVersion.RELEASE_0_8)) {
+        if (!allowsMissingNodes) {
+          ImportGapCheck.checkNoNodeMissing(connection, plan.validator());
+        }
         fleetLedger =
             new FleetCallLedger(
-                createUploadOptions(), ledgerScope, connection.readPrincipal(), importId, report);
+                new LedgerClient(createUploadOptions()),
+                ledgerScope,
+                connection.readPrincipal(),
+                importId,
+                report);
         fleetLedger.checkNoneRepeated(spool);
       }
       if (dryRun) {
         return printRows(createSource(file, layout), report.getRowCount(), "valid");
       }
       if (fleetLedger != null) {
-        fleetLedger.releaseUnsentCalls();
-        uploadChunks(client, plan, spool, importId, fleetLedger);
+        fleetLedger.releaseUnsentCalls(spool);
+        uploadChunks(client, plan.validator(), plan, spool, importId, fleetLedger);
       } else {
         try (CallLedger ledger = new CallLedger(ledgerScope, importId, report)) {
-          uploadChunks(client, plan, spool, importId, ledger);
+          uploadChunks(client, plan.validator(), plan, spool, importId, ledger);
         }
       }
       return printSummary(report);
@@ -276,6 +289,7 @@ public final class ImportCommand implements Callable<Integer> {
 
   private void uploadChunks(
       OxbowClient client,
+      CallValidator validator,
       ImportPlan plan,
       ChunkSpool spool,
       String importId,
@@ -284,12 +298,23 @@ public final class ImportCommand implements Callable<Integer> {
     Path directory = StateDirectory.openDirectory("observations");
     String owner = client.getStatus().clusterId() + " " + connection.readPrincipal();
     String prefix = PutRecords.computeDigest(owner.getBytes(UTF_8)) + "-";
+    // Without --overwrite, a chunk of records is rejected if one of them has changed.
+    SiteClaims siteClaims =
+        (overwrite || plan.isCallPerRow())
+                && validator.getCatalog().hasFeatureVersion(FeatureVersion.RELEASE_0_8)
+            ? new SiteClaims(
+                new LedgerClient(createUploadOptions()),
+                validator,
+                connection.readPrincipal(),
+                importId)
+            : null;
     ImportUpload.uploadChunks(
         this::createUploadOptions,
         session -> new ObservationFile(directory.resolve(prefix + session), output::printProgress),
         plan,
         spool,
         importId,
+        siteClaims,
         listener);
   }
 

@@ -10,7 +10,9 @@ import io.oxbow.client.RefusedException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,14 +54,19 @@ final class ImportUpload {
   }
 
   /**
-   * Returns null if the node lacks that call. One whose verdict has expired counts as committed.
+   * Returns null if the node lacks that call. One whose verdict has expired counts as committed,
+   * and a cancelled one as rejected.
    */
   static WriteReply.@Nullable Status findCallStatus(
       OxbowClient client, String importId, long sequence) {
     try {
       return client
           .getWrite(formatCallSession(importId), sequence, Duration.ZERO)
-          .map(WriteReply::status)
+          .map(
+              reply ->
+                  ImportCancellation.isCancellation(reply, importId)
+                      ? WriteReply.Status.REJECTED
+                      : reply.status())
           .orElse(null);
     } catch (RefusedException e) {
       if (e.hasCode(ErrorCode.EXPIRED)) {
@@ -69,17 +76,23 @@ final class ImportUpload {
     }
   }
 
-  /** Returns once every chunk has its verdict. */
+  /**
+   * Returns once every chunk has its verdict.
+   *
+   * @param siteClaims null if the fleet has no ledger, or the writes do not need it
+   */
   static void uploadChunks(
       Supplier<ClientOptions> optionsFactory,
       ObservationFiles observationFiles,
       ImportPlan plan,
       ChunkSpool spool,
       String importId,
+      @Nullable SiteClaims siteClaims,
       ChunkUploader.Listener listener)
       throws IOException {
     int sessionCount = plan.isCallPerRow() ? 1 : RECORD_SESSION_COUNT;
     Deque<ChunkUploader> uploaders = new ArrayDeque<>();
+    List<ChunkUploader> unfinished = new ArrayList<>();
     for (int index = 0; index < sessionCount; index++) {
       ClientOptions options = optionsFactory.get();
       IntStream.rangeClosed(0, index).forEach(_ -> options.rotateNodes());
@@ -92,6 +105,14 @@ final class ImportUpload {
               checkpoint,
               observationFiles.openFile(checkpoint.session()),
               listener));
+      if (checkpoint.decidedSequence()
+          < Math.ceilDiv(spool.getChunkCount() - index, sessionCount)) {
+        unfinished.add(uploaders.getLast());
+      }
+    }
+    SiteClaims claims = unfinished.isEmpty() ? null : siteClaims;
+    if (claims != null) {
+      claims.claimOwnSite(unfinished.stream().allMatch(ChunkUploader::hasSavedAcknowledgement));
     }
     for (boolean isDependent : new boolean[] {false, true}) {
       spool.readChunks(
@@ -99,9 +120,16 @@ final class ImportUpload {
             if (chunk.isDependent() == isDependent) {
               uploaders.element().addChunk(chunk);
               uploaders.add(uploaders.remove());
+              if (claims != null
+                  && unfinished.stream().allMatch(ChunkUploader::hasDecidedNewBatch)) {
+                claims.releaseOtherSites();
+              }
             }
           });
       uploaders.forEach(ChunkUploader::awaitVerdicts);
+    }
+    if (claims != null) {
+      claims.releaseAllSites();
     }
   }
 

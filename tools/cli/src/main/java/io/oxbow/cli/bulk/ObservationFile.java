@@ -35,12 +35,20 @@ final class ObservationFile {
   }
 
   @Nullable String findObservations(long sequence) {
-    return observationsBySequence.get(sequence);
+    String observations = observationsBySequence.getOrDefault(sequence, "");
+    return observations.isEmpty() ? null : observations;
   }
 
-  /** Keeps any earlier observations of that write. */
-  void addObservations(long sequence, String observations) {
-    isChanged |= observationsBySequence.putIfAbsent(sequence, observations) == null;
+  boolean hasAcknowledgement(long sequence) {
+    return observationsBySequence.containsKey(sequence);
+  }
+
+  /** Records an acknowledgement, and keeps any earlier observations of that write. */
+  void addObservations(long sequence, @Nullable String observations) {
+    if (findObservations(sequence) == null) {
+      String text = Objects.requireNonNullElse(observations, "");
+      isChanged |= !text.equals(observationsBySequence.put(sequence, text));
+    }
   }
 
   void removeThrough(long decidedSequence) {

@@ -1,7 +1,8 @@
-# A read that waits for a member's flush has no deadline
+# A read that waited for a member's flush had no deadline
 
-- **Found by** an independent reviewer (a model), from the code. A simulated member showed it for a record's history. Open.
-- **Symptom.** If a member stalls while a read waits for its next flush, the read is neither answered nor refused. Only the client's timeout ends it.
-- **Cause.** `LogReads.scheduleScan` polls without checking a deadline or the member's readiness. So do `FlushRequests` and `FleetChangeReads`, where a read also keeps its lease or its slot.
-- **Possible fix.** End these waits with `not_ready`, as `ViewReads` does.
-- **Test.** `LogReadsTest.historyReadEndsAtAMemberWhoseFlushStalls`, an expected failure.
+- **Found by** an independent reviewer (a model), from the code. A simulated member showed it for a record's history.
+- **Symptom.** If a member stalled while a read waited for its next flush, the read was neither answered nor refused. Only the client's timeout ended it.
+- **Cause.** `LogReads`, `FlushRequests` and `FleetChangeReads` each polled without checking a deadline or the member's readiness. A read also kept its lease or its slot.
+- **Fix.** All three wait in `FlushWaits`. It refuses the read with `not_ready` once the member no longer accepts requests, or after 20 s.
+- **Test.** `LogReadsTest.historyReadEndsAtAMemberWhoseFlushStalls`.
+- **Cost.** A member whose flush takes over 20 s refuses such reads, and their clients try another.

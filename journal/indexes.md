@@ -30,7 +30,7 @@ Skipping deleted rows is the quadratic part. `LiveKeyCache` keeps a superset of 
 
 - A cache for each rebase is enough. It is not: each write of a peer that sorts near the tail's end starts a rebase, which would skip the whole tail's deletions again. The cache therefore outlasts rebases, and remembers the writers around each dropped key.
 - The final pass runs once, so its executions and its dropped keys stand. Hints can restart it. Range reads are therefore never reused, and an abandoned pass returns its keys.
-- The commit node's cursor is cheap. It passes all of a partition's unflushed changes, so the cache reads ahead. A backlog in which each write reads another prefix still pays that pass for each; this was not measured.
+- The commit node's cursor is cheap. It passes all of a partition's unflushed changes, so the cache reads ahead. A backlog in which each write reads another prefix paid that pass for each, until [the changes were sorted](bug-duplicates-are-not-charged.md).
 
 The simulator finds each of three planted faults within 8 seeds: no replay for a new index, no test for phantoms, and a commit cache that misses new keys.
 

@@ -44,12 +44,9 @@ final class LargeEffectsTest {
     site.addEntry(createCopies().stream().map(site::createWrite).toArray(Write[]::new));
     site.waitUntilDrained();
 
-    assertThat(
-            group
-                .simulation
-                .getNode(group.getLeader())
-                .getMetrics()
-                .getCount("commit_interrupted_sections"))
+    // The first command has the whole entry, and each further one a part.
+    assertThat(group.simulation.getCounterTotal("commit_interrupted_sections")).isPositive();
+    assertThat(group.simulation.getCounterTotal("commit_split_sections"))
         .isEqualTo(WRITE_COUNT / 3);
     assertThat(site.closedUploadCount).isZero();
     assertThat(site.listVerdicts("s"))

@@ -20,6 +20,7 @@ import io.oxbow.service.HistoryPage;
 import io.oxbow.service.HistoryRequest;
 import io.oxbow.service.LogPage;
 import io.oxbow.service.LogRequest;
+import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responders;
 import io.oxbow.service.SessionToken;
@@ -251,7 +252,10 @@ final class LogReadsTest {
     group.simulation.getNode("hq-2").setBackgroundDelayMillis(600_000);
     group.simulation.runFor(120_000);
 
-    ExpectedFailure.expectFailure("log-read-has-no-deadline", () -> assertThat(replies).hasSize(1));
+    assertThat(replies)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.NOT_READY));
   }
 
   @Test

@@ -92,6 +92,8 @@ public final class SimulationRun {
           "commit_deferred_value_batches",
           "commit_audited_records",
           "commit_duplicates",
+          "commit_split_sections",
+          "commit_serial_verdict_lookups",
           "commit_resent_blocks",
           "commit_moved_uploads",
           "commit_demoted_members",
@@ -368,6 +370,9 @@ public final class SimulationRun {
     participants.add(BindingWriter.startExplicitWriter(run));
     participants.add(new QueueConsumer(run, administrator));
     participants.add(new FleetAudit(run, administrator));
+    if (simulation.getSeed() % 3 == 1) {
+      participants.add(new CostlyBatchSender(run, administrator));
+    }
     if (simulation.getSeed() % 5 != 0) {
       participants.addAll(OwnedWriter.startWriters(run, administrator));
     }

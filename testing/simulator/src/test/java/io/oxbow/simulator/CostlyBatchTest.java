@@ -12,7 +12,6 @@ import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.node.SiteNode;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -133,8 +132,7 @@ class CostlyBatchTest {
 
     assertThat(fleet.readStock(NODE_A, ReadView.COMMITTED)).isEqualTo(WRITE_COUNT);
     double copyCount = (double) (readWriteLogBytes() - initialBytes) / (WRITE_COUNT * noteBytes);
-    ExpectedFailure.expectFailure(
-        "costly-block-is-logged-repeatedly", () -> assertThat(copyCount).isLessThan(2));
+    assertThat(copyCount).isLessThan(2);
   }
 
   private long readWriteLogBytes() {

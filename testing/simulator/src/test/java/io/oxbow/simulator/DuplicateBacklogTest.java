@@ -9,26 +9,25 @@ import io.oxbow.service.ReadView;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Each duplicate of another session costs one seek in the store, on the executor loop. Execution
- * takes no simulated time, so the test counts the duplicates that one command holds the loop for.
+ * A duplicate's verdict takes seeks in the store. Execution takes no simulated time, so the test
+ * counts the seeks that one command holds the executor loop for.
  */
 final class DuplicateBacklogTest {
   private static final int SESSION_COUNT = 1000;
 
-  /** At the measured 0.3 ms for each, these hold the loop for 30 ms. */
-  private static final int MAX_COMMAND_DUPLICATE_COUNT = 100;
+  /** Half as many duplicates, since each asks two replica sets. */
+  private static final int MAX_COMMAND_LOOKUP_COUNT = 100;
 
   private final RecoveryCluster fleet = new RecoveryCluster(1, SITE, RecoveryCluster.OTHER_SITE);
 
   @Test
-  void budgetBoundsTheVerdictLookupsOfOneCommand() {
+  void duplicatesSeekTheirVerdictsOffTheExecutorLoop() {
     fleet.startSite(SITE);
     fleet.startSite(RecoveryCluster.OTHER_SITE);
     fleet.cutSite(SITE);
@@ -41,13 +40,12 @@ final class DuplicateBacklogTest {
     List<Long> countsByCommand = new ArrayList<>();
     while (countDuplicates() < SESSION_COUNT) {
       long previousCount = countDuplicates();
+      long previousLookupCount = countSerialLookups();
       fleet.simulation.runUntil(() -> countDuplicates() > previousCount, TIMEOUT_MILLIS);
-      countsByCommand.add(countDuplicates() - previousCount);
+      countsByCommand.add(countSerialLookups() - previousLookupCount);
     }
     assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(SESSION_COUNT);
-    ExpectedFailure.expectFailure(
-        "duplicates-are-not-charged",
-        () -> assertThat(countsByCommand).allMatch(count -> count <= MAX_COMMAND_DUPLICATE_COUNT));
+    assertThat(countsByCommand).allMatch(count -> count <= MAX_COMMAND_LOOKUP_COUNT);
   }
 
   private void submitReceipts(String node) {
@@ -61,6 +59,10 @@ final class DuplicateBacklogTest {
             node,
             (service, responder) -> service.submitWrites(NodePair.CONTEXT, batch, 0, responder));
     assertThat(results).hasOnlyElementsOfType(WriteStatus.class);
+  }
+
+  private long countSerialLookups() {
+    return fleet.simulation.getNode("hq-1").getMetrics().getCount("commit_serial_verdict_lookups");
   }
 
   private long countDuplicates() {

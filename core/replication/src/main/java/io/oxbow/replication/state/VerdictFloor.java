@@ -1,9 +1,11 @@
 package io.oxbow.replication.state;
 
 import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,12 @@ public record VerdictFloor(long sequence, long csn) {
 
   public static boolean isFloorKey(RecordKey key) {
     return VerdictKeys.hasTag(key, KEY_TAG);
+  }
+
+  public static SessionKey getKeySession(RecordKey floorKey) {
+    byte[] encoded = floorKey.getEncoded();
+    return SessionKey.wrap(
+        Arrays.copyOfRange(encoded, floorKey.getPartitionLength() + 2, encoded.length - 1));
   }
 
   public static VerdictFloor decode(byte @Nullable [] value) {

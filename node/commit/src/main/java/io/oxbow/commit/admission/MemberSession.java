@@ -2,6 +2,7 @@ package io.oxbow.commit.admission;
 
 import io.oxbow.commit.admission.SubmissionQueue.Submission;
 import io.oxbow.commit.execution.CommandResult.Status;
+import io.oxbow.commit.hints.HintFormat;
 import io.oxbow.commit.log.Command;
 import io.oxbow.replication.wire.BacklogAge;
 import io.oxbow.replication.wire.Envelope;
@@ -60,7 +61,8 @@ final class MemberSession implements SlowMembers.Member, SiteBalancer.Member {
   final class Upload {
     private final long id;
     private final UploadStart start;
-    private final SubmissionQueue queue = new SubmissionQueue(this::recordResult);
+    private final SubmissionQueue queue =
+        new SubmissionQueue(this::recordResult, this::recordSplitBlock);
 
     /** The unsent writes that the site reported, at least 1; 0 while it is in the live lane. */
     private long backlogWriteCount;
@@ -201,6 +203,11 @@ final class MemberSession implements SlowMembers.Member, SiteBalancer.Member {
         reply.addExecutedUploadIds(id);
         scheduleReply();
       }
+    }
+
+    /** The member's preparer waits for the block, which it would not recognize in the log. */
+    private void recordSplitBlock(Command.Section block) {
+      reply.addSplitBlockDigests(HintFormat.computeDigest(block));
     }
 
     /** A backlog's last block can be in the backlog lane, and an idle site sends no other. */

@@ -5,6 +5,7 @@ import io.oxbow.commit.admission.SubmissionQueue.Submission;
 import io.oxbow.commit.execution.CommandResult.SectionResult;
 import io.oxbow.commit.execution.CommandResult.Status;
 import io.oxbow.commit.log.Command;
+import io.oxbow.commit.log.CommandFeature;
 import io.oxbow.commit.settings.AdmissionSettings;
 import io.oxbow.commit.state.StateDurations;
 import io.oxbow.runtime.Clock;
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Evaluator steps are known only after execution. A queue whose steps far exceed its bytes moves
  * to the costly lane, which has one command in flight at a time and queues fairly by steps. So
- * other writes wait for one step budget, however many queues are costly. That command counts as
+ * other writes wait for one step budget, however many queues are costly. A command there has only
+ * the writes that the budget is expected to reach, as {@link WriteRange}s. That command counts as
  * live: the backlog's budget does not hold it back, so it would otherwise use that budget up. Owned
  * by the main loop.
  */
@@ -65,6 +67,8 @@ final class Proposer {
 
   /** How often a backlog that waits for the store looks again. */
   private static final long LAG_POLL_MILLIS = 5;
+
+  private static final long NO_LIMIT = Long.MAX_VALUE;
 
   /** The queue of a proposed section, and its epoch at that time. */
   private record SectionSource(SubmissionQueue queue, int epoch) {}
@@ -123,6 +127,8 @@ final class Proposer {
   private final Metrics.Histogram roundLatency;
   private final Metrics.Histogram leaderLatency;
   private final Metrics.Histogram roundWait;
+  private final Metrics.Counter proposedWrites;
+  private final Metrics.Counter splitSections;
   private final StateDurations<BacklogLimit> backlogLimits;
   private final Queue<SubmissionQueue> liveLane = new ArrayDeque<>();
   private final Queue<SubmissionQueue> backlogLane =
@@ -178,6 +184,10 @@ final class Proposer {
     leaderLatency = metrics.getHistogram("commit_leader_latency", "The same latency at the leader");
     roundWait =
         metrics.getHistogram("commit_live_round_wait", "From a live block's arrival to its round");
+    proposedWrites =
+        metrics.getCounter("commit_proposed_writes", "Writes that were proposed, repeats included");
+    splitSections =
+        metrics.getCounter("commit_split_sections", "Proposed parts of costly blocks and batches");
     backlogLimits =
         new StateDurations<>(
             clock,
@@ -250,8 +260,8 @@ final class Proposer {
     for (int index = 0; index < results.size(); index++) {
       SectionSource source = proposal.sources.get(index);
       if (source.epoch() == source.queue().getEpoch()) {
-        completeSection(source.queue(), results.get(index));
-        source.queue().reportResult(results.get(index).status());
+        Submission submission = completeSection(source.queue(), results.get(index));
+        source.queue().reportResult(submission, results.get(index).status());
       }
     }
     isCostlyCommandInFlight &= proposal.lane != Lane.COSTLY;
@@ -337,25 +347,29 @@ final class Proposer {
             MAX_ROUND_INTERVAL_MILLIS);
   }
 
-  private void completeSection(SubmissionQueue queue, SectionResult result) {
-    if (result.status() == Status.COMPLETED && result.excessSteps() == 0 && !queue.isCostly()) {
+  /** Returns the executed submission. */
+  private Submission completeSection(SubmissionQueue queue, SectionResult result) {
+    if (result.status() == Status.COMPLETED
+        && result.excessSteps() == 0
+        && !queue.isCostly()
+        && !queue.isBatchQueue()) {
       // The queue stays in its lane.
-      var _ = queue.recordExecution(result);
-      return;
+      return queue.recordExecution(result);
     }
     leaveLane(queue);
     Submission submission = queue.recordExecution(result);
     if (result.status() == Status.INTERRUPTED
-        && submission.section().kind() != Command.Kind.DIRECT) {
-      queue.repeatFrom(submission);
-    } else if (result.status() == Status.INTERRUPTED) {
+        && submission.section().kind() == Command.Kind.DIRECT
+        && !queue.isBatchQueue()) {
       // The other batches of the commit nodes' queue need not wait for this one.
-      SubmissionQueue ownQueue = new SubmissionQueue(_ -> {});
-      ownQueue.virtualSteps = queue.virtualSteps + submission.getCostBytes();
-      ownQueue.repeatFrom(submission);
+      SubmissionQueue ownQueue = queue.createBatchQueue(submission);
+      ownQueue.continueAfter(submission, result, maySplitSections());
       enterLane(ownQueue);
+    } else {
+      queue.continueAfter(submission, result, maySplitSections());
     }
     reenterLane(queue);
+    return submission;
   }
 
   private void scheduleDispatch() {
@@ -468,9 +482,16 @@ final class Proposer {
     }
     SubmissionQueue queue = costlyLane.remove();
     virtualSteps = queue.virtualSteps;
+    // Writes that the budget does not reach would be logged again.
+    long remainingWriteCount = maySplitSections() ? queue.getAffordableWriteCount() : NO_LIMIT;
+    Submission submission;
     do {
-      addSection(queue, Lane.COSTLY);
-    } while (!queue.isEmpty() && sectionBytes < settings.commandBytes());
+      submission = addSection(queue, Lane.COSTLY, remainingWriteCount);
+      remainingWriteCount -= submission.section().estimateCsnCount();
+    } while (submission.isLast()
+        && !queue.isEmpty()
+        && sectionBytes < settings.commandBytes()
+        && queue.getFirst().section().estimateCsnCount() <= remainingWriteCount);
     queue.virtualSteps += sectionBytes;
     reenterLane(queue);
     isCostlyCommandInFlight = true;
@@ -479,18 +500,24 @@ final class Proposer {
   }
 
   private void takeSubmission(SubmissionQueue queue, Lane lane) {
-    addSection(queue, lane);
+    var _ = addSection(queue, lane, NO_LIMIT);
     if (sectionBytes >= settings.commandBytes()) {
       closeCommand(lane);
     }
   }
 
-  private void addSection(SubmissionQueue queue, Lane lane) {
+  private Submission addSection(SubmissionQueue queue, Lane lane, long maxWriteCount) {
     sources.add(new SectionSource(queue, queue.getEpoch()));
-    Submission submission = queue.proposeFirst();
+    Submission submission = queue.proposeFirst(maxWriteCount);
+    splitSections.add(submission.range() == null ? 0 : 1);
     sections.add(submission.section());
     sectionBytes += submission.getCostBytes();
     budget.recordProposal(/* isLive= */ lane != Lane.BACKLOG, submission.getCostBytes());
+    return submission;
+  }
+
+  private boolean maySplitSections() {
+    return CommandFeature.PARTIAL_ENTRIES.isEnabledIn(commandFormatVersion.getAsInt());
   }
 
   private void reenterLane(SubmissionQueue queue) {
@@ -532,6 +559,7 @@ final class Proposer {
               commandFormatVersion.getAsInt());
       long startEstimate = estimatedCsnTotal;
       estimatedCsnTotal += command.estimateCsnCount();
+      proposedWrites.add(estimatedCsnTotal - startEstimate);
       Proposal proposal =
           new Proposal(
               lane,

@@ -180,6 +180,7 @@ final class UploadForwarder implements LeaderLink.Listener {
         upload.setBacklogAgeMillis(age.getAgeMillis());
       }
     }
+    components.preparer().reportApplied(reply.getSplitBlockDigestsList());
     components.preparer().setQueuedUploadCount(reply.getQueuedUploadCount());
     for (UploadEvent event : reply.getEndsList()) {
       UploadLink upload = uploadsById.get(event.getUploadId());

@@ -149,6 +149,9 @@ final class UploadLink {
       throw new MalformedDataException(
           "block of " + wireBytes + " bytes declares raw_bytes " + rawBytes);
     }
+    if (upload.getBlock().getHasPartialEntry()) {
+      throw new MalformedDataException("block sets has_partial_entry, which only a leader may");
+    }
     if (receivedBytes >= limitBytes
         || (settings.enabled()
             && heldBytes > settings.backlogWindowBytes() + Blocks.MAX_RAW_BYTES)) {

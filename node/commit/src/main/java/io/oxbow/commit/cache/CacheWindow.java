@@ -146,6 +146,24 @@ public final class CacheWindow {
         segment, offset, offset + getKeyLength(segment, address), encodedKey, 0, encodedKey.length);
   }
 
+  /** Compares the keys of two entries, as unsigned bytes. */
+  int compareKeys(long leftAddress, long rightAddress) {
+    if (leftAddress == rightAddress) {
+      return 0;
+    }
+    byte[] left = getSegment(leftAddress);
+    byte[] right = getSegment(rightAddress);
+    int leftOffset = getKeyOffset(leftAddress);
+    int rightOffset = getKeyOffset(rightAddress);
+    return Arrays.compareUnsigned(
+        left,
+        leftOffset,
+        leftOffset + getKeyLength(left, leftAddress),
+        right,
+        rightOffset,
+        rightOffset + getKeyLength(right, rightAddress));
+  }
+
   long getEndAddress() {
     return (firstSegmentNumber + segments.length) << OFFSET_BITS;
   }

@@ -1,6 +1,7 @@
 package io.oxbow.commit.cache;
 
 import io.oxbow.engine.record.KeySlice;
+import io.oxbow.replication.state.KeyRange;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +19,7 @@ public final class PartitionChanges {
 
   private final String partition;
   private final byte[] encodedPartition;
+  private final SortedChanges sortedChanges = new SortedChanges();
   private volatile long[] addresses = new long[0];
   private int count;
   private long sizeBytes;
@@ -44,6 +46,13 @@ public final class PartitionChanges {
     long[] current = addresses;
     return Arrays.copyOfRange(
         current, findFirstIndex(current, fromAddress), findFirstIndex(current, toAddress));
+  }
+
+  /** See {@link SortedChanges#addChanges}. It takes the changes below {@code endAddress}. */
+  int addToCursor(CacheWindow window, long endAddress, KeyRange range, ChangeCursor cursor) {
+    long[] current = addresses;
+    return sortedChanges.addChanges(
+        window, current, findFirstIndex(current, endAddress), range, cursor);
   }
 
   boolean hasPartition(KeySlice key) {

@@ -7,7 +7,6 @@ import io.oxbow.commit.execution.records.Slot;
 import io.oxbow.commit.execution.records.StoreFetcher;
 import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.commit.log.Command;
-import io.oxbow.commit.log.CommandFeature;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.analysis.ArgumentKeys;
@@ -57,9 +56,14 @@ public final class CommandJob {
   private final @Nullable HintedUpload[] hintedSections;
   private final List<PendingWrite> allWrites = new ArrayList<>();
   private final CommandSessions sessions;
+  private final StoredRuns storedRuns;
   private final List<HintedUpload> hintedUploads = new ArrayList<>(0);
   private OptionalLong expectedStartCsn = OptionalLong.empty();
   private @Nullable ProvisionalPass provisional;
+
+  /** Whether the command is in the log, as opposed to a block that is speculated for a hint. */
+  private boolean isOrdered;
+
   private int speculativePassCount;
   private int speculativeExecutionCount;
   private int restartCount;
@@ -95,6 +99,7 @@ public final class CommandJob {
             KEYS_PER_WRITE * expectedWrites + KEYS_PER_SESSION * expectedSessions);
     runner = new CommandWriteRunner(records, executor, expectedWrites, formatVersion);
     sessions = new CommandSessions(state, records, formatVersion, expectedSessions);
+    storedRuns = new StoredRuns(state);
     this.command = command;
     decodedSections = new DecodedSection[command.sections().size()];
     hintedSections = new HintedUpload[decodedSections.length];
@@ -130,6 +135,7 @@ public final class CommandJob {
 
   /** Makes the speculation a {@link ProvisionalPass} that follows {@code csn}. */
   public void expectStartCsn(long csn) {
+    isOrdered = true;
     if (ProvisionalPass.supportsCommand(command) && findAudit().isEmpty()) {
       expectedStartCsn = OptionalLong.of(csn);
     }
@@ -171,6 +177,9 @@ public final class CommandJob {
             runSpeculativePasses(fetcher, onSpeculated);
           } else {
             records.prepareCommit();
+            if (isOrdered) {
+              storedRuns.prefetchRuns(records.getBudget().getRemainingBytes());
+            }
             speculativeExecutionCount = runner.getExecutionCount();
             onSpeculated.run();
           }
@@ -220,12 +229,15 @@ public final class CommandJob {
     return new CommandPass(
         records,
         runner,
-        new StepBudget(CommandFeature.STEP_BUDGET.isEnabledIn(formatVersion)),
+        new StepBudget(command),
         sessions,
+        storedRuns,
         new DecisionRecorder(
             records,
             sessions,
-            hasVerdicts ? new VerdictWriter(state, records, timeMillis, formatVersion) : null,
+            hasVerdicts
+                ? new VerdictWriter(state, storedRuns, records, timeMillis, formatVersion)
+                : null,
             catalog),
         startCsn);
   }
@@ -282,6 +294,7 @@ public final class CommandJob {
           .ifPresent(key -> reportDifference(key, audit.get()));
     }
     hintedUploads.forEach(upload -> reportDifference(upload.findContradictedKey(), upload));
+    metrics.serialVerdictLookups().add(storedRuns.getSerialLookupCount());
     metrics.restartedPasses().add(restartCount);
     records.install(flushUnit);
     hintedUploads.forEach(upload -> upload.addToMetrics(metrics));

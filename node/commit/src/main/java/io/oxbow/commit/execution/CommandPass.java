@@ -45,6 +45,7 @@ final class CommandPass {
   private final CommandWriteRunner runner;
   private final StepBudget steps;
   private final CommandSessions sessions;
+  private final StoredRuns storedRuns;
   private final DecisionRecorder recorder;
 
   private final List<SectionResult> sectionResults = new ArrayList<>();
@@ -56,17 +57,22 @@ final class CommandPass {
   private int verdictCount;
   private int duplicateCount;
 
+  /** The running section's {@link SectionResult#visitedWriteCount}. */
+  private int visitedWriteCount;
+
   CommandPass(
       WorkingSet records,
       CommandWriteRunner runner,
       StepBudget steps,
       CommandSessions sessions,
+      StoredRuns storedRuns,
       DecisionRecorder recorder,
       long csn) {
     this.records = records;
     this.runner = runner;
     this.steps = steps;
     this.sessions = sessions;
+    this.storedRuns = storedRuns;
     this.recorder = recorder;
     this.csn = csn;
   }
@@ -148,7 +154,7 @@ final class CommandPass {
     decodedSections = sections;
     records.startPass();
     for (DecodedSection section : sections) {
-
+      steps.startSection(sectionResults.size());
       sectionResults.add(
           switch (section) {
             case DecodedSection.Upload upload ->
@@ -193,11 +199,13 @@ final class CommandPass {
 
   private SectionResult measureSection(Source source, Supplier<Status> section) {
     long startSteps = steps.getExcessSteps(source.replicaSet());
+    visitedWriteCount = 0;
     Status status = section.get();
     if (status == Status.INTERRUPTED && records.isSpeculating()) {
       records.markInterrupted(source.replicaSet());
     }
-    return new SectionResult(status, steps.getExcessSteps(source.replicaSet()) - startSteps);
+    return new SectionResult(
+        status, steps.getExcessSteps(source.replicaSet()) - startSteps, visitedWriteCount);
   }
 
   /** Returns the status of a block that must not run after {@code base}, and otherwise null. */
@@ -231,11 +239,16 @@ final class CommandPass {
     Map<Long, Long> committed = new LinkedHashMap<>();
     long startCsn = csn;
     Status status = Status.COMPLETED;
+    int remainingEntryCount = upload.entries().size();
     for (StampedWrites entry : upload.entries()) {
+      boolean isPartial =
+          --remainingEntryCount == 0
+              && upload.hasPartialEntry()
+              && CommandFeature.PARTIAL_ENTRIES.isEnabledIn(sessions.getCommandVersion());
       long timestamp =
           committed.computeIfAbsent(entry.originId(), origin -> readTimestamp(source, origin));
       if (entry.timestamp() <= timestamp) {
-
+        visitedWriteCount += entry.writes().size();
         continue;
       }
       SiteRecord foreignSite = entry.findForeignSite(source, recorder.getCatalog());
@@ -247,13 +260,17 @@ final class CommandPass {
                 source, "it holds an entry of site " + foreignSite.name()));
         break;
       }
+      long entryStartCsn = csn;
       if (!runEntry(source, entry)) {
-        // The leader proposes the block again, and this entry's executed writes are then
-        // duplicates.
+        // If the whole block is proposed again, this entry's executed writes are duplicates.
         status = Status.INTERRUPTED;
         break;
       }
-      committed.put(entry.originId(), entry.timestamp());
+      if (isPartial) {
+        markFirstCopies(source, entry, entryStartCsn);
+      } else {
+        committed.put(entry.originId(), entry.timestamp());
+      }
     }
 
     if (csn > startCsn) {
@@ -277,12 +294,13 @@ final class CommandPass {
         return false;
       }
       runStampedWrite(source, write);
+      visitedWriteCount++;
     }
     return true;
   }
 
   /**
-   * Each visited write of the interrupted {@code entry} has taken one CSN after {@code startCsn}.
+   * Each visited write of the unfinished {@code entry} has taken one CSN after {@code startCsn}.
    */
   private void markFirstCopies(Source source, StampedWrites entry, long startCsn) {
     // An earlier version keeps its effects, except at the fork point of a restore.
@@ -305,9 +323,23 @@ final class CommandPass {
     }
     csn++;
     duplicateCount++;
+    steps.chargeDuplicate(source.replicaSet(), pending.write, record);
+    // The verdict of a write that has run in this pass is in no stored run.
+    boolean hasJustRun =
+        pending.session.lastCsn != 0 && pending.sequence == record.getHighWaterMark();
+    if (records.isSpeculating() && !hasJustRun) {
+      storedRuns.expectLookup(source.replicaSet(), pending.session.key, pending.sequence);
+      expectFirstVerdictLookups(pending, record);
+    }
     VerdictWriter writer = recorder.requestFinalVerdicts();
     if (writer != null) {
       writer.addDuplicate(recorder.getCatalog(), source, pending, record, csn);
+    }
+  }
+
+  private void expectFirstVerdictLookups(PendingWrite duplicate, SessionRecord record) {
+    for (String replicaSet : record.getReplicaSets()) {
+      storedRuns.expectLookup(replicaSet, duplicate.session.key, duplicate.sequence);
     }
   }
 
@@ -329,6 +361,8 @@ final class CommandPass {
       if (result instanceof Refusal) {
         refusedSessions.add(pending.session.key);
       }
+      visitedWriteCount =
+          refusedSessions.isEmpty() ? visitedWriteCount + 1 : SectionResult.HAS_REFUSAL;
       if (result != null) {
         results.add(result);
       }
@@ -360,6 +394,7 @@ final class CommandPass {
     } else {
       VerdictWriter writer = recorder.requestFinalVerdicts();
       if (writer == null) {
+        expectFirstVerdictLookups(pending, record);
         return null;
       }
       duplicateCount++;

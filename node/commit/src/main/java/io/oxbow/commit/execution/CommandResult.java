@@ -23,8 +23,19 @@ public record CommandResult(
     SKIPPED
   }
 
-  /** A section's status, and its evaluator steps beyond those that its bytes pay for. */
-  public record SectionResult(Status status, long excessSteps) {}
+  /**
+   * A section's status, and its evaluator steps beyond those that its bytes pay for.
+   *
+   * @param visitedWriteCount if it was interrupted, the well-formed writes before that point. It is
+   *     {@link #HAS_REFUSAL} for a direct section with a refusal, on which later writes depend
+   */
+  public record SectionResult(Status status, long excessSteps, int visitedWriteCount) {
+    public static final int HAS_REFUSAL = -1;
+
+    public SectionResult(Status status, long excessSteps) {
+      this(status, excessSteps, 0);
+    }
+  }
 
   /** The results of a direct section's writes, in order, or none if it was interrupted. */
   public record DirectResult(long submitterId, List<WriteResult> results) {}

@@ -49,6 +49,9 @@ final class CommandWriteRunner implements RecordReader {
 
   private boolean hasReachedUnmarkedKey;
 
+  /** The ranges that all executions have read. */
+  private int rangeReadCount;
+
   /** The last list of one partition, and a key in it. Consecutive writes mostly share the list. */
   private List<String> lastPartitions = List.of();
 
@@ -198,6 +201,7 @@ final class CommandWriteRunner implements RecordReader {
     if (records.isSpeculating()) {
       return RecordReader.super.listKeys(start, end, limit);
     }
+    rangeReadCount++;
     // An empty range also tells something of its partition, which the verdict must therefore list.
     var _ = read(start);
     return records.listKeys(start, end, limit);
@@ -215,14 +219,19 @@ final class CommandWriteRunner implements RecordReader {
   private Execution execute(PendingWrite pending, Catalog catalog, String replicaSet) {
     executionCount++;
     startExecution(pending);
+    int startRangeReadCount = rangeReadCount;
     long startSteps = executor.getTotalCostSteps();
     Execution execution = evaluateWrite(pending, catalog, replicaSet);
-
+    long costSteps =
+        executor.getTotalCostSteps()
+            - startSteps
+            + StepBudget.computeAccessSteps(
+                commandVersion,
+                execution,
+                accessCount - pending.accessIndex,
+                rangeReadCount - startRangeReadCount);
     finishExecution(
-        pending,
-        catalog,
-        execution,
-        StepBudget.computeExcessSteps(pending.write, executor.getTotalCostSteps() - startSteps));
+        pending, catalog, execution, StepBudget.computeExcessSteps(pending.write, costSteps));
     return execution;
   }
 

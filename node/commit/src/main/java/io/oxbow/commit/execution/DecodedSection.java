@@ -36,8 +36,9 @@ sealed interface DecodedSection
         HintedUpload,
         SequentialSection {
 
-  /** A block whose entries build on {@code base}. */
-  record Upload(Source source, VersionVector base, List<StampedWrites> entries)
+  /** A block whose entries build on {@code base}. Its last entry may lack its later writes. */
+  record Upload(
+      Source source, VersionVector base, List<StampedWrites> entries, boolean hasPartialEntry)
       implements DecodedSection {}
 
   /** The well-formed writes of an entry. */
@@ -132,7 +133,7 @@ sealed interface DecodedSection
               entry.timestamp(),
               prepareWrites(entry.decodeWellFormedWrites(), prepare)));
     }
-    return new Upload(source, base, entries);
+    return new Upload(source, base, entries, block.getHasPartialEntry());
   }
 
   private static List<PendingWrite> prepareWrites(

@@ -9,6 +9,7 @@ public record ExecutionMetrics(
     Counter duplicates,
     Counter executions,
     Counter serialExecutions,
+    Counter serialVerdictLookups,
     Counter storeReads,
     Counter hintedReads,
     Counter installedWrites,
@@ -28,6 +29,8 @@ public record ExecutionMetrics(
         metrics.getCounter("commit_duplicates", "Writes whose sequence already had a verdict"),
         metrics.getCounter("commit_executions", "Runs of a write, speculative ones included"),
         metrics.getCounter("commit_serial_executions", "Runs of a write on the executor loop"),
+        metrics.getCounter(
+            "commit_serial_verdict_lookups", "Seeks for a stored verdict on the executor loop"),
         metrics.getCounter("commit_store_reads", "Records that were read from the store"),
         metrics.getCounter("commit_hinted_reads", "Reads of a record that a hint has saved"),
         metrics.getCounter("commit_installed_writes", "Writes whose results came from a hint"),

@@ -82,8 +82,13 @@ final class VerdictWriter {
     }
   }
 
-  VerdictWriter(CommitState state, WorkingSet records, long timeMillis, int commandVersion) {
-    storedRuns = new StoredRuns(state);
+  VerdictWriter(
+      CommitState state,
+      StoredRuns storedRuns,
+      WorkingSet records,
+      long timeMillis,
+      int commandVersion) {
+    this.storedRuns = storedRuns;
     this.records = records;
     this.timeMillis = timeMillis;
     this.commandVersion = commandVersion;

@@ -27,7 +27,11 @@ public enum CommandFeature {
   /** A mispredicted duplicate is listed by its own set's copy of a verdict that has expired. */
   COPIED_VERDICT_LISTING(4),
   /** A direct write is refused if its batch has a refusal in the session that its link names. */
-  LINKED_REFUSALS(5);
+  LINKED_REFUSALS(5),
+  /** A block's last entry may be partial, so that the leader can split a costly block anywhere. */
+  PARTIAL_ENTRIES(5),
+  /** Duplicates, range reads and accesses to records count in the step budget. */
+  SERIAL_WORK_STEPS(5);
 
   private final int firstVersion;
 

@@ -47,6 +47,7 @@ public final class WriteLog implements AutoCloseable {
 
   private final IndexedLog log;
   private final HistorySummaries historySummaries;
+  private final ResolvedRunCache resolvedRunCache = new ResolvedRunCache();
 
   /** The records that are in no committed batch yet. */
   private final NavigableMap<Long, RecentRecord> recentRecordsByToCsn =
@@ -157,6 +158,10 @@ public final class WriteLog implements AutoCloseable {
   /** Records that the store no longer refers to anything before {@code storedRange}. */
   void setRange(Range storedRange) {
     range = storedRange;
+  }
+
+  public ResolvedRunCache getResolvedRuns() {
+    return resolvedRunCache;
   }
 
   public HistorySummaries getHistorySummaries() {

@@ -30,6 +30,7 @@ final class FleetChangeReads {
   private final PartitionDirectory partitions;
   private final FleetChangeScan.Source source;
   private final BooleanSupplier isFollowingGroup;
+  private final FlushWaits flushes;
   private final int maxPendingCount;
   private int pendingCount;
 
@@ -40,8 +41,9 @@ final class FleetChangeReads {
       FeedLog feedLog,
       FairPool pool,
       PartitionDirectory partitions,
-      BooleanSupplier isFollowingGroup) {
-    this.isFollowingGroup = isFollowingGroup;
+      ViewReads reads) {
+    isFollowingGroup = reads::isFollowingGroup;
+    flushes = new FlushWaits(environment, reads::acceptsRequests, POLL_MILLIS);
     this.clock = environment.getClock();
     this.loop = environment.getMainLoop();
     this.state = state;
@@ -105,12 +107,12 @@ final class FleetChangeReads {
 
     private void handleResult(FleetChangeScan.Result result) {
       switch (result) {
-        case FleetChangeScan.Refused(Refusal refusal) -> {
-          pendingCount--;
-          responder.refuse(refusal);
-        }
+        case FleetChangeScan.Refused(Refusal refusal) -> refuseRead(refusal);
         case FleetChangeScan.AwaitsFlush(long csn) ->
-            scanWhen(() -> state.getStore().getPosition().getCsn() > csn);
+            flushes.awaitFlush(
+                () -> state.getStore().getPosition().getCsn() > csn,
+                this::startScan,
+                this::refuseRead);
         case FleetChangeScan.Changes(FleetChangePage changes) -> {
           long toCsn = changes.page().toCsn();
           if (toCsn >= changes.nodeCsn()
@@ -119,8 +121,7 @@ final class FleetChangeReads {
               && !isFollowingGroup.getAsBoolean()) {
             // An empty page would tell the reader that it has caught up, and keep it at this
             // member.
-            pendingCount--;
-            responder.refuse(
+            refuseRead(
                 new Refusal(
                     ErrorCode.COMMIT_UNREACHABLE,
                     "this member has no quorum, so it may lack changes after CSN " + toCsn));
@@ -138,6 +139,11 @@ final class FleetChangeReads {
           }
         }
       }
+    }
+
+    private void refuseRead(Refusal refusal) {
+      pendingCount--;
+      responder.refuse(refusal);
     }
 
     private boolean isAtBoundary() {

@@ -66,10 +66,8 @@ public final class FleetReads implements FleetReadService {
     pool = new FairPool(environment, "commit-fleet-reader", THREAD_COUNT);
     partitions = new PartitionDirectory(state, feedLog);
     leases = new ViewLeases(environment, settings, state, pool);
-    flushes = new FlushRequests(environment, state, runAfterFlush);
-    changes =
-        new FleetChangeReads(
-            environment, settings, state, feedLog, pool, partitions, reads::isFollowingGroup);
+    flushes = new FlushRequests(environment, state, reads, runAfterFlush);
+    changes = new FleetChangeReads(environment, settings, state, feedLog, pool, partitions, reads);
   }
 
   /**
@@ -159,7 +157,12 @@ public final class FleetReads implements FleetReadService {
                   + " views"));
     } else {
       flushes.awaitStoredCsn(
-          context.token().csn(), () -> readPinnedPage(context, request, lease, null, responder));
+          context.token().csn(),
+          () -> readPinnedPage(context, request, lease, null, responder),
+          refusal -> {
+            lease.release(/* isLastPage= */ true);
+            responder.refuse(refusal);
+          });
     }
   }
 

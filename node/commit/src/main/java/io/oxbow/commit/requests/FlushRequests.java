@@ -4,6 +4,7 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
+import io.oxbow.service.Refusal;
 import java.util.function.Consumer;
 
 /**
@@ -18,9 +19,15 @@ final class FlushRequests {
   private final EventLoop loop;
   private final CommitState state;
   private final Consumer<Runnable> runAfterFlush;
+  private final FlushWaits waits;
   private long nextFlushMillis = Long.MIN_VALUE;
 
-  FlushRequests(Environment environment, CommitState state, Consumer<Runnable> runAfterFlush) {
+  FlushRequests(
+      Environment environment,
+      CommitState state,
+      ViewReads reads,
+      Consumer<Runnable> runAfterFlush) {
+    waits = new FlushWaits(environment, reads::acceptsRequests, POLL_MILLIS);
     this.clock = environment.getClock();
     this.loop = environment.getMainLoop();
     this.state = state;
@@ -28,17 +35,21 @@ final class FlushRequests {
   }
 
   /** Runs {@code action} once the store has {@code csn}, which this member has executed. */
-  void awaitStoredCsn(long csn, Runnable action) {
+  void awaitStoredCsn(long csn, Runnable action, Consumer<Refusal> onRefused) {
+    waits.awaitFlush(() -> requestFlushThrough(csn), action, onRefused);
+  }
+
+  /** Returns true if the store has {@code csn} already. */
+  private boolean requestFlushThrough(long csn) {
     if (state.getStore().getPosition().getCsn() >= csn) {
-      action.run();
-      return;
+      return true;
     }
     long startMillis = clock.getMonotonicMillis();
     if (startMillis >= nextFlushMillis) {
       nextFlushMillis = Long.MAX_VALUE;
       runAfterFlush.accept(() -> loop.execute(() -> startPause(startMillis)));
     }
-    loop.schedule(POLL_MILLIS, () -> awaitStoredCsn(csn, action));
+    return false;
   }
 
   private void startPause(long flushStartMillis) {

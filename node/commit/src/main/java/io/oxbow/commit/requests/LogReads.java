@@ -27,8 +27,8 @@ import io.oxbow.service.SessionToken;
 import io.oxbow.service.SiteChange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +51,7 @@ public final class LogReads {
   private final EventLoop loop;
   private final FairPool pool;
   private final ViewReads reads;
+  private final FlushWaits flushes;
   private final CommitState state;
 
   private int waitingSearchCount;
@@ -60,6 +61,7 @@ public final class LogReads {
     this.loop = environment.getMainLoop();
     this.pool = new FairPool(environment, "commit-log-reader", THREAD_COUNT);
     this.reads = reads;
+    this.flushes = new FlushWaits(environment, reads::acceptsRequests, POLL_MILLIS);
     this.state = state;
   }
 
@@ -115,7 +117,8 @@ public final class LogReads {
               };
           return refusal != null
               ? Answer.createRefusal(refusal)
-              : _ -> scheduleScan(context.caller().principal(), token::csn, scan);
+              : _ ->
+                  scheduleScan(context.caller().principal(), token.csn(), scan, responder::refuse);
         });
   }
 
@@ -151,7 +154,14 @@ public final class LogReads {
               };
           return _ -> {
             waitingSearchCount++;
-            scheduleScan(SEARCH_QUEUE, () -> lastCsn, scan);
+            scheduleScan(
+                SEARCH_QUEUE,
+                lastCsn,
+                scan,
+                refusal -> {
+                  waitingSearchCount--;
+                  responder.refuse(refusal);
+                });
           };
         });
   }
@@ -183,12 +193,10 @@ public final class LogReads {
    * Runs {@code scan} on a thread once the log is readable through {@code neededCsn}, and then its
    * result on the main loop.
    */
-  private void scheduleScan(String principal, LongSupplier neededCsn, Supplier<Runnable> scan) {
-    if (getReadableCsn() < neededCsn.getAsLong()) {
-      loop.schedule(POLL_MILLIS, () -> scheduleScan(principal, neededCsn, scan));
-      return;
-    }
-    pool.submitTask(principal, scan);
+  private void scheduleScan(
+      String principal, long neededCsn, Supplier<Runnable> scan, Consumer<Refusal> onRefused) {
+    flushes.awaitFlush(
+        () -> getReadableCsn() >= neededCsn, () -> pool.submitTask(principal, scan), onRefused);
   }
 
   private long getReadableCsn() {
@@ -237,13 +245,13 @@ public final class LogReads {
     }
 
     void scanWhenReadable() {
-      scheduleScan(
-          principal,
-          () ->
-              clock.getMonotonicMillis() < deadlineMillis
-                  ? awaitedCsn
-                  : Math.min(awaitedCsn, token.csn()),
-          this::scanLog);
+      boolean mayWait = clock.getMonotonicMillis() < deadlineMillis;
+      if (mayWait && getReadableCsn() < awaitedCsn) {
+        loop.schedule(POLL_MILLIS, this::scanWhenReadable);
+      } else {
+        scheduleScan(
+            principal, Math.min(awaitedCsn, token.csn()), this::scanLog, responder::refuse);
+      }
     }
 
     private Runnable scanLog() {

@@ -89,6 +89,10 @@ public final class ViewReads {
     return readiness.isReady();
   }
 
+  boolean acceptsRequests() {
+    return readiness.acceptsRequests();
+  }
+
   Catalog getCatalog() {
     return state.getApplied().catalog();
   }

@@ -1,9 +1,7 @@
 package io.oxbow.commit.state;
 
 import io.oxbow.commit.cache.CacheWindow;
-import io.oxbow.commit.cache.EntrySorter;
-import io.oxbow.commit.cache.FlushUnit;
-import io.oxbow.commit.cache.PartitionChanges;
+import io.oxbow.commit.cache.ChangeCursor;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.Effect;
@@ -13,12 +11,11 @@ import io.oxbow.replication.state.StateCursor.Direction;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.state.VerdictFloor;
 import io.oxbow.replication.wire.Position;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An {@link AppliedState} as a view: unflushed changes over a snapshot of the store. A cursor stays
- * within one partition, and costs a pass over that partition's unflushed changes.
+ * within one partition.
  */
 final class OverlayView implements StateView {
   private final RecordCache cache;
@@ -74,24 +71,10 @@ final class OverlayView implements StateView {
 
   @Override
   public StateCursor openCursor(KeyRange range, Direction direction) {
-    String partition = RecordKey.wrap(range.startKey()).getPartition();
-
-    LongStream.Builder matches = LongStream.builder();
-    for (FlushUnit flushUnit : state.flushUnits()) {
-      PartitionChanges changes = flushUnit.findPartition(partition);
-      if (changes == null) {
-        continue;
-      }
-      for (long address : changes.copyAddresses(0, state.endAddress())) {
-        if (window.compareKey(address, range.startKey()) >= 0
-            && window.compareKey(address, range.endKey()) < 0) {
-          matches.add(address);
-        }
-      }
-    }
-    long[] sorted = EntrySorter.sortLatest(window, matches.build().toArray());
+    ChangeCursor changes =
+        new ChangeCursor(window, state.flushUnits(), state.endAddress(), range, direction);
     return VerdictFloor.hideCoveredRuns(
-        this, range, new MergeCursor(sorted, stored.openCursor(range, direction), direction));
+        this, range, new MergeCursor(changes, stored.openCursor(range, direction), direction));
   }
 
   @Override
@@ -100,34 +83,34 @@ final class OverlayView implements StateView {
   }
 
   private final class MergeCursor implements StateCursor {
-    private final long[] addresses;
+    private final ChangeCursor changes;
     private final StateCursor storedCursor;
     private final int step;
-    private int index;
+    private long address;
     private @Nullable Effect storedHead;
 
-    MergeCursor(long[] addresses, StateCursor storedCursor, Direction direction) {
-      this.addresses = addresses;
+    MergeCursor(ChangeCursor changes, StateCursor storedCursor, Direction direction) {
+      this.changes = changes;
       this.storedCursor = storedCursor;
       this.step = direction == Direction.ASCENDING ? 1 : -1;
-      this.index = step > 0 ? 0 : addresses.length - 1;
+      this.address = changes.readNextAddress();
     }
 
     @Override
     public @Nullable Effect readNext() {
       Effect head = storedHead == null ? storedCursor.readNext() : storedHead;
       storedHead = null;
-      if (index < 0 || index >= addresses.length) {
+      if (address == RecordCache.NOT_FOUND) {
         return head;
       }
-      long address = addresses[index];
       int order = head == null ? -1 : step * window.compareKey(address, head.key().getEncoded());
       if (order > 0) {
         return head;
       }
       storedHead = order < 0 ? head : null;
-      index += step;
-      return window.copyEffect(address);
+      Effect change = window.copyEffect(address);
+      address = changes.readNextAddress();
+      return change;
     }
 
     @Override

@@ -1,9 +1,8 @@
-# `index drop` ignores a procedure that computes the name
-
-This bug is open. No fix has been tried.
+# `index drop` ignored a procedure that computes the name
 
 - **Found by** a review (by a model) of the recorded limits.
-- **Symptom.** The drop succeeds, and a cut site's acknowledged calls are rejected with `unknown_index`.
-- **Cause.** `CatalogReferences` knows only the constant names of a program.
-- **The fix that it needs.** A program with a computed name would count as a user of every index, from a new write format on.
-- **Test.** `RangeReadLimitsTest.indexWhoseNameAProcedureComputesIsNotDropped` is an expected failure.
+- **Symptom.** The drop succeeded, and a cut site's acknowledged calls were rejected with `unknown_index`.
+- **Cause.** `CatalogReferences` knew only the constant names of a program.
+- **Fix.** A computed name counts as a use of every index that starts with its constant prefix, which may be empty.
+- **Cost.** Write format 6. Such a procedure also blocks the drop of an index that it never names, unless the drop is forced.
+- **Test.** `RangeReadLimitsTest.indexWhoseNameAProcedureComputesIsNotDropped`.

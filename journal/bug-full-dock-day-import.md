@@ -8,7 +8,7 @@
 - **Failed attempt.** Four rules of six hours exceeded the steps when a full day of 128-byte ids replaced another, because an execution searches the records that it has read linearly.
 - **Rejected.** Sets and a run for each entry in the engine would be new features of the language. Not reading the bookings would drop a check. Hours for every day would need a valid `start` in each stored entry, so a day that release 0.2.0 stored with a malformed one could not be repaired.
 - **Cost.** Six more rules run for each imported day. A large day needs valid timestamps in all of its stored entries.
-- **What remains.** `booking_rule` scans the day for each booking, as in release 0.2.0. If all 1,440 entries have fractions of a second, 1,000 of their bookings exceed the rules' steps of one write.
+- **The day's bookings.** `booking_rule` scans the day for each booking. If all 1,440 entries had fractions of a second, it parsed each, and 1,000 bookings exceeded the rules' steps of one write.
+  From write format 6 on, `overlapping` compares the whole seconds of timestamps with the same offset as text, and parses only ties. Imported entries with mixed offsets are still parsed, and count against the documented limit.
 - **Why the checks missed it.** Only the procedures were tested with a full day.
-- **Tests.** `DockTest.fullDayCanBeImported`. `LargeDockDayTest` creates, changes, replaces and deletes the costliest day, and compares random changes with a check of all pairs.
-- **Open.** The remaining case is a known issue. `LargeDockDayTest.bookingsOfAFullDayWithFractionsOfASecondCanFollowIt` is an expected failure.
+- **Tests.** `DockTest.fullDayCanBeImported`. `LargeDockDayTest` creates, changes, replaces and deletes the costliest day, and compares random changes with a check of all pairs. Its `bookingsOfAFullDayWithFractionsOfASecondCanFollowIt` imports the bookings.

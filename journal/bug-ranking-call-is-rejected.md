@@ -1,9 +1,9 @@
-# A call is rejected although its chosen record is free
-
-This bug is open. No fix has been tried.
+# A call was rejected although its chosen record was free
 
 - **Found by** a review (by a model) of the recorded limits.
-- **Symptom.** A procedure ranks the records of a range itself, and stores their count. After another site adds a record, the call gets `choice_unavailable`.
-- **Cause.** The choice can be kept only by [hiding the other records](choices.md), which would falsify the count.
-- **The fix that it needs.** The engine cannot separate the ranking from the count. A procedure with `choose` does that itself.
-- **Test.** `RangeReadLimitsTest.callThatRanksRecordsAndStoresTheirCountKeepsItsChoice` is an expected failure.
+- **Symptom.** A procedure ranked the records of a range itself, and stored their count. After another site had added a record, the call got `choice_unavailable`.
+- **Cause.** The choice could be kept only by [hiding the other records](choices.md), which falsifies the count.
+- **Fix.** The run with hidden records shows which variables hold the selected record. The call runs on the true range with one of them pinned to that value, which is what `choose` does. Only a run that then selects the predicted record counts, so a variable that merely reports the same record keeps its true value.
+- **Cost.** Write format 6, and up to four more executions of a call that was rejected before.
+- **Limit.** A selection that no variable holds by itself, such as a list of several records, [needs `choose`](limits.md).
+- **Tests.** `RangeReadLimitsTest.callThatRanksRecordsAndStoresTheirCountKeepsItsChoice` and `onlyTheSelectingVariableIsPinned`.

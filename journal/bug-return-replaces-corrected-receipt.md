@@ -1,8 +1,9 @@
-# A returning pallet replaces the correction of its earlier receipt
+# A returning pallet replaced the correction of its earlier receipt
 
 - **Found by** `PhysicalGoodsTest`, with the [fix for late corrections](bug-pallet-has-two-titles.md).
-- **Symptom.** A hub mistypes a receipt, ships the pallet onward, and corrects the receipt while the source is still cut. The pallet then returns to the hub. When the source's shipment commits, the title stays in `handover/`, and the pallet stays provisional. Nothing is listed.
-- **Cause.** Without its shipment, the correction is a provisional pallet. The next receipt replaces that, as it must if the provisional receipt was itself mistyped. The records are the same in both cases.
-- **Not tried.** The handover could keep replaced receipts until the title arrives. That changes its record, `handover_rule` and the checker's model.
-- **Workaround.** Scan the corrected receipt again, and then the receipt of the return.
-- **Open.** `HandoverTest.titleFollowsAPalletThatReturnsBeforeItsCorrectedReceiptIsMatched` is an expected failure.
+- **Symptom.** A hub mistyped a receipt, shipped the pallet onward, and corrected the receipt while the source was still cut. The pallet then returned to the hub. When the source's shipment committed, the title stayed in `handover/`, and the pallet stayed provisional. Nothing was listed.
+- **Cause.** Without its shipment, the correction is a provisional pallet. The next receipt replaces that, as it must if the provisional receipt was itself mistyped.
+- **Fix.** The hub's shipments without a title keep the replaced ids in `replaced_ids`. Such an id matches a shipment only while that leg's own receipt matches none, and the field ends when the title passes.
+- **The other order.** `ImportInvariantTest` then showed that a correction after the return replaced the return's receipt, and left a provisional pallet that no title could reach. A receipt that passes a title onward now leaves the present receipt alone.
+- **Cost.** Only a receipt that replaces another one does more work.
+- **Tests.** `HandoverTest.titleFollowsAPalletThatReturnsBeforeItsCorrectedReceiptIsMatched`, `correctionAfterAReturnKeepsTheReceiptOfTheReturn` and `replacedReceiptTakesNoTitleFromAShipmentWhoseOwnReceiptIsRight`.

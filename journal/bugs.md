@@ -16,6 +16,7 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 | Restores | [repeated restores](bug-repeated-restore-loses-commits.md), [the drill](bug-drill-passes-where-restore-refuses.md), [the schedule](bug-schedule-destroys-good-backups.md), [branches](bug-restore-confuses-override-branches.md) | An empty backup or archive directory needs an admin's file |
 | Conflicts | [a refused scan](bug-refused-scan-commits-later.md), [a mistyped one](bug-refused-call-stops-reads.md), [a lagging node](bug-conflict-binds-after-read.md), [a resend's choice](bug-resend-names-another-choice.md), [its observations](bug-resend-observes-again.md) | Write format 6. A client that sends no `attempt` can get `deferred` at a cut site |
 | Freight | [recalls](bug-recalled-pallet-leaves-unlisted.md), [their audit](bug-recall-audit-is-incomplete.md), [titles](bug-pallet-has-two-titles.md), [reverts](bug-revert-ignores-later-writes.md), [attributes](bug-late-attributes-overwrite.md) | Program format 7, one more record for each pallet, and ids that are unique in the fleet. The speed is not measured |
+| Procedures | [a revert's race](bug-revert-misses-concurrent-writes.md), [deferred picks](bug-deferred-write-takes-later-holding.md), [computed keys](bug-inferred-choice-is-missed.md), [rankings](bug-ranking-call-is-rejected.md), [returns](bug-return-replaces-corrected-receipt.md), [early receipts](bug-shipment-within-partition.md), [expiry at a new owner](bug-expiry-needs-right-of-site.md), [index names](bug-computed-index-name-is-unchecked.md), [unlisted partitions](bug-import-denies-unlisted-partition.md), [hot records](bug-explanation-omits-sites-of-hot-record.md), [dock days](bug-full-dock-day-import.md), [titles in transit](bug-audit-misses-titles-in-transit.md), [imported receipts](bug-import-drops-needed-receipt.md) | Reverts take a final pass, and keep one more record for each that they change. An expiry waits for a new owner's seal. The speed is not measured |
 | Devices | [older nodes](bug-older-node-costs-write.md), [tokens](bug-unverified-token-acts-as-worker.md), [restarts](bug-restart-loses-monotonic-reads.md), [clocks](bug-clock-correction-ages-write.md), [failed scans](bug-device-hides-failed-scans.md), [signed scans](bug-signed-scans-stranded-or-overtaken.md) | One sync in each read that changes the token. An outbox reserves three to four times its size |
 | Tools | [the mirror's cursor](bug-mirror-cursor-outlives-table.md), [freezing](bug-mirror-prevents-freezing.md), [its exits](bug-mirror-stops-in-ordinary-databases.md), [bulk loads](bug-bulk-import-reads-differently.md), [repeated calls](bug-import-ledger-is-local.md), [upgrade checks](bug-upgrade-checks-miss-old-nodes.md), [built-in names](bug-built-in-hides-stored-procedure.md) | Three commits for each 1,000 imported calls, and a record of each call for 7 days |
 | Thin uplinks | [copies for a peer site](bug-copies-fill-thin-uplink.md) | The two recorded seeds pass in 120 and 155 s, against a limit of 180 |
@@ -39,7 +40,7 @@ No storm has been measured with these fixes, and no upgrade from 0.6.0 under loa
 ### Leads
 
 - Two short `torture` runs with seed 5 and three sites failed, on four cores of an overloaded machine. One had 39 stalls and a recall without a verdict after 180 s, and in the other a restarted member stayed 27 s behind. Neither has been repeated on idle cores, so the cause is unknown.
-- By reading: `restore --accept-gap` without two witnesses may ignore a used generation; `audit-pallets` misses two duplicates that are both in transit; a leader that reaches one intact and one new witness never hands over; and witnesses never read their logs again, so damage there stays hidden.
+- By reading: `restore --accept-gap` without two witnesses may ignore a used generation; a leader that reaches one intact and one new witness never hands over; and witnesses never read their logs again, so damage there stays hidden.
 - On saturated cores, two upgraded members of a mixed group each stayed unready for 90 s. A member of 0.8.0 ignores the hints of 0.7.0.
 - Most of these fixes have directed tests, but no trigger in the random seeds or in `torture`.
 

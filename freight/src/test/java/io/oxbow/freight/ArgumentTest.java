@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.oxbow.engine.write.Role;
 import io.oxbow.engine.write.WriteRefusedException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,7 +83,6 @@ class ArgumentTest {
           """
       to_partition | transfer_stock | 'sku':'A','quantity':1,'to_partition':'site-01'
       to_partition | move_pallet    | 'pallet_id':'P','from':'A','to':'B','to_partition':'site-01'
-      partition    | put_records    | 'partition':'site-01','records':{}
       for_site     | claim_pallet   | 'pallet_id':'P','holder':'x','for_site':'site-01'
       """)
   void headquartersCannotNameAnUnknownDestination(String field, String procedure, String fields) {
@@ -90,6 +90,17 @@ class ArgumentTest {
     assertThatThrownBy(() -> headquarters.execute(procedure, fields))
         .isInstanceOf(WriteRefusedException.class)
         .hasMessageStartingWith("args." + field);
+  }
+
+  @Test
+  void importAtHeadquartersIntoAnUnknownPartitionIsRejected() throws Exception {
+    new FreightStore()
+        .connectCaller("hq", Role.ADMIN)
+        .assertRejected(
+            "put_records",
+            "'partition':'site-01','records':{'k':{}}",
+            "invalid",
+            "{'field':'args.partition'}");
   }
 
   private static String formatBooking(String dock) {

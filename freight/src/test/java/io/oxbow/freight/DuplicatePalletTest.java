@@ -8,12 +8,14 @@ import io.oxbow.engine.transaction.AuditRunner;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Role;
 import io.oxbow.engine.write.WriteRequest;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site a has the title of P. Site b owns its partition, and site c does not. */
@@ -121,6 +123,29 @@ final class DuplicatePalletTest {
         "APPLIED duplicate_pallet@b duplicate_pallet@a");
     admin.assertVerdict(
         "create_pallet", "'pallet_id':'Q','location':'bay','partition':'c'", "already_exists");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "transit, '', 1, APPLIED",
+    "transit, '', 2, APPLIED duplicate_pallet@hq",
+    "c, transit, 1, APPLIED duplicate_pallet@hq"
+  })
+  void auditFindsDuplicatesThatAreAllInTransit(
+      String partition, String earlierPartition, int legCount, String expected) throws Exception {
+    String leg = "{'shipment_id':'T','partition':'a','to_partition':'b','pallet':{}}";
+    if (!earlierPartition.isEmpty()) {
+      admin.putRecord(earlierPartition, "handover/Q", "{'shipments':[" + leg + "]}");
+      admin.assertVerdict(
+          "audit_pallets", "'pallet_ids':['Q'],'partition':'" + earlierPartition + "'", "APPLIED");
+    }
+    admin.putRecord(
+        partition, "handover/Q", "{'shipments':" + Collections.nCopies(legCount, leg) + "}");
+
+    for (int run = 0; run < 2; run++) {
+      admin.assertVerdict(
+          "audit_pallets", "'pallet_ids':['Q'],'partition':'" + partition + "'", expected);
+    }
   }
 
   @ParameterizedTest

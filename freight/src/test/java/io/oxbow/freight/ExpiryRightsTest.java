@@ -1,10 +1,13 @@
 package io.oxbow.freight;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
+import io.oxbow.engine.builtin.RevertMarks;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.schedule.ScheduledCalls;
 import io.oxbow.engine.write.Role;
 import io.oxbow.engine.write.WriteRequest;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,7 +73,8 @@ class ExpiryRightsTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void expiryDoesNotWriteAPartitionThatAnotherSiteNowOwns(boolean isRetired) throws Exception {
+  void expiryWritesAPartitionThatAnotherSiteNowOwnsOnlyAfterItsSeal(boolean isRetired)
+      throws Exception {
     store.assertApplied("reserve_order", "'reservation_id':'r'," + ORDER);
     if (isRetired) {
       changeCatalog("remove_site", Map.of("site", "site"));
@@ -87,31 +91,22 @@ class ExpiryRightsTest {
             "writable_partitions", region,
             "owned_partitions", region));
 
-    assertThat(store.runScheduledCalls())
-        .containsExactly(
-            "APPLIED", "APPLIED scheduled_call_rejected@" + (isRetired ? "hq" : "site"));
+    assertThat(store.runScheduledCalls(2)).containsExactly("APPLIED", "APPLIED");
     store.assertRecord("region", "stock/A", "{'available':7}");
+    assertThat(store.scanRecords(ScheduledCalls.PARTITION, "").keySet())
+        .singleElement(STRING)
+        .startsWith("second-set/");
+    assertThat(isStockMarked()).isTrue();
+
+    assertThat(store.runScheduledCalls()).containsExactly("APPLIED");
+    store.assertRecord("region", "stock/A", "{'available':10}");
+    assertThat(store.getRecord("site", "reservation/r")).isNull();
+    assertThat(isStockMarked()).isFalse();
   }
 
-  @Test
-  void reservationExpiresAfterAnotherSiteHasBecomeTheOwner() throws Exception {
-    store.assertApplied("reserve_order", "'reservation_id':'r'," + ORDER);
-    removeRegionRight();
-    List<String> region = List.of("region");
-    changeCatalog(
-        "put_site",
-        Map.of(
-            "site", "second",
-            "replica_set", "second-set",
-            "subscriptions", region,
-            "writable_partitions", region,
-            "owned_partitions", region));
-
-    assertThat(store.runScheduledCalls()).hasSizeGreaterThanOrEqualTo(2);
-
-    ExpectedFailure.expectFailure(
-        "expiry-needs-right-of-site",
-        () -> store.assertRecord("region", "stock/A", "{'available':10}"));
+  private boolean isStockMarked() {
+    return RevertMarks.isAnyAwaited(
+        store.records::get, "second-set", List.of(RecordKey.of("region", "stock/A")));
   }
 
   private void removeRegionRight() throws Exception {

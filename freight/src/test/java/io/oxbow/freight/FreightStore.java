@@ -192,9 +192,11 @@ final class FreightStore {
 
   /** Accepts a call as a node that lags: deferred, with the observations of its view. */
   void deferObservedCall(String procedure, String fields) throws WriteRefusedException {
-    Write write =
-        validator.validate(
-            catalog, createCall(procedure, fields), caller, caller.sites().getFirst(), 0);
+    deferObservedRequest(createCall(procedure, fields));
+  }
+
+  void deferObservedRequest(WriteRequest request) throws WriteRefusedException {
+    Write write = validator.validate(catalog, request, caller, caller.sites().getFirst(), 0);
     acceptedWrites.add(
         write.withPrediction(
             DeferredObservations.observeView(executor, catalog, write, new SortedReader(records))));
@@ -248,6 +250,10 @@ final class FreightStore {
 
   /** Runs the scheduled calls, due or not, until none is left. Returns their runs' verdicts. */
   List<String> runScheduledCalls() {
+    return runScheduledCalls(Integer.MAX_VALUE);
+  }
+
+  List<String> runScheduledCalls(int maxCount) {
     Caller scheduler = new Caller("scheduler", "scheduler", Role.SCANNER, Catalog.HEADQUARTERS);
     List<String> verdicts = new ArrayList<>();
     while (true) {
@@ -255,13 +261,16 @@ final class FreightStore {
           records.keySet().stream()
               .filter(key -> key.getPartition().equals(ScheduledCalls.PARTITION))
               .findFirst();
-      if (call.isEmpty()) {
+      if (call.isEmpty() || verdicts.size() == maxCount) {
         return verdicts;
       }
       WriteRequest run =
           ScheduledCalls.createRunRequest("schedule", SEQUENCE.incrementAndGet(), call.get());
       verdicts.add(
-          formatVerdict(applyWrite(Write.create(run, scheduler, Catalog.HEADQUARTERS, 0))));
+          formatVerdict(
+              applyWrite(
+                  Write.create(
+                      run, scheduler, Catalog.HEADQUARTERS, 0, catalog.getWriteFormatVersion()))));
     }
   }
 

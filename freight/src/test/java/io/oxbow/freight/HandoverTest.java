@@ -10,7 +10,6 @@ import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Role;
 import io.oxbow.engine.write.WriteRefusedException;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -183,7 +182,7 @@ class HandoverTest {
     assertThat(receivePallet("a", "s1")).isEqualTo("MERGED");
     assertThat(shipPallet("a", "s1", "a")).isEqualTo("APPLIED");
 
-    assertThat(listKeys("a")).containsExactly("pallet/P");
+    assertThat(listKeys("a")).containsExactly("pallet/P", "received_pallet/P");
     // A second scan finds the pallet at the location of the first.
     assertThat(receivePallet("a", "s1")).isEqualTo("already_exists");
     assertThat(claimPallet("a")).isEqualTo("APPLIED");
@@ -196,8 +195,10 @@ class HandoverTest {
     String verdict = receivePallet("a", "s1");
 
     assertThat(shipPallet("a", "s1", "a")).isEqualTo("APPLIED");
-    ExpectedFailure.expectFailure(
-        "shipment-within-partition", () -> assertThat(verdict).isEqualTo("MERGED"));
+    assertThat(verdict).isEqualTo("MERGED");
+    assertThat(receivePallet("a", "s1")).isEqualTo("already_exists");
+    assertThat(claimPallet("a")).isEqualTo("APPLIED");
+    assertThat(listKeys("transit")).isEmpty();
   }
 
   @Test
@@ -211,15 +212,49 @@ class HandoverTest {
             shipPallet("c", "s3", "b"),
             receivePallet("b", "s3"));
     assertThat(verdicts).containsOnly("APPLIED");
-    assertThat(shipPallet("a", "s1", "b")).startsWith("APPLIED");
 
-    String verdict = claimPallet("b");
+    assertThat(shipPallet("a", "s1", "b")).isEqualTo("APPLIED receipt_corrected@b");
 
-    ExpectedFailure.expectFailure(
-        "return-replaces-corrected-receipt", () -> assertThat(verdict).isEqualTo("APPLIED"));
-    // The documented repair: scan both receipts again, in the order of the route.
+    assertThat(claimPallet("b")).isEqualTo("APPLIED");
+    assertThat(listKeys("transit")).isEmpty();
+  }
+
+  @Test
+  void correctionAfterAReturnKeepsTheReceiptOfTheReturn() throws Exception {
+    List<String> verdicts =
+        List.of(
+            receivePallet("b", "mistyped"),
+            shipPallet("b", "s2", "c"),
+            receivePallet("c", "s2"),
+            shipPallet("c", "s3", "b"),
+            receivePallet("b", "s3"),
+            shipPallet("a", "s1", "b"));
+    assertThat(verdicts).containsOnly("APPLIED");
+
     assertThat(receivePallet("b", "s1")).isEqualTo("APPLIED receipt_corrected@b");
-    assertThat(receivePallet("b", "s3")).isEqualTo("APPLIED");
+
+    assertThat(claimPallet("b")).isEqualTo("APPLIED");
+    assertThat(listKeys("transit")).isEmpty();
+  }
+
+  @Test
+  void replacedReceiptTakesNoTitleFromAShipmentWhoseOwnReceiptIsRight() throws Exception {
+    List<String> verdicts =
+        List.of(
+            receivePallet("b", "s1"),
+            shipPallet("b", "s2", "c"),
+            receivePallet("c", "s2"),
+            shipPallet("c", "s3", "b"),
+            receivePallet("b", "s5"),
+            receivePallet("b", "s3"),
+            shipPallet("a", "s1", "b"),
+            shipPallet("b", "s4", "c"),
+            receivePallet("c", "s4"),
+            shipPallet("c", "s5", "b"));
+
+    assertThat(verdicts).containsOnly("APPLIED");
+    assertThat(listKeys("transit")).containsExactly("handover/P");
+    assertThat(receivePallet("b", "s5")).isEqualTo("APPLIED");
     assertThat(claimPallet("b")).isEqualTo("APPLIED");
   }
 

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Role;
-import io.oxbow.testkit.ExpectedFailure;
+import io.oxbow.engine.write.WriteLink;
+import io.oxbow.engine.write.WriteRequest;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The rules for holdings, in every procedure that changes one. */
@@ -124,6 +127,36 @@ class HolderTest {
     assertThat(store.commitWrites(cut)).containsExactly("APPLIED");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "session, 40, false, APPLIED",
+    "session, 60, false, holding_changed",
+    "other, 40, true, APPLIED",
+    "other, 40, false, holding_changed",
+    "other, 45, true, holding_changed"
+  })
+  void deferredPickTakesOnlyAHoldingOfAWriteThatPrecedesIt(
+      String session, long sequence, boolean isLinked, String expected) throws Exception {
+    FreightStore fleet = new FreightStore();
+    fleet.assertApplied("receive_stock", "'sku':'red','quantity':5");
+    fleet.assertApplied("reserve_stock", "'sku':'red','reservation_id':'r','quantity':5");
+    FreightStore lagging = fleet.cutSite("site");
+    fleet.assertApplied("release_stock", "'reservation_id':'r'");
+    fleet.executeRequest(
+        WriteRequest.createCall(
+            session,
+            sequence,
+            "reserve_stock",
+            Map.of("partition", "site", "sku", "red", "reservation_id", "r", "quantity", 5)));
+    WriteRequest pick =
+        WriteRequest.createCall(
+            "session", 50, "pick_stock", Map.of("partition", "site", "reservation_id", "r"));
+    lagging.deferObservedRequest(
+        isLinked ? pick.withLink(WriteLink.createAfter(session, 42)) : pick);
+
+    assertThat(fleet.commitWrites(lagging)).containsExactly(expected);
+  }
+
   @Test
   void deferredPickDoesNotTakeALaterReservationOfItsPrincipal() throws Exception {
     FreightStore fleet = new FreightStore();
@@ -137,9 +170,7 @@ class HolderTest {
 
     List<String> verdicts = fleet.commitWrites(lagging);
 
-    ExpectedFailure.expectFailure(
-        "deferred-write-takes-later-holding",
-        () -> assertThat(verdicts).containsExactly("holding_changed"));
+    assertThat(verdicts).containsExactly("holding_changed");
   }
 
   @Test

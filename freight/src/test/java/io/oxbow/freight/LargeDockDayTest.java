@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Role;
-import io.oxbow.testkit.ExpectedFailure;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -101,9 +100,7 @@ class LargeDockDayTest {
 
     String verdict = FreightStore.formatVerdict(store.importRecords("site", bookings, false));
 
-    assertThat(verdict).isIn("APPLIED", "limit_exceeded");
-    ExpectedFailure.expectFailure(
-        "full-dock-day-import", () -> assertThat(verdict).isEqualTo("APPLIED"));
+    assertThat(verdict).isEqualTo("APPLIED");
   }
 
   @Test

@@ -6,12 +6,13 @@ import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Role;
 import io.oxbow.engine.write.WriteRequest;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Open bugs of procedures that read ranges. Jobs b and c exist. JSON has backticks for quotes. */
+/** Calls whose choice or index is not named. Jobs b and c exist. JSON has backticks for quotes. */
 final class RangeReadLimitsTest {
   private final FreightStore admin = new FreightStore().connectCaller("hq", Role.ADMIN);
 
@@ -32,9 +33,7 @@ final class RangeReadLimitsTest {
 
     List<String> verdicts = admin.commitWrites(cut);
 
-    ExpectedFailure.expectFailure(
-        "inferred-choice-is-missed",
-        () -> assertThat(verdicts).containsExactly("choice_unavailable"));
+    assertThat(verdicts).containsExactly("choice_unavailable");
   }
 
   @Test
@@ -52,8 +51,58 @@ final class RangeReadLimitsTest {
     List<String> verdicts = admin.commitWrites(cut);
 
     assertThat(admin.getRecord("site", "job/d")).isNotNull();
-    ExpectedFailure.expectFailure(
-        "ranking-call-is-rejected", () -> assertThat(verdicts).containsExactly("APPLIED"));
+    assertThat(verdicts).containsExactly("APPLIED");
+    assertThat(admin.getRecord("site", "job/c")).isNull();
+    admin.assertRecord("site", "queue", "{'count':2}");
+  }
+
+  /** The first job is selected unless the key is that of a count, or each job gets a key. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          1  | [jobs[0].value.lane + 10]          | 'job/a':{'lane':5}              | APPLIED | 11
+          9  | [jobs[0].value.lane + 10]          | 'job/a':{'lane':5}              | APPLIED | 11
+          9  | [jobs[0].value.lane + 10]          | 'job/c':null                    | APPLIED | 11
+          9  | [jobs[0].value.lane + 10]          | 'job/b':null                    | choice_unavailable | ""
+          1  | [jobs[0].value.lane + 10]          | 'job/b':{'lane':7}              | APPLIED | 17
+          9  | [size(jobs)]                       | 'job/b':null                    | APPLIED | 1
+          9  | jobs.map(job, job.value.lane)      | 'job/b':null,'job/d':{'lane':3} | APPLIED | 2 3
+          """)
+  void computedKeyKeepsItsChoiceOnlyIfItComesFromSelectedRecords(
+      int limit, String numbers, String changes, String expectedVerdict, String expectedLanes)
+      throws Exception {
+    FreightStore cut =
+        predictCall(
+            """
+            `let`: {`jobs`: `scan(partition, 'job/', %d)`},
+            `update`: [{`for`: `number`, `in`: `%s`, `do`: [{`put`: {`partition`: `partition`, `key`: `'lane/' + string(number)`, `value`: {}}}]}]
+            """
+                .formatted(limit, numbers));
+    admin.assertApplied("put_records", "'records':{" + changes + "}");
+
+    assertThat(admin.commitWrites(cut)).containsExactly(expectedVerdict);
+    assertThat(String.join(" ", admin.scanRecords("site", "lane/").keySet()).replace("lane/", ""))
+        .isEqualTo(expectedLanes);
+  }
+
+  @Test
+  void onlyTheSelectingVariableIsPinned() throws Exception {
+    FreightStore cut =
+        predictCall(
+            """
+            `let`: [{`jobs`: `scan(partition, 'job/', 100)`},
+                    {`last_id`: `jobs[size(jobs) - 1].id`}, {`key`: `jobs[size(jobs) - 1].key`}],
+            `update`: [{`delete`: {`partition`: `partition`, `key`: `key`}},
+                       {`put`: {`partition`: `partition`, `key`: `'queue'`, `value`: {`count`: `size(jobs) - 1`, `last_id`: `last_id`}}}]
+            """);
+    admin.assertApplied("put_records", "'records':{'job/d':{'lane':3}}");
+
+    assertThat(admin.commitWrites(cut)).containsExactly("APPLIED");
+    assertThat(admin.scanRecords("site", "job/")).containsOnlyKeys("job/b", "job/d");
+    admin.assertRecord("site", "queue", "{'count':2,'last_id':'d'}");
   }
 
   @Test
@@ -64,8 +113,9 @@ final class RangeReadLimitsTest {
 
     String verdict = call("drop_index", "{`name`: `by_site`}");
 
-    ExpectedFailure.expectFailure(
-        "computed-index-name-is-unchecked", () -> assertThat(verdict).isEqualTo("index_in_use"));
+    assertThat(verdict).isEqualTo("index_in_use");
+    call("register_index", "{`name`: `lanes`, `prefix`: `job/`, `fields`: [`value.lane`]}");
+    assertThat(call("drop_index", "{`name`: `lanes`}")).isEqualTo("APPLIED");
   }
 
   private FreightStore predictCall(String body) throws Exception {

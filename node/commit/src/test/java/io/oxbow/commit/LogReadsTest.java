@@ -205,6 +205,7 @@ final class LogReadsTest {
   void siteIsNamedAfterThousandsOfSeparateChanges() {
     TestGroup group = new TestGroup(6, settings);
     ScriptedSite site = group.addSite("site-1");
+    addReceipts(group, site, 1, 1);
     for (int count = 0; count < 2_001; count++) {
       group.runAdminWrite(
           "receive_stock", Map.of("partition", "global", "sku", "A", "quantity", 1));
@@ -212,8 +213,7 @@ final class LogReadsTest {
 
     List<String> sites = listChangingSites(group, site);
 
-    ExpectedFailure.expectFailure(
-        "explanation-omits-sites-of-hot-record", () -> assertThat(sites).containsExactly("hq"));
+    assertThat(sites).containsExactly("hq", "site-1");
   }
 
   private static List<String> listChangingSites(TestGroup group, ScriptedSite site) {

@@ -2,10 +2,10 @@ package io.oxbow.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -26,8 +26,22 @@ final class UnlistedPartitionTest {
 
     WriteResult result = group.submit("hq-2", TestGroup.ADMIN, List.of(second)).value().getFirst();
 
-    ExpectedFailure.expectFailure(
-        "import-denies-unlisted-partition",
-        () -> assertThat(result).isInstanceOf(WriteStatus.class));
+    assertThat(((WriteStatus) result).isRejected()).isFalse();
+  }
+
+  @Test
+  void importIntoAMistypedPartitionIsRejectedEveryTime() {
+    TestGroup group = new TestGroup(2, new TestSettings());
+    group.addSite("site-1");
+    Map<String, ?> arguments = Map.of("partition", "q", "records", Map.of("k", Map.of()));
+
+    for (int sequence = 1; sequence <= 2; sequence++) {
+      WriteRequest request = WriteRequest.createCall("s", sequence, "put_records", arguments);
+      WriteResult result =
+          group.submit("hq-2", TestGroup.ADMIN, List.of(request)).value().getFirst();
+      assertThat(Values.toJavaMap(((WriteStatus) result).detail()))
+          .containsEntry("code", "invalid")
+          .containsEntry("details", Map.of("field", "args.partition"));
+    }
   }
 }

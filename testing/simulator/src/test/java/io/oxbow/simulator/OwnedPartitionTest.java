@@ -10,7 +10,6 @@ import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -181,9 +180,32 @@ class OwnedPartitionTest extends FreightFleetTestBase {
     assertThat(answers.getFirst().value())
         .hasSize(2)
         .allMatch(each -> ((WriteStatus) each).outcome() == Outcome.APPLIED);
-    ExpectedFailure.expectFailure(
-        "revert-misses-concurrent-writes",
-        () -> assertThat(((Map<?, ?>) report.get("counts")).get("conflict")).isEqualTo(1L));
+    assertThat(((Map<?, ?>) report.get("counts")).get("conflict")).isEqualTo(1L);
+  }
+
+  @Test
+  void revertsOfOneRecordDoNotConflictWithEachOtherOrWithTheirMarks() {
+    fleet.commitWrite("hq-1", createCall("receive_stock", SHARED + "'sku':'red','quantity':9"));
+    String reservation = SHARED + "'reservation_id':'r','quantity':";
+    long afterCsn = fleet.commitWrite("hq-1", createCall("noop", "")).csn();
+    fleet.commitWrite(NODE_A, createCall("reserve_stock", reservation + "5,'sku':'red'"));
+    fleet.commitWrite(NODE_A, createCall("pick_stock", reservation + "1"));
+    for (int index = 0; index < 2; index++) {
+      fleet.commitWrite(
+          NODE_A,
+          createCall(
+              "set_attributes", SHARED + "'key':'reservation/r','attributes':{'n':" + index + "}"));
+    }
+    Map<String, Object> plan =
+        runRevertCommand(RevertCommands.PLAN_COMMAND, Map.of("after", afterCsn));
+
+    Map<String, Object> report =
+        runRevertCommand(
+            RevertCommands.APPLY_COMMAND,
+            Map.of("plan_id", plan.get("plan_id"), "wait_ms", 30_000L));
+
+    assertThat(((Map<?, ?>) report.get("counts")).get("reverted")).isEqualTo(4L);
+    assertThat(readRecord("global", "stock/red")).containsEntry("available", 9L);
   }
 
   /** Returns the number of writes by status. */

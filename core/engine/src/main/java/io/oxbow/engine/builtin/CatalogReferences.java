@@ -8,6 +8,8 @@ import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.RecordReader;
 import io.oxbow.engine.schedule.Seal;
+import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteFeature;
 import io.oxbow.engine.write.WriteRequest;
 import java.util.List;
 import java.util.Map;
@@ -51,10 +53,16 @@ final class CatalogReferences {
   }
 
   /** Returns the rejection of dropping the index {@code indexName}, or null. */
-  static @Nullable Execution findIndexUse(Catalog catalog, String indexName, RecordReader reader) {
+  static @Nullable Execution findIndexUse(
+      Catalog catalog, Write drop, String indexName, RecordReader reader) {
+    boolean includesComputedNames = drop.hasFeature(WriteFeature.COMPUTED_INDEX_REFERENCES);
     List<ProcedureRecord> users =
         catalog.listProcedureVersions().stream()
-            .filter(record -> record.procedure().getIndexNames().contains(indexName))
+            .filter(
+                record ->
+                    record.procedure().getIndexNames().contains(indexName)
+                        || (includesComputedNames
+                            && record.procedure().mayComputeIndexName(indexName)))
             .toList();
     for (ProcedureRecord user : users) {
       if (catalog.isVersionOpen(user.name(), user.version())) {

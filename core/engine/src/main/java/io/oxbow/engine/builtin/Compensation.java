@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,8 +90,12 @@ final class Compensation implements RecordRules.RevertReader {
     transaction.overrideOwners();
   }
 
-  /** Images are copied from {@code encodedArguments}, since decoding loses the text of a number. */
-  Execution execute(byte[] encodedArguments) {
+  /**
+   * Images are copied from {@code encodedArguments}, since decoding loses the text of a number.
+   *
+   * @param hasLaterWrite whether a record was written after the plan searched its history
+   */
+  Execution execute(byte[] encodedArguments, Predicate<RecordKey> hasLaterWrite) {
     Map<String, byte[]> arguments = MapValues.splitMap(encodedArguments);
     List<byte[]> calls = new ArrayList<>();
     byte[] wholeCall = arguments.get("call");
@@ -110,7 +115,7 @@ final class Compensation implements RecordRules.RevertReader {
       }
       byte[] before = MapValues.splitMap(encodedChange).get("before");
       images.put(key, isPresent(before) ? before : null);
-      if (!hasValue(key, change.getField("after_digest").getString())) {
+      if (!hasValue(key, change.getField("after_digest").getString()) || hasLaterWrite.test(key)) {
         changedKeys.add(key);
       }
     }

@@ -95,7 +95,7 @@ public final class IndexProcedures {
       Execution rejection =
           write.hasFeature(WriteFeature.CHECKED_REFERENCES)
                   && !arguments.getField("force").withDefault(false).getBoolean()
-              ? CatalogReferences.findIndexUse(catalog, name, reader)
+              ? CatalogReferences.findIndexUse(catalog, write, name, reader)
               : null;
       return rejection != null
           ? rejection

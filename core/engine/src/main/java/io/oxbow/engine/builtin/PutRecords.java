@@ -10,6 +10,7 @@ import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.row.SplitRecords;
 import io.oxbow.engine.transaction.ValueLimits;
 import io.oxbow.engine.transaction.WriteContext;
 import io.oxbow.engine.value.Encoding;
@@ -101,8 +102,7 @@ public final class PutRecords extends BuiltInProcedure {
   @Override
   void checkArguments(Catalog catalog, Write write) {
     Arguments arguments = Arguments.decode(write);
-    if (!arguments.allowUnknownPartition()
-        && !WriteContext.hasPartition(catalog, write, arguments.partition())) {
+    if (!write.hasFeature(WriteFeature.UNLISTED_IMPORTS) && isUnlisted(catalog, write, arguments)) {
       throw PartitionNames.createUnknownError("args.partition", arguments.partition());
     }
     if (arguments.createOnly() && !write.getSite().equals(Catalog.HEADQUARTERS)) {
@@ -118,6 +118,11 @@ public final class PutRecords extends BuiltInProcedure {
     }
   }
 
+  private static boolean isUnlisted(Catalog catalog, Write write, Arguments arguments) {
+    return !arguments.allowUnknownPartition()
+        && !WriteContext.hasPartition(catalog, write, arguments.partition());
+  }
+
   @Override
   public boolean canExecuteAtSite(Write write, RecordReader reader) {
     return reader.holdsPartition(RecordKey.of(Arguments.decode(write).partition(), ""));
@@ -126,6 +131,10 @@ public final class PutRecords extends BuiltInProcedure {
   @Override
   public Execution execute(Catalog catalog, Write write, RecordReader reader) {
     Arguments arguments = Arguments.decode(write);
+    if (isUnlisted(catalog, write, arguments)
+        && !SplitRecords.hasAnyRecord(reader, arguments.partition())) {
+      throw PartitionNames.createUnknownError("args.partition", arguments.partition());
+    }
     RecordReader meteredReader = new MeteredReader(reader);
     RepeatedImports repetitions =
         new RepeatedImports(catalog, write, reader, arguments.keepOtherFields());

@@ -14,9 +14,9 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells sites which records an announced revert is about to change. A seal covers only the writes
- * that a site accepted before it saw the announcement, so the marks must last until the revert
- * ends.
+ * Tells sites which records an announced revert, or a call of {@link OwnerSeals}, is about to
+ * change. A seal covers only the writes that a site accepted before it saw the announcement, so the
+ * marks must last until the revert ends.
  *
  * <p>A holding is marked by a field of its own. An owned record is marked in its owner's internal
  * partition, which takes site scope from the predictions that use it. Several reverts can await one

@@ -38,11 +38,15 @@ public final class RevertProcedures {
   public static final String APPLY = "_revert";
   public static final String CANCEL = "_cancel_revert";
 
+  /** The CSN through which the plan has searched the history of the records to restore. */
+  static final String CHECKED_CSN = "checked_csn";
+
   private static final String PARAMETERS =
       """
       {"csn": "int", "part": "int", "procedure": "string",
        "replica_sets": {"type": "list", "items": "string"},
        "marks": {"type": "list", "items": "object"},
+       "checked_csn": {"type": "int", "optional": true},
        "changes": {"type": "list", "items": "object", "optional": true},
        "call": {"type": "object", "optional": true}}
       """;
@@ -80,10 +84,14 @@ public final class RevertProcedures {
           new RevertRecords(
               arguments.getField("csn").getLong(1, Long.MAX_VALUE),
               arguments.getField("part").getLong(0, Integer.MAX_VALUE));
-      return records.isDone(reader)
-          ? Execution.createConflict(
-              ALREADY_REVERTED, "CSN " + records.csn() + " has been reverted", Map.of())
-          : executePhase(catalog, write, arguments, records, reader);
+      if (records.isDone(reader)) {
+        return Execution.createConflict(
+            ALREADY_REVERTED, "CSN " + records.csn() + " has been reverted", Map.of());
+      }
+      Execution execution = executePhase(catalog, write, arguments, records, reader);
+      return arguments.getField(CHECKED_CSN).isPresent()
+          ? RevertVersions.addVersions(reader, execution)
+          : execution;
     }
 
     abstract Execution executePhase(
@@ -169,8 +177,14 @@ public final class RevertProcedures {
               Map.of("replica_set", replicaSet));
         }
       }
+      ValueNode checkedCsn = arguments.getField(CHECKED_CSN);
       return new Compensation(catalog, write, records, endAnnouncement(records, reader))
-          .execute(write.getArgs());
+          .execute(
+              write.getArgs(),
+              key ->
+                  checkedCsn.isPresent()
+                      && RevertVersions.readChangeCsn(reader, key)
+                          > checkedCsn.getLong(0, Long.MAX_VALUE));
     }
   }
 

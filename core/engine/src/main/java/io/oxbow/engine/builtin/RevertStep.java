@@ -35,8 +35,20 @@ public record RevertStep(
     CANCEL
   }
 
+  /** Returns a request that compares only the values of the records. */
   public WriteRequest createRequest(Phase phase, String session, long sequence) {
+    return createRequest(phase, session, sequence, /* checkedCsn= */ 0);
+  }
+
+  /**
+   * Unless {@code checkedCsn} is 0, the revert conflicts with any later write of its {@code
+   * restoredKeys}. A member of release 0.7.0 rejects such a request.
+   */
+  public WriteRequest createRequest(Phase phase, String session, long sequence, long checkedCsn) {
     Map<String, byte[]> arguments = new HashMap<>();
+    if (checkedCsn != 0) {
+      arguments.put(RevertProcedures.CHECKED_CSN, Values.fromJava(checkedCsn));
+    }
     arguments.put("csn", Values.fromJava(records.csn()));
     arguments.put("part", Values.fromJava(records.part()));
     arguments.put("procedure", Values.fromJava(procedure));

@@ -80,24 +80,37 @@ public final class RunScheduled extends BuiltInProcedure {
         || (provenPartitions == null && isStoppedByRevocation(catalog, caller, nested))) {
       return null;
     }
+    OwnerSeals seals = new OwnerSeals(ScheduledCalls.getCallKey(write), record, reader);
+    boolean awaitsOwners = false;
     SiteRecord rights;
     if (provenPartitions != null) {
       SiteRecord known = catalog.getAcceptingOrRetiredSite(nested);
       rights = known == null ? null : known.withProvenRights(provenPartitions);
     } else if (ScheduledCalls.runsWithFormerRights(catalog, nested.getProcedure())) {
-      rights = findFormerRights(catalog, nested, call);
+      awaitsOwners = write.hasFeature(WriteFeature.SEALED_FORMER_RIGHTS);
+      rights = findFormerRights(catalog, nested, call, awaitsOwners);
     } else {
       rights = catalog.getSite(site);
     }
     if (rights == null && !site.equals(Catalog.HEADQUARTERS)) {
       return null;
     }
+    String replicaSet = awaitsOwners && rights != null ? rights.replicaSet() : null;
     return new NestedCall(
         nested,
         rights,
         call.getField("overrides_owners").getBoolean(),
         /* isScheduled= */ true,
-        execution -> completeCall(catalog, write, call, execution));
+        execution -> {
+          SequencedMap<RecordKey, byte @Nullable []> postponement =
+              replicaSet == null ? null : seals.tryPostponeCall(catalog, replicaSet, execution);
+          if (postponement == null) {
+            return completeCall(catalog, write, call, seals, execution);
+          }
+          Map<String, @Nullable Object> result = describeCall(call);
+          result.put("postponed", true);
+          return Execution.createSuccess(Outcome.APPLIED, Values.fromJava(result), postponement);
+        });
   }
 
   /** Ends a call that has run before, or that cannot run. */
@@ -112,21 +125,24 @@ public final class RunScheduled extends BuiltInProcedure {
         catalog.getProcedure(call.getField("procedure").getString(), WriteRequest.LATEST_VERSION)
             != null;
     String code = isRegistered ? Execution.FORBIDDEN : Execution.UNKNOWN_PROCEDURE;
-    return completeCall(catalog, write, call, Execution.createConflict(code, code, Map.of()));
+    return completeCall(
+        catalog,
+        write,
+        call,
+        new OwnerSeals(ScheduledCalls.getCallKey(write), record, reader),
+        Execution.createConflict(code, code, Map.of()));
   }
 
   /** The write applies even if the call is rejected, since it must delete the call's record. */
   private static Execution completeCall(
-      Catalog catalog, Write write, ValueNode call, Execution execution) {
+      Catalog catalog, Write write, ValueNode call, OwnerSeals seals, Execution execution) {
     SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
     for (int index = 0; index < execution.getEffectCount(); index++) {
       effects.put(execution.getEffectKey(index), execution.getEffectValue(index));
     }
     effects.put(ScheduledCalls.getCallKey(write), null);
-    Map<String, @Nullable Object> result = new HashMap<>();
-    for (String name : List.of("procedure", "args", "site", "principal")) {
-      result.put(name, call.getField(name).value());
-    }
+    effects.putAll(seals.removeMarks());
+    Map<String, @Nullable Object> result = describeCall(call);
     byte[] reason = execution.getReason();
     if (reason == null) {
       return Execution.createSuccess(Outcome.APPLIED, Values.fromJava(result), effects)
@@ -145,6 +161,14 @@ public final class RunScheduled extends BuiltInProcedure {
                 .withReplicaSet(site == null ? Catalog.HEADQUARTERS : site.replicaSet()));
   }
 
+  private static Map<String, @Nullable Object> describeCall(ValueNode call) {
+    Map<String, @Nullable Object> fields = new HashMap<>();
+    for (String name : List.of("procedure", "args", "site", "principal")) {
+      fields.put(name, call.getField(name).value());
+    }
+    return fields;
+  }
+
   private static boolean isStoppedByRevocation(Catalog catalog, Caller caller, Write call) {
     ProcedureRecord record = catalog.getProcedure(call);
     return catalog.isRevoked(caller)
@@ -153,10 +177,11 @@ public final class RunScheduled extends BuiltInProcedure {
 
   /**
    * Returns the site of {@code nested}, retired or not, with the write rights that it has lost
-   * since {@code call} was scheduled, except for partitions that another replica set now owns.
+   * since {@code call} was scheduled. Partitions that another replica set now owns are left out
+   * unless the call {@code awaitsOwners}.
    */
   private static @Nullable SiteRecord findFormerRights(
-      Catalog catalog, Write nested, ValueNode call) {
+      Catalog catalog, Write nested, ValueNode call, boolean awaitsOwners) {
     SiteRecord site = catalog.getAcceptingOrRetiredSite(nested);
     if (site == null) {
       return null;
@@ -169,7 +194,7 @@ public final class RunScheduled extends BuiltInProcedure {
     partitions.removeIf(
         partition -> {
           String owner = catalog.getOwners().findOwner(partition);
-          return owner != null && !owner.equals(site.replicaSet());
+          return !awaitsOwners && owner != null && !owner.equals(site.replicaSet());
         });
     return site.withWritablePartitions(new PartitionSet(partitions));
   }

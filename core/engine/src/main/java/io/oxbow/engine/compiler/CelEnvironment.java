@@ -63,6 +63,7 @@ final class CelEnvironment {
           declareFunction("write_id", INT),
           declareFunction("is_observed", BOOL),
           declareFunction("is_retry", BOOL),
+          declareFunction("is_earlier_write", BOOL, DYN),
           declareFunction("digest", INT, DYN),
           declareFunction("is_name", BOOL, DYN),
           declareFunction("is_partition", BOOL, DYN),

@@ -106,6 +106,10 @@ final class ExpressionTranslator {
         requireFeature.accept(ProgramFeature.INDEX_RANGES);
         yield createOperation(name, operands);
       }
+      case "is_earlier_write" -> {
+        requireFeature.accept(ProgramFeature.EARLIER_WRITES);
+        yield createOperation(name, operands);
+      }
       case "digest" -> {
         requireFeature.accept(ProgramFeature.DIGESTS);
         yield createOperation(name, operands);

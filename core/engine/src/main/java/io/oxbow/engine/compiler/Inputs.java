@@ -22,6 +22,7 @@ enum Inputs {
           "accept_time",
           "is_observed",
           "is_retry",
+          "is_earlier_write",
           "is_partition",
           "was_deleted",
           "find_restriction",

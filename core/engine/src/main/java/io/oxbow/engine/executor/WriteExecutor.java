@@ -12,6 +12,7 @@ import io.oxbow.engine.exception.RetryExecutor;
 import io.oxbow.engine.expression.AbortException;
 import io.oxbow.engine.expression.BodyRequiredException;
 import io.oxbow.engine.expression.EvaluationException;
+import io.oxbow.engine.procedure.PinnedVariable;
 import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.record.CounterRange;
 import io.oxbow.engine.record.CounterReader;
@@ -449,15 +450,16 @@ public final class WriteExecutor {
   /**
    * Returns {@code execution}, unless it selects a record that the prediction did not. The call
    * then runs again with the predicted records first in their ranges, and then, for a procedure
-   * that ranks records itself, with no others. It is rejected if neither helps. So a check that
-   * fails on the true range still rejects the write.
+   * that ranks records itself, with no others. If that changes more than the choice, it runs on the
+   * true range with the selecting variable pinned, as {@code choose} would. It is rejected if
+   * nothing helps. So a check that fails on the true range still rejects the write.
    */
   private Execution keepRangeChoice(
       Catalog catalog, Write write, Procedure procedure, Execution execution, RecordReader reader) {
     byte[] stored = write.findExtension(WriteExtension.CHOICE);
     RangeCandidates candidates = transaction.getRangeReads().getCandidates();
     RangeChoice choice =
-        stored == null && isCommitGroup ? null : candidates.findChoice(write, execution);
+        stored == null && isCommitGroup ? null : candidates.findChoice(write, procedure, execution);
     if (choice == null) {
       return execution;
     }
@@ -465,33 +467,51 @@ public final class WriteExecutor {
       context.recordChoice(choice.encode());
       return execution;
     }
-    RangeChoice predicted = RangeChoice.decode(stored);
+    RangeChoice predicted =
+        RangeChoice.decode(stored, write.hasFeature(WriteFeature.DERIVED_CHOICES));
     if (predicted.allows(choice)) {
       return execution;
     }
     rows.checkNoHeadReturned();
     rows.enableJoins();
+    List<PinnedVariable> variables = List.of();
     for (boolean hidesOthers : new boolean[] {false, true}) {
-      context.reset(catalog, write);
-      transaction.restart(reader);
-      transaction.getRangeReads().preferChoice(predicted, hidesOthers);
-      Execution repeated = tryRunProcedure(procedure, write);
-      RangeChoice kept = candidates.findChoice(write, repeated);
-      if (kept != null
-          && !kept.keys().isEmpty()
-          && predicted.allows(kept)
-          && (!hidesOthers || candidates.differsOnlyByChoice(repeated, kept, execution))) {
-        return repeated;
+      restartWithChoice(catalog, write, reader, predicted, hidesOthers);
+      Execution repeated = tryRunProcedure(procedure, write, null);
+      RangeChoice kept = candidates.findChoice(write, procedure, repeated);
+      if (kept != null && predicted.isKeptBy(kept)) {
+        if (!hidesOthers || candidates.differsOnlyByChoice(repeated, kept, execution)) {
+          return repeated;
+        }
+        if (write.hasFeature(WriteFeature.DERIVED_CHOICES)) {
+          variables = candidates.listSelectingVariables(procedure, kept);
+        }
       }
       choice = kept == null || hidesOthers ? choice : kept;
+    }
+    for (PinnedVariable variable : variables) {
+      restartWithChoice(catalog, write, reader, predicted, /* hidesOthers= */ false);
+      Execution pinned = tryRunProcedure(procedure, write, variable);
+      RangeChoice kept = candidates.findChoice(write, procedure, pinned);
+      if (kept != null && predicted.isKeptBy(kept)) {
+        return pinned;
+      }
     }
     return predicted.createRejection(choice);
   }
 
-  private Execution tryRunProcedure(Procedure procedure, Write write) {
+  private void restartWithChoice(
+      Catalog catalog, Write write, RecordReader reader, RangeChoice choice, boolean hidesOthers) {
+    context.reset(catalog, write);
+    transaction.restart(reader);
+    transaction.getRangeReads().preferChoice(choice, hidesOthers);
+  }
+
+  private Execution tryRunProcedure(
+      Procedure procedure, Write write, @Nullable PinnedVariable variable) {
     bindArguments(procedure, write);
     try {
-      return transaction.runProcedure(procedure);
+      return transaction.runProcedure(procedure, variable);
     } catch (EvaluationException e) {
       return createConflict(e.getCode(), Objects.requireNonNull(e.getMessage()));
     }

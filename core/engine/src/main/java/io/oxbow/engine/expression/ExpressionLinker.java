@@ -34,6 +34,7 @@ public final class ExpressionLinker {
   private final Map<String, Expression> constantsByEncoding = new TreeMap<>();
   private final Set<String> fieldNames = new TreeSet<>();
   private final Set<String> indexNames = new TreeSet<>();
+  private final Set<String> computedIndexPrefixes = new TreeSet<>();
   private boolean hasRangeRead;
   private final boolean isTracing;
   private final Set<String> counterNames = new LinkedHashSet<>();
@@ -64,6 +65,11 @@ public final class ExpressionLinker {
   /** Returns the constant names of the indexes that the linked expressions look up. */
   public List<String> getIndexNames() {
     return List.copyOf(indexNames);
+  }
+
+  /** Returns the constant prefix, which may be empty, of each index name that is computed. */
+  public List<String> getComputedIndexPrefixes() {
+    return List.copyOf(computedIndexPrefixes);
   }
 
   public boolean hasRangeRead() {
@@ -145,6 +151,7 @@ public final class ExpressionLinker {
         hasRangeRead = true;
         if (!operator.equals("scan")) {
           collectStrings(getOperands(node).get(1), indexNames);
+          collectComputedNamePrefix(getOperands(node).get(1));
         }
       }
       default -> {}
@@ -171,6 +178,20 @@ public final class ExpressionLinker {
             && List.of("+", "-").contains(value.getFirst())
         ? text
         : null;
+  }
+
+  private void collectComputedNamePrefix(ValueNode name) {
+    if (!(name.value() instanceof List<?> operation)) {
+      computedIndexPrefixes.add("");
+    } else if (!operation.getFirst().equals("const")) {
+      computedIndexPrefixes.add(
+          operation.getFirst().equals("+")
+                  && operation.get(1) instanceof List<?> first
+                  && first.getFirst().equals("const")
+                  && first.get(1) instanceof String prefix
+              ? prefix
+              : "");
+    }
   }
 
   /** Adds the strings of {@code operand}, which has been linked, if it is a constant or a list. */

@@ -28,6 +28,7 @@ final class FunctionCall extends Expression {
     WRITE_ID(0),
     IS_OBSERVED(0),
     IS_RETRY(0),
+    IS_EARLIER_WRITE(1),
     NOT(1),
     DIGEST(1),
     IS_NAME(1),
@@ -81,6 +82,10 @@ final class FunctionCall extends Expression {
       case WRITE_ID -> frame.appendInt(frame.getWrite().computeId());
       case IS_OBSERVED -> toReference(frame.getWrite().isObserved());
       case IS_RETRY -> toReference(frame.getWrite().isRetry());
+      case IS_EARLIER_WRITE ->
+          toReference(
+              Encoding.isInt(frame.getTag(first))
+                  && frame.getWrite().isEarlierWrite(frame, frame.getInt(first)));
       case REMOVE_FIELDS -> removeFields(frame, first, second);
       case OVERLAPPING ->
           TimeFunctions.listOverlapping(frame, first, second, operands[2].evaluate(frame));

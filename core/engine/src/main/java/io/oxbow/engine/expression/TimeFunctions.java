@@ -109,8 +109,25 @@ final class TimeFunctions {
       frame.chargeSteps(2);
       return Encoding.compareStrings(frame.getBytes(), left, frame.getBytes(), right) < 0;
     }
+    int order = frame.getWrite().ordersTimestampsAsText() ? compareSeconds(frame, left, right) : 0;
+    if (order != 0) {
+      frame.chargeSteps(2);
+      return order < 0;
+    }
     frame.chargeSteps(STEPS_PER_CONVERSION);
     return parseTimestamp(frame, left) < parseTimestamp(frame, right);
+  }
+
+  /** Returns 0 unless both are strings whose whole seconds decide their order. */
+  private static int compareSeconds(Frame frame, int left, int right) {
+    return Encoding.isString(frame.getTag(left)) && Encoding.isString(frame.getTag(right))
+        ? Timestamps.compareSeconds(
+            frame.getBytes(),
+            frame.getContentStart(left),
+            frame.getEnd(left),
+            frame.getContentStart(right),
+            frame.getEnd(right))
+        : 0;
   }
 
   private static boolean isSortable(Frame frame, int value) {

@@ -17,6 +17,12 @@ public interface WriteAccess {
   /** Returns a positive hash of the principal, the session and the sequence. */
   long computeId();
 
+  /**
+   * Returns whether {@code id} is the {@link #computeId} of a recent write that precedes this one,
+   * in its session or in that of its predecessor.
+   */
+  boolean isEarlierWrite(Frame frame, long id);
+
   long getAcceptTimeMillis();
 
   /** Returns the next value that the accepting node observed, or else evaluates {@code value}. */
@@ -33,6 +39,9 @@ public interface WriteAccess {
 
   /** Returns whether the write is a supervisor's retry of an exception. */
   boolean isRetry();
+
+  /** Returns whether the write has {@code WriteFeature.TEXTUAL_TIMESTAMP_ORDER}. */
+  boolean ordersTimestampsAsText();
 
   void addException(Frame frame, int site, int reason);
 

@@ -83,11 +83,13 @@ public final class Procedure {
   private final ConstantPool constants;
   private final List<String> fieldNames;
   private final List<String> indexNames;
+  private final List<String> computedIndexPrefixes;
   private final List<String> optionalIndexNames;
   private final List<String> paths;
   private final boolean keepsRangeChoice;
   private final boolean hasChooseStatement;
   private final Footprint footprint;
+  private final @Nullable RangeTaint rangeTaint;
   private final byte @Nullable [] contestedProgram;
 
   private final byte[] encodedProgram;
@@ -129,11 +131,13 @@ public final class Procedure {
     constants = linker.buildConstantPool();
     fieldNames = linker.getFieldNames();
     indexNames = linker.getIndexNames();
+    computedIndexPrefixes = linker.getComputedIndexPrefixes();
     hasChooseStatement = Arrays.stream(body).anyMatch(Statement.Choosing.class::isInstance);
     keepsRangeChoice =
         linker.hasRangeRead() && !parseFlag(program, RESELECT) && !hasChooseStatement;
     counterNames = linker.getCounterNames().stream().map(Values::fromJava).toList();
     footprint = new Footprint(parameters, program.getField("body").value());
+    rangeTaint = keepsRangeChoice ? new RangeTaint(program.getField("body").value()) : null;
     Object contested = program.getField("contested").value();
     contestedProgram = contested == null ? null : Values.fromJava(contested);
   }
@@ -206,6 +210,11 @@ public final class Procedure {
     return keepsRangeChoice;
   }
 
+  /** Returns whether such a call may compute the written {@code key} from a range's records. */
+  public boolean mayDeriveKey(String key) {
+    return rangeTaint != null && rangeTaint.mayDeriveKey(key);
+  }
+
   /** Returns whether a call can store a choice, of a range or by {@code choose}. */
   public boolean keepsChoice() {
     return keepsRangeChoice || hasChooseStatement;
@@ -214,6 +223,11 @@ public final class Procedure {
   /** Returns the indexes that the procedure names as constants. */
   public List<String> getIndexNames() {
     return indexNames;
+  }
+
+  /** Returns whether an index name that the procedure computes could be {@code name}. */
+  public boolean mayComputeIndexName(String name) {
+    return computedIndexPrefixes.stream().anyMatch(name::startsWith);
   }
 
   /** Returns those of {@link #getIndexNames} that must exist when the procedure is registered. */
@@ -337,6 +351,16 @@ public final class Procedure {
   /** Runs the body after {@link #bindArguments}. Only a malformed program ends in CONTINUE. */
   public Completion run(Frame frame) {
     return Statement.runBlock(body, frame);
+  }
+
+  /** Like {@link #run}, with one of the {@link #listVariableSlots} pinned. */
+  public Completion runPinned(Frame frame, PinnedVariable variable) {
+    return Statement.runBlock(Statement.pinVariable(body, variable), frame);
+  }
+
+  /** Returns the slots of the variables that are defined outside loops, in order. */
+  public List<Integer> listVariableSlots() {
+    return Statement.listAssignedSlots(body).filter(slot -> slot != outputSlot).distinct().toList();
   }
 
   /** Returns the reference of the result or the reason after {@link #run}. */

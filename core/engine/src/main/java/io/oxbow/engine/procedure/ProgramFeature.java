@@ -26,7 +26,9 @@ public enum ProgramFeature {
   /** The field {@code audit} of a record rule. */
   AUDITS(7),
   /** The function {@code digest}. */
-  DIGESTS(7);
+  DIGESTS(7),
+  /** The function {@code is_earlier_write}. */
+  EARLIER_WRITES(7);
 
   private final int firstVersion;
 

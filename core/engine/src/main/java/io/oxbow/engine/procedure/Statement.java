@@ -44,6 +44,39 @@ sealed interface Statement {
         });
   }
 
+  /** Returns the slots that {@code block} assigns outside its loops. */
+  static Stream<Integer> listAssignedSlots(Statement[] block) {
+    return Arrays.stream(block)
+        .flatMap(
+            statement ->
+                switch (statement) {
+                  case Assignment assignment -> Stream.of(assignment.slot());
+                  case Branch branch ->
+                      Stream.concat(
+                          listAssignedSlots(branch.whenTrue()),
+                          listAssignedSlots(branch.whenFalse()));
+                  default -> Stream.empty();
+                });
+  }
+
+  /** Returns a copy of {@code block} in which one of its {@link #listAssignedSlots} is pinned. */
+  static Statement[] pinVariable(Statement[] block, PinnedVariable variable) {
+    return Arrays.stream(block)
+        .map(
+            statement ->
+                switch (statement) {
+                  case Assignment assignment when assignment.slot() == variable.slot() ->
+                      new PinnedAssignment(variable);
+                  case Branch branch ->
+                      new Branch(
+                          branch.condition(),
+                          pinVariable(branch.whenTrue(), variable),
+                          pinVariable(branch.whenFalse(), variable));
+                  default -> statement;
+                })
+        .toArray(Statement[]::new);
+  }
+
   static Completion runBlock(Statement[] block, Frame frame) {
     for (Statement statement : block) {
       Completion completion;
@@ -132,6 +165,15 @@ sealed interface Statement {
     @Override
     public Completion run(Frame frame) {
       frame.setSlot(slot, value.evaluate(frame));
+      return Completion.CONTINUE;
+    }
+  }
+
+  record PinnedAssignment(PinnedVariable variable) implements Statement {
+    @Override
+    public Completion run(Frame frame) {
+      byte[] value = variable.value();
+      frame.setSlot(variable.slot(), frame.appendEncoded(value, 0, value.length));
       return Completion.CONTINUE;
     }
   }

@@ -27,6 +27,14 @@ public interface RecordReader {
     throw new DeferredException();
   }
 
+  /**
+   * Returns the CSN that last wrote the row under {@code key}, or 0 if it has no row. Only the
+   * commit group's final pass knows it, so by default the write is deferred.
+   */
+  default long readVersion(RecordKey key) {
+    throw new DeferredException();
+  }
+
   /** Returns whether this node holds the partition of {@code key}. See {@link PartitionSet}. */
   default boolean holdsPartition(RecordKey key) {
     return true;

@@ -100,4 +100,11 @@ public final class SplitRecords {
       super("the body that the head of " + key + " refers to is missing");
     }
   }
+
+  /** Returns whether {@code partition} has a record that is not hidden. This is a range read. */
+  public static boolean hasAnyRecord(RecordReader reader, String partition) {
+    return !reader
+        .listKeys(RecordKey.of(partition, ""), createHiddenStartKey(partition), 1)
+        .isEmpty();
+  }
 }

@@ -67,6 +67,13 @@ public final class ScheduledCalls {
       return RecordKey.of(PARTITION, queue + "/" + HEX.toHexDigits(threshold));
     }
 
+    /** Returns the key of the call under {@code callKey} once it has this deadline. */
+    public RecordKey moveKey(RecordKey callKey) {
+      String name = callKey.getKey();
+      return RecordKey.of(
+          PARTITION, createStartKey().getKey() + name.substring(name.lastIndexOf('/')));
+    }
+
     /** Returns a key that sorts after every call of the queue, and before the next queue's. */
     public RecordKey createQueueEndKey() {
       return RecordKey.of(PARTITION, queue + "/~");
@@ -152,7 +159,8 @@ public final class ScheduledCalls {
         new Caller(
             session.getPrincipal(), write.getCredentialId(), write.getRole(), write.getSite()),
         write.getSite(),
-        write.getAcceptTimeMillis());
+        write.getAcceptTimeMillis(),
+        Math.max(write.getFormatVersion(), Write.MEMBER_FORMAT_VERSION));
   }
 
   /** Returns the queue of the call of {@code run}. */

@@ -1,10 +1,15 @@
 package io.oxbow.engine.transaction;
 
 import io.oxbow.engine.expression.Frame;
+import io.oxbow.engine.procedure.PinnedVariable;
+import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteFeature;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class RangeCandidates {
   /** A part of a key that can be a name has at most this many words. */
   private static final int MAX_NAME_WORD_COUNT = 8;
+
+  /** Each costs one more execution. */
+  private static final int MAX_PINNED_VARIABLE_COUNT = 4;
 
   /** {@code value} is a reference into the frame. */
   private record Candidate(String id, int value) {}
@@ -57,9 +65,10 @@ public final class RangeCandidates {
   /**
    * Returns what {@code execution} of {@code write} selected, or null if it failed or had no
    * candidate. That is the records which it changes; or else those with a name in a changed key; or
-   * else those with a name in its result.
+   * else those with a name in its result; or else the changed keys that {@code procedure} computes
+   * from them.
    */
-  public @Nullable RangeChoice findChoice(Write write, Execution execution) {
+  public @Nullable RangeChoice findChoice(Write write, Procedure procedure, Execution execution) {
     if (candidates.isEmpty() || !execution.isSuccess()) {
       return null;
     }
@@ -76,7 +85,43 @@ public final class RangeCandidates {
         keys = selectKeys(key -> hasAny(namesByKey.get(key), results));
       }
     }
-    return new RangeChoice(keys, !isTruncated && keys.size() == candidates.size());
+    SequencedSet<RecordKey> derivedKeys = new LinkedHashSet<>();
+    if (keys.isEmpty() && write.hasFeature(WriteFeature.DERIVED_CHOICES)) {
+      changedKeys.stream()
+          .filter(key -> procedure.mayDeriveKey(key.getKey()))
+          .forEach(derivedKeys::add);
+      keys = selectKeys(_ -> !derivedKeys.isEmpty());
+    }
+    return new RangeChoice(keys, !isTruncated && keys.size() == candidates.size(), derivedKeys);
+  }
+
+  /**
+   * Returns the first variables of the current execution of {@code procedure} that hold one record
+   * of {@code choice}: as its range read returned it, or its id, key or value.
+   */
+  public List<PinnedVariable> listSelectingVariables(Procedure procedure, RangeChoice choice) {
+    Set<ByteBuffer> forms = new HashSet<>();
+    candidates.forEach(
+        (key, candidate) -> {
+          if (choice.keys().contains(key)) {
+            Map<String, byte[]> fields =
+                Map.of(
+                    "id", Values.fromJava(candidate.id()),
+                    "key", Values.fromJava(key.getKey()),
+                    "value", frame.copyValue(candidate.value()));
+            fields.values().forEach(field -> forms.add(ByteBuffer.wrap(field)));
+            forms.add(ByteBuffer.wrap(MapValues.joinMap(fields)));
+          }
+        });
+    return procedure.listVariableSlots().stream()
+        .filter(slot -> forms.contains(wrapValue(frame.getSlot(slot))))
+        .limit(MAX_PINNED_VARIABLE_COUNT)
+        .map(slot -> new PinnedVariable(slot, frame.copyValue(frame.getSlot(slot))))
+        .toList();
+  }
+
+  private ByteBuffer wrapValue(int value) {
+    return ByteBuffer.wrap(frame.getBytes(), value, frame.getEnd(value) - value);
   }
 
   /**

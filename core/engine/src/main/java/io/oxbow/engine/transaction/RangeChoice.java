@@ -22,24 +22,33 @@ import org.jspecify.annotations.Nullable;
  * @param keys in the order in which the range reads returned them
  * @param isExhaustive whether they are all the records of the ranges, as when a call deletes every
  *     line of an order
+ * @param derivedKeys the changed keys that the call computed from its records, if no effect names
+ *     one of those. {@code keys} then has all records that the range reads returned
  */
-public record RangeChoice(SequencedSet<RecordKey> keys, boolean isExhaustive) {
+public record RangeChoice(
+    SequencedSet<RecordKey> keys, boolean isExhaustive, SequencedSet<RecordKey> derivedKeys) {
   static final String UNAVAILABLE = "choice_unavailable";
 
   /** Decodes a write's untrusted extension, or throws {@link AbortException}. */
-  public static RangeChoice decode(byte[] encoded) {
+  public static RangeChoice decode(byte[] encoded, boolean hasDerivedKeys) {
     try {
       ByteReader input = new ByteReader(encoded);
       boolean isExhaustive = input.readByte() != 0;
       SequencedSet<RecordKey> keys = new LinkedHashSet<>();
+      SequencedSet<RecordKey> derivedKeys = new LinkedHashSet<>();
+      boolean isDerived = false;
       do {
         RecordKey key = RecordKey.wrap(input.readBytes());
         if (key.isInternal() || SplitRecords.isHiddenKey(key)) {
           throw new MalformedDataException("the choice has the key of no record");
         }
-        keys.add(key);
+        if (isDerived) {
+          derivedKeys.add(key);
+        } else {
+          isDerived = !keys.add(key) && hasDerivedKeys;
+        }
       } while (input.hasRemaining());
-      return new RangeChoice(keys, isExhaustive);
+      return new RangeChoice(keys, isExhaustive, derivedKeys);
     } catch (MalformedDataException e) {
       throw AbortException.createMalformedWrite(e);
     }
@@ -50,6 +59,11 @@ public record RangeChoice(SequencedSet<RecordKey> keys, boolean isExhaustive) {
     ByteWriter output = new ByteWriter(64);
     output.writeByte(isExhaustive ? 1 : 0);
     keys.forEach(key -> output.writeBytes(key.getEncoded()));
+    if (!derivedKeys.isEmpty()) {
+      // A repeated key separates the lists, so a write of an older format can still carry them.
+      output.writeBytes(keys.getFirst().getEncoded());
+      derivedKeys.forEach(key -> output.writeBytes(key.getEncoded()));
+    }
     return keys.isEmpty() || output.getLength() > ExecutionLimits.MAX_RESULT_BYTES
         ? null
         : output.toByteArray();
@@ -60,8 +74,20 @@ public record RangeChoice(SequencedSet<RecordKey> keys, boolean isExhaustive) {
    * whole range selects nothing, so it also takes new records, unless they replace all of its own.
    */
   public boolean allows(RangeChoice later) {
+    if (!derivedKeys.isEmpty() && !later.derivedKeys.isEmpty()) {
+      return keys.equals(later.keys)
+          || derivedKeys.containsAll(later.derivedKeys)
+          || (isExhaustive
+              && later.isExhaustive
+              && !Collections.disjoint(derivedKeys, later.derivedKeys));
+    }
     return keys.containsAll(later.keys)
         || (isExhaustive && later.isExhaustive && !Collections.disjoint(keys, later.keys));
+  }
+
+  /** Returns whether {@code later} is allowed, and selects something. */
+  public boolean isKeptBy(RangeChoice later) {
+    return !later.keys.isEmpty() && allows(later);
   }
 
   /** Returns the rejection of a call that could only make the choice {@code later}. */

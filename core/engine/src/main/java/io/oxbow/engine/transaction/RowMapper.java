@@ -109,6 +109,11 @@ public final class RowMapper implements RecordReader {
   }
 
   @Override
+  public long readVersion(RecordKey key) {
+    return reader.readVersion(key);
+  }
+
+  @Override
   public boolean holdsPartition(RecordKey key) {
     return reader.holdsPartition(key);
   }

@@ -10,6 +10,7 @@ import io.oxbow.engine.expression.Frame;
 import io.oxbow.engine.expression.RecordAccess;
 import io.oxbow.engine.procedure.Completion;
 import io.oxbow.engine.procedure.PartitionNames;
+import io.oxbow.engine.procedure.PinnedVariable;
 import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.procedure.ProgramFeature;
 import io.oxbow.engine.record.CounterRange;
@@ -183,10 +184,14 @@ public final class Transaction implements RecordAccess {
 
   /** Runs the body of {@code procedure}, whose arguments are bound. */
   public Execution runProcedure(Procedure procedure) {
+    return runProcedure(procedure, null);
+  }
+
+  public Execution runProcedure(Procedure procedure, @Nullable PinnedVariable variable) {
     hashesEntries = procedure.hasFeature(ProgramFeature.HASHED_ENTRIES);
     Completion completion;
     try {
-      completion = procedure.run(frame);
+      completion = variable == null ? procedure.run(frame) : procedure.runPinned(frame, variable);
     } catch (EvaluationException e) {
       throw context.hasFeature(WriteFeature.ERROR_LOCATIONS) ? locateError(procedure, e) : e;
     }
@@ -476,13 +481,9 @@ public final class Transaction implements RecordAccess {
       return true;
     }
     frame.chargeSteps(RangeReads.STEPS_PER_RANGE_READ);
-    RecordKey start = RecordKey.of(name, "");
     boolean exists =
         context.allowsUnknownPartitions()
-            || (site == null
-                && !baseReader
-                    .listKeys(start, SplitRecords.createHiddenStartKey(name), 1)
-                    .isEmpty());
+            || (site == null && SplitRecords.hasAnyRecord(baseReader, name));
     if (exists) {
       unlistedPartitions.add(name);
     }

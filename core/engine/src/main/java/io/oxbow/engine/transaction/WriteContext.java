@@ -9,6 +9,7 @@ import io.oxbow.engine.expression.ExecutionLimits;
 import io.oxbow.engine.expression.Expression;
 import io.oxbow.engine.expression.Frame;
 import io.oxbow.engine.expression.WriteAccess;
+import io.oxbow.engine.record.ByteHashing;
 import io.oxbow.engine.record.ExceptionCause;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.Outcome;
@@ -21,9 +22,11 @@ import io.oxbow.engine.value.Timestamps;
 import io.oxbow.engine.value.ValueValidator;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.ExceptionRetry;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.engine.write.Write;
 import io.oxbow.engine.write.WriteExtension;
 import io.oxbow.engine.write.WriteFeature;
+import io.oxbow.engine.write.WriteId;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.MalformedDataException;
 import java.nio.charset.StandardCharsets;
@@ -47,8 +50,11 @@ import org.jspecify.annotations.Nullable;
  * itself.
  */
 public final class WriteContext implements WriteAccess {
-  /** Few enough to upload and to be exact in JavaScript. Ids are only ever compared in pairs. */
+  /** Few enough to upload and to be exact in JavaScript. Few ids are ever compared. */
   private static final int ID_BITS = 48;
+
+  /** The sequences of one session that {@link #isEarlierWrite} tries. */
+  private static final int MAX_EARLIER_WRITES = 1 << 16;
 
   private final boolean isValidation;
   private final ByteWriter newObservations = new ByteWriter(64);
@@ -207,7 +213,37 @@ public final class WriteContext implements WriteAccess {
     ExceptionRetry retry = getWrite().getRetry();
     Long originalIdHash = retry == null ? null : retry.originalIdHash();
     long idHash = originalIdHash == null ? getWrite().computeIdHash() : originalIdHash;
+    return truncateIdHash(idHash);
+  }
+
+  private static long truncateIdHash(long idHash) {
     return Math.max(1, idHash >>> (Long.SIZE - ID_BITS));
+  }
+
+  @Override
+  public boolean isEarlierWrite(Frame frame, long id) {
+    SessionKey session = getWrite().getSessionKey();
+    WriteId predecessor = getWrite().getPredecessor();
+    return hasWriteWithId(frame, session, getWrite().getSequence() - 1, id)
+        || (predecessor != null
+            && !predecessor.session().equals(session.getSession())
+            && hasWriteWithId(
+                frame, session.withSession(predecessor.session()), predecessor.sequence(), id));
+  }
+
+  /** An id is a hash, so this tries each sequence. That spares records from storing sequences. */
+  private static boolean hasWriteWithId(
+      Frame frame, SessionKey session, long lastSequence, long id) {
+    byte[] encoded = session.getEncoded();
+    long sessionHash = ByteHashing.computeHash(encoded, 0, encoded.length);
+    long endSequence = Math.max(0, lastSequence - MAX_EARLIER_WRITES);
+    for (long sequence = lastSequence; sequence > endSequence; sequence--) {
+      frame.chargeSteps(1);
+      if (truncateIdHash(ByteHashing.computeHash(sessionHash, sequence)) == id) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override
@@ -324,6 +360,11 @@ public final class WriteContext implements WriteAccess {
   @Override
   public boolean isRetry() {
     return getWrite().getRetry() != null;
+  }
+
+  @Override
+  public boolean ordersTimestampsAsText() {
+    return hasFeature(WriteFeature.TEXTUAL_TIMESTAMP_ORDER);
   }
 
   @Override

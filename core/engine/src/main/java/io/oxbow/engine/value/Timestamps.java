@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.Year;
+import java.util.Arrays;
 
 /** RFC 3339 timestamps as UTF-8 bytes. Instants are nanoseconds since the epoch, never negative. */
 public final class Timestamps {
@@ -48,6 +49,24 @@ public final class Timestamps {
   /** Returns whether a valid timestamp is in whole seconds and as {@link #format} writes it. */
   public static boolean isNormalized(byte[] text, int start) {
     return text[start + 10] == 'T' && text[start + SECONDS_END] == 'Z';
+  }
+
+  /**
+   * Compares the whole seconds of two valid timestamps in {@code text}, without parsing them.
+   * Returns 0 if those are equal, or if the offsets or the separators are spelled differently.
+   */
+  public static int compareSeconds(
+      byte[] text, int leftStart, int leftEnd, int rightStart, int rightEnd) {
+    if (Math.min(leftEnd - leftStart, rightEnd - rightStart) <= SECONDS_END
+        || text[leftStart + 10] != text[rightStart + 10]) {
+      return 0;
+    }
+    int offsetLength = isDigit(text[leftEnd - 1]) ? "+00:00".length() : 1;
+    return Arrays.equals(
+            text, leftEnd - offsetLength, leftEnd, text, rightEnd - offsetLength, rightEnd)
+        ? Arrays.compare(
+            text, leftStart, leftStart + SECONDS_END, text, rightStart, rightStart + SECONDS_END)
+        : 0;
   }
 
   /** Formats in UTC, with 0, 3, 6 or 9 fraction digits. */

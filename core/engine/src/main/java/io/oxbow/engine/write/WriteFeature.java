@@ -49,6 +49,16 @@ public enum WriteFeature {
    * lists it if the write would have succeeded, and lists an alternative that nobody has seen.
    */
   DEFAULT_BINDING_CONFLICTS(6),
+  /** A procedure that computes the name of an index counts as a user of those that it may name. */
+  COMPUTED_INDEX_REFERENCES(6),
+  /** {@code put_records} at headquarters accepts a partition of no site if that has a record. */
+  UNLISTED_IMPORTS(6),
+  /** Timestamps with the same offset are compared as text, which takes fewer steps. */
+  TEXTUAL_TIMESTAMP_ORDER(6),
+  /** A choice covers keys that are computed from a range, and is kept by pinning a variable. */
+  DERIVED_CHOICES(6),
+  /** A scheduled call with former rights writes an owned partition after its owner's seal. */
+  SEALED_FORMER_RIGHTS(6),
   /** A node withholds a prediction with a choice until it has ruled out copies with another. */
   CONFIRMED_CHOICES(6),
   /**

@@ -44,7 +44,7 @@ final class CommandWriteRunner implements RecordReader {
   private int accessCount;
   private int executionCount;
 
-  /** Whether the running execution has read a range. */
+  /** Whether the running execution has read a range or a version. */
   private boolean hasRangeRead;
 
   private boolean hasReachedUnmarkedKey;
@@ -205,6 +205,16 @@ final class CommandWriteRunner implements RecordReader {
     // An empty range also tells something of its partition, which the verdict must therefore list.
     var _ = read(start);
     return records.listKeys(start, end, limit);
+  }
+
+  /** Passes compare only values, so this takes a final pass, as a range read does. */
+  @Override
+  public long readVersion(RecordKey key) {
+    hasRangeRead = true;
+    if (records.isSpeculating()) {
+      return RecordReader.super.readVersion(key);
+    }
+    return read(key) == null ? 0 : records.readVersion(records.getSlot(key));
   }
 
   private boolean hasChangedRead(PendingWrite pending) {

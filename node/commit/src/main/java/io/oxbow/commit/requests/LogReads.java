@@ -53,6 +53,7 @@ public final class LogReads {
   private final ViewReads reads;
   private final FlushWaits flushes;
   private final CommitState state;
+  private final ChangeSegments changeSegments = new ChangeSegments();
 
   private int waitingSearchCount;
 
@@ -145,7 +146,8 @@ public final class LogReads {
                 List<List<SiteChange>> changes =
                     state.useStore(
                         _ ->
-                            new SiteChangeSearch(state.getWriteLog(), reads.getCatalog(), clock)
+                            new SiteChangeSearch(
+                                    state.getWriteLog(), reads.getCatalog(), clock, changeSegments)
                                 .searchWindows(windows));
                 return () -> {
                   waitingSearchCount--;

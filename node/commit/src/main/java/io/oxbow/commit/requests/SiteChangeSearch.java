@@ -18,26 +18,33 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the sites that changed records, for one request of {@link
- * io.oxbow.service.NodeService#listSiteChanges}. It reads each record's history once, and one write
- * of each logged section that has only one site's writes. It blocks on the disk.
+ * io.oxbow.service.NodeService#listSiteChanges}. It reads one write of each logged section that has
+ * only one site's writes. A record's windows share one read of its history, unless that is so long
+ * that it takes {@link ChangeSegments}. It blocks on the disk.
  */
 final class SiteChangeSearch {
   private static final long TIMEOUT_MILLIS = 1_000;
 
-  /** A record with more changes in the request's windows counts as not covered by the log. */
+  /** One read of a history ends at this many changes or sections. */
   private static final int MAX_CHANGE_COUNT = 500_000;
 
   private static final int MAX_SECTION_COUNT = 2_000;
 
+  /** The changes of a record after {@code afterCsn}, newest first. */
+  private record History(long afterCsn, List<SiteChange> changes) {}
+
+  private final ChangeSegments segments;
   private final WriteLog log;
   private final WriteLogReader reader;
   private final Catalog catalog;
   private final Clock clock;
 
-  SiteChangeSearch(WriteLog log, Catalog catalog, Clock clock) {
+  SiteChangeSearch(WriteLog log, Catalog catalog, Clock clock, ChangeSegments segments) {
+    this.segments = segments;
     this.catalog = catalog;
     this.log = log;
     this.reader = new WriteLogReader(log);
@@ -52,19 +59,32 @@ final class SiteChangeSearch {
         unions.merge(window.key(), window, SiteChangeSearch::createUnion);
       }
     }
-    Map<RecordKey, List<SiteChange>> histories = new HashMap<>();
+    Map<RecordKey, History> histories = new HashMap<>();
     List<List<SiteChange>> results = new ArrayList<>();
     for (ChangeWindow window : windows) {
       if (clock.getMonotonicMillis() >= deadlineMillis) {
         break;
       }
       ChangeWindow union = unions.get(window.key());
-      List<SiteChange> history =
-          union == null
-              ? List.of()
+      History history =
+          union == null || !isCovered(window)
+              ? null
               : histories.computeIfAbsent(window.key(), _ -> readHistory(union));
+      List<SiteChange> changes;
+      if (history == null) {
+        changes = List.of();
+      } else if (history.afterCsn() <= window.afterCsn()) {
+        changes = selectLastChanges(history.changes(), window);
+      } else {
+        changes =
+            segments.searchWindow(
+                window, this::readSegment, () -> clock.getMonotonicMillis() >= deadlineMillis);
+      }
+      if (changes == null) {
+        break;
+      }
       // The log may have been truncated meanwhile.
-      results.add(isCovered(window) ? selectLastChanges(history, window) : List.of());
+      results.add(isCovered(window) ? changes : List.of());
     }
     return results;
   }
@@ -73,13 +93,20 @@ final class SiteChangeSearch {
     return log.getRange().startCsn() <= window.afterCsn() && window.afterCsn() < window.beforeCsn();
   }
 
-  private List<SiteChange> readHistory(ChangeWindow window) {
+  private ChangeSegments.@Nullable Segment readSegment(ChangeWindow window) {
+    History history = readHistory(window);
+    return history == null
+        ? null
+        : new ChangeSegments.Segment(
+            new ChangeWindow(window.key(), history.afterCsn(), window.beforeCsn()),
+            selectLastChanges(history.changes(), window));
+  }
+
+  /** Reads the newest changes of {@code window}. Returns null if the log lacks one of them. */
+  private @Nullable History readHistory(ChangeWindow window) {
     List<Long> csns =
         HistoryIndex.findCsns(
             log, window.key(), window.afterCsn(), window.beforeCsn(), MAX_CHANGE_COUNT);
-    if (csns.size() == MAX_CHANGE_COUNT) {
-      return List.of();
-    }
     List<SiteChange> history = new ArrayList<>();
     long sectionFromCsn = Long.MAX_VALUE;
     int sectionCount = 0;
@@ -91,11 +118,11 @@ final class SiteChangeSearch {
       LoggedSection section = reader.findSectionAfter(csn - 1);
       LoggedWrite logged = reader.findWrite(csn);
       if (section == null || logged == null) {
-        return List.of();
+        return null;
       }
       if (csn <= sectionFromCsn) {
         if (++sectionCount > MAX_SECTION_COUNT) {
-          return List.of();
+          return new History(csn, history);
         }
         sectionFromCsn = section.getFromCsn();
         hasOneSite = hasOneSite(section.getCommand().sections().getFirst());
@@ -104,7 +131,8 @@ final class SiteChangeSearch {
       history.add(
           new SiteChange(write.getSite(), write.isInline() ? "" : write.getProcedure(), csn));
     }
-    return history;
+    return new History(
+        csns.size() == MAX_CHANGE_COUNT ? csns.getLast() - 1 : window.afterCsn(), history);
   }
 
   private boolean hasOneSite(Command.Section section) {

@@ -17,8 +17,9 @@ import java.util.Objects;
 import java.util.function.LongPredicate;
 
 /**
- * Finds later writes of the records that a revert would restore. The revert itself compares only
- * values, so it cannot tell that a pallet has left its location and returned. It blocks.
+ * Finds later writes of the records that a revert would restore. Values do not show that a pallet
+ * has left its location and returned, and the revert itself sees only the writes after its plan. It
+ * blocks.
  */
 final class LaterChanges {
   private final WriteLog log;

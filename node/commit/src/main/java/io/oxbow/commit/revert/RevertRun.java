@@ -7,6 +7,7 @@ import io.oxbow.engine.builtin.RevertRecords;
 import io.oxbow.engine.builtin.RevertStep;
 import io.oxbow.engine.builtin.RevertStep.Phase;
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.FeatureVersion;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.schedule.Seal;
 import io.oxbow.engine.write.Caller;
@@ -54,6 +55,10 @@ final class RevertRun {
   private final Caller caller;
   private final String session;
   private final CompletableFuture<Void> result = new CompletableFuture<>();
+
+  /** 0 until the upgrade is finalized, when only {@link #rejectChangedRecords} sees new writes. */
+  private final long checkedCsn;
+
   private long lastSequence;
   private long deadlineMillis;
 
@@ -74,6 +79,10 @@ final class RevertRun {
     this.reverts = plan.reverts();
     this.plan = plan;
     this.caller = caller;
+    checkedCsn =
+        state.getApplied().catalog().hasFeatureVersion(FeatureVersion.RELEASE_0_8)
+            ? plan.checkedCsn()
+            : 0;
     session = RunSession.formatName(plan, environment.getRandom().nextLong());
   }
 
@@ -218,7 +227,7 @@ final class RevertRun {
       appendWrite(
           payload,
           getStep(remaining.get(count++))
-              .createRequest(phase, session, ++lastSequence)
+              .createRequest(phase, session, ++lastSequence, checkedCsn)
               .withAcknowledgedSequence(acknowledgedSequence));
     }
     List<PlannedRevert> next = remaining.subList(count, remaining.size());

@@ -19,6 +19,7 @@ final class HandoverModel {
   private static final String RECEIVED_PREFIX = "received_pallet/";
   private static final int MAX_RECEIVED_ID_COUNT = 16;
   private static final String RECEIPT_FIELD = "provisional_receipt";
+  private static final String REPLACED_FIELD = "replaced_ids";
   private static final String TRANSIT_KEY = "config/transit_partitions";
   private static final int MAX_UNMATCHED_COUNT = 16;
 
@@ -54,6 +55,7 @@ final class HandoverModel {
       moved.put("location", pending.get("location"));
       state.putValue(partition, key, moved);
       state.putValue(partition, PENDING_PREFIX + palletId, null);
+      storeReceivedId(arguments, listReceivedIds(arguments));
       return ModelResult.createApplied(Map.of("pallet_id", palletId));
     }
     Map<String, Object> shipment = createEntry(arguments);
@@ -97,6 +99,7 @@ final class HandoverModel {
     Handover handover = new Handover(arguments.getText("transit_partition"), palletId);
     Map<String, Object> previous = state.getValue(partition, key);
     boolean hasTitle = false;
+    boolean keepsReceipt = false;
     Handover previousHandover = null;
     if (previous != null) {
       Fields receipt = findReceipt(new Fields(previous));
@@ -105,7 +108,8 @@ final class HandoverModel {
           || (hasTitle
               && !(handover.holdsReceipt(receipt)
                   && receipt.getText("shipment_id").equals(shipmentId)))) {
-        if (arguments.getText("location").equals(previous.get("location"))
+        if ((arguments.getText("location").equals(previous.get("location"))
+                && listReceivedIds(arguments).contains(shipmentId))
             || !handover.listShipments(shipmentId, null).isEmpty()) {
           return createRejection("already_exists", partition, key);
         }
@@ -115,14 +119,21 @@ final class HandoverModel {
             createPendingReceipt(arguments, arguments.getText("location")));
         return ModelResult.createGranted(/* isAsRequested= */ false, Map.of("pallet_id", palletId));
       }
-      previousHandover =
-          handover.holdsReceipt(receipt)
-              ? handover
-              : new Handover(receipt.getText("transit_partition"), palletId);
-      previousHandover.receipts.remove(createEntry(partition, receipt.getText("shipment_id")));
+      boolean isSameReceipt =
+          handover.holdsReceipt(receipt) && receipt.getText("shipment_id").equals(shipmentId);
+      keepsReceipt = !isSameReceipt && handover.isCorrection(partition, shipmentId);
+      if (!keepsReceipt) {
+        previousHandover =
+            handover.holdsReceipt(receipt)
+                ? handover
+                : new Handover(receipt.getText("transit_partition"), palletId);
+        previousHandover.receipts.remove(createEntry(partition, receipt.getText("shipment_id")));
+        if (!isSameReceipt) {
+          previousHandover.addReplacedId(partition, receipt.getText("shipment_id"));
+        }
+      }
     }
-    List<Object> receivedIds =
-        new ArrayList<>(getFields(partition, RECEIVED_PREFIX + palletId).getList("shipment_ids"));
+    List<Object> receivedIds = listReceivedIds(arguments);
     boolean isRepeated =
         receivedIds.contains(shipmentId)
             && (previous == null
@@ -145,15 +156,13 @@ final class HandoverModel {
         previousHandover.store();
       }
     }
-    receivedIds.remove(shipmentId);
-    if (previous != null && !hasTitle) {
+    if (previous != null && !hasTitle && !keepsReceipt) {
       receivedIds.remove(new Fields(previous).getObject(RECEIPT_FIELD).getText("shipment_id"));
     }
-    if (receivedIds.size() == MAX_RECEIVED_ID_COUNT) {
-      receivedIds.removeFirst();
+    storeReceivedId(arguments, receivedIds);
+    if (keepsReceipt) {
+      return ModelResult.createApplied(Map.of("pallet_id", palletId));
     }
-    receivedIds.add(shipmentId);
-    state.putValue(partition, RECEIVED_PREFIX + palletId, Map.of("shipment_ids", receivedIds));
     Fields pallet =
         new Fields(
             createMap(
@@ -191,6 +200,28 @@ final class HandoverModel {
           .forEach(title -> titles.putIfAbsent(partition, title));
     }
     return titles;
+  }
+
+  private List<Object> listReceivedIds(Fields arguments) {
+    String key = RECEIVED_PREFIX + arguments.getText("pallet_id");
+    return new ArrayList<>(getFields(arguments.getText("partition"), key).getList("shipment_ids"));
+  }
+
+  private void storeReceivedId(Fields arguments, List<Object> earlierIds) {
+    earlierIds.remove(arguments.getText("shipment_id"));
+    state.putValue(
+        arguments.getText("partition"),
+        RECEIVED_PREFIX + arguments.getText("pallet_id"),
+        Map.of("shipment_ids", appendId(earlierIds, arguments.getText("shipment_id"))));
+  }
+
+  private static List<Object> appendId(List<?> earlierIds, String id) {
+    List<Object> ids = new ArrayList<>(earlierIds);
+    if (ids.size() == MAX_RECEIVED_ID_COUNT) {
+      ids.removeFirst();
+    }
+    ids.add(id);
+    return ids;
   }
 
   private Fields getFields(String partition, String key) {
@@ -317,13 +348,50 @@ final class HandoverModel {
           .toList();
     }
 
+    void addReplacedId(String source, String shipmentId) {
+      for (Map<String, Object> leg : shipments) {
+        List<?> ids = new Fields(leg).getList(REPLACED_FIELD);
+        if (source.equals(leg.get("partition"))
+            && leg.get("parent_id") != null
+            && !ids.contains(shipmentId)) {
+          leg.put(REPLACED_FIELD, appendId(ids, shipmentId));
+        }
+      }
+    }
+
+    /** Returns whether this receipt would pass a title to a shipment with a mistyped receipt. */
+    boolean isCorrection(String destination, String shipmentId) {
+      return listShipments(shipmentId, null).stream()
+              .anyMatch(
+                  leg -> leg.get("pallet") != null && destination.equals(leg.get("to_partition")))
+          && shipments.stream().anyMatch(leg -> hasMistypedParent(leg, destination));
+    }
+
+    private boolean hasReplacedReceipt(Fields shipment) {
+      return shipments.stream()
+          .filter(leg -> hasMistypedParent(leg, shipment.getText("to_partition")))
+          .anyMatch(
+              leg ->
+                  new Fields(leg)
+                      .getList(REPLACED_FIELD)
+                      .contains(shipment.getText("shipment_id")));
+    }
+
+    private boolean hasMistypedParent(Map<String, Object> leg, String source) {
+      return source.equals(leg.get("partition"))
+          && leg.get("parent_id") instanceof String parentId
+          && listShipments(parentId, null).stream()
+              .noneMatch(each -> source.equals(each.get("to_partition")));
+    }
+
     /** Passes the titles on, and returns the rejection if too much remains unmatched. */
     @Nullable ModelResult settle() {
       for (Map<String, Object> each : shipments) {
         Fields shipment = new Fields(each);
         Map<String, Object> receipt =
             createEntry(shipment.getText("to_partition"), shipment.getText("shipment_id"));
-        if (each.get("pallet") != null && receipts.remove(receipt)) {
+        if (each.get("pallet") != null
+            && (receipts.remove(receipt) || hasReplacedReceipt(shipment))) {
           passTitle(shipment);
           shipments.remove(each);
           return settle();
@@ -354,16 +422,15 @@ final class HandoverModel {
       for (Map<String, Object> onward : shipments) {
         if (destination.equals(onward.get("partition"))
             && shipment.getText("shipment_id").equals(onward.get("parent_id"))) {
+          onward.remove(REPLACED_FIELD);
           onward.putAll(createMap("parent_id", null, "pallet", pallet));
           return;
         }
       }
       for (Map<String, Object> onward : shipments) {
-        if (destination.equals(onward.get("partition"))
-            && onward.get("parent_id") instanceof String mistypedId
-            && listShipments(mistypedId, null).stream()
-                .noneMatch(each -> destination.equals(each.get("to_partition")))) {
-          receipts.remove(createEntry(destination, mistypedId));
+        if (hasMistypedParent(onward, destination)) {
+          receipts.remove(createEntry(destination, new Fields(onward).getText("parent_id")));
+          onward.remove(REPLACED_FIELD);
           onward.putAll(createMap("parent_id", null, "pallet", pallet));
           return;
         }

@@ -8,6 +8,7 @@ import io.oxbow.engine.acceptance.WriteValidator;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.ProcedureRecord;
 import io.oxbow.engine.procedure.ParameterList;
+import io.oxbow.engine.procedure.PartitionNames;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.write.Caller;
 import io.oxbow.engine.write.Role;
@@ -58,6 +59,16 @@ final class CallValidator {
   /** Throws {@link InputException} if the node would refuse the canonical {@code arguments}. */
   void checkCall(long lineNumber, String procedure, byte[] arguments) {
     var _ = createWrite(lineNumber, procedure, arguments);
+  }
+
+  /** Headquarters finds a mistyped {@code partition} only at the commit, after other chunks. */
+  void checkPartition(long lineNumber, String partition) {
+    if (site.equals(Catalog.HEADQUARTERS) && !catalog.hasPartition(partition)) {
+      throw new InputException(
+          lineNumber,
+          String.valueOf(
+              PartitionNames.createUnknownError("args.partition", partition).getMessage()));
+    }
   }
 
   /** Returns the write that the node would accept, or throws as {@link #checkCall} does. */

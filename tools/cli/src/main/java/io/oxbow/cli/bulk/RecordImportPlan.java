@@ -63,6 +63,9 @@ record RecordImportPlan(
                             Map.of(),
                             "allow_unknown_partition",
                             allowsUnknownPartition)));
+                if (!allowsUnknownPartition) {
+                  validator.checkPartition(record.lineNumber(), record.partition());
+                }
               }
               ExportedVersion version = record.exportedVersion();
               if (overwrite

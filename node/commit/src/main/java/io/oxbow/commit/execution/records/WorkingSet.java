@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -292,6 +293,16 @@ public final class WorkingSet implements Predecessor {
 
   public boolean isSpeculating() {
     return speculating;
+  }
+
+  /**
+   * Returns the version of {@code slot}, which must have a row. A base with the right value can
+   * have an older version, so this reads the applied state. Only the final pass may call this.
+   */
+  public long readVersion(Slot slot) {
+    return slot.writtenPass == getPass()
+        ? slot.writtenVersion
+        : state.readUnresolvedView(view -> Objects.requireNonNull(view.get(slot.key)).version());
   }
 
   /** Lists the keys that have a row now. Only the final pass may call this. */

@@ -4,6 +4,7 @@
 - **Symptom.** A later worker's token delivered a signed reservation, which was rejected with `insufficient_stock`. No exception was listed, and its worker had left.
 - **Cause.** A verdict was listed only if it differed from the prediction, but the reply to a delivery has only a count. A partial grant went unseen in the same way.
 - **Fix.** A signed write without an earlier acknowledgement is *unattended*, as is one with `"on_predicted_conflict": "list"`. The node logs a copy of its conflict without a prediction, which lists the rejection once. It also does so if an attempt whose reply was lost is already pending or rejected. An unattended write that is merged is listed as `alternative_unseen`.
-- **Limit.** A merge is not listed if it is that of an earlier attempt whose reply was lost, or before the upgrade is finalized. [At a commit node](bug-headquarters-lists-no-queued-scan.md), that also holds for a rejection.
-- **Tests.** `DefaultConflictTest`: `rejectionOfADeliveredScanIsListed`, `deliveredScanWhoseFirstReplyWasLostIsListedOnce`, `deliveredScanWhoseWorkerWasToldIsNotListed` and `partialGrantOfADeliveredScanIsListed`.
-- **Cost.** Two bytes in each unattended write, in write format 6, and one more copy of each that has a conflict.
+- **Second fix.** A merge stayed unlisted if an earlier attempt had reached the site and lost its reply, because only the first copy's mark counted. The site now logs a marked copy, and the commit group lists a merge for a marked duplicate too, once in the fleet. [A commit node](bug-headquarters-lists-no-queued-scan.md) does the same for a merge or a rejection.
+- **Limit.** A merge is not listed before the upgrade is finalized.
+- **Tests.** `DefaultConflictTest`: `rejectionOfADeliveredScanIsListed`, `deliveredScanWhoseFirstReplyWasLostIsListedOnce`, `deliveredScanWhoseWorkerWasToldIsNotListed`, `partialGrantOfADeliveredScanIsListed` and `partialGrantOfAQueuedScanIsListedOnce`.
+- **Cost.** Two bytes in each unattended write, in write format 6, and one more copy of each that has a conflict, or that is resent after a merge or a deferral.

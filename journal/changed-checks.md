@@ -45,7 +45,9 @@
 | `check-example.ts` | The second scanner has its own browser profile | A device has one session name |
 | `WriteIdentityTest.restartRemembersWhichWritesWereNeverSent` | The refusal is `invalid`, not `forbidden` | A resumed, forbidden write now waits for its own site, which `QueuedWriteTest` checks |
 | `QueuedWriteTest.acknowledgedWriteIsLeftToItsFirstSite` | The scripted site refuses the resend with `on_refusal`, as another site's node does | The node now makes that decision |
-| The benchmarks' `SiteContext.recordRefusal` | **Looser.** A refusal of `resend_age_ms`, `attempt` or `on_predicted_conflict` is not recorded, and does not end the run | An older node refuses them during `bench upgrade`, and the client [resends without them](bug-older-node-costs-write.md) |
+| `check-example.ts`, `check-offline-example.ts` | The refused scan has a SKU of 400 characters, and not a quantity of 0. Results and queued scans are expected in words | [The form](bug-scanner-example-misleads.md) now refuses 0, which is checked |
+| `check-browser-storage.ts` | It searches the whole profile, also for the copy's key, and asserts the result itself | [Fixed](bug-browser-erase-leaves-records.md) |
+| The benchmarks' `SiteContext.recordRefusal` | **Looser.** A refusal of `resend_age_ms`, `submitted_with`, `attempt` or `on_predicted_conflict` is not recorded, and does not end the run | An older node refuses them during `bench upgrade`, and the client [resends without them](bug-older-node-costs-write.md) |
 | The clients' tests of a clock correction within a process | An unanswered write and a signed batch must have the wall clock's age, where they had to have none. A write that was never sent must still have none | They required [a wrong answer](bug-sleep-hides-resend-age.md) |
 | `CommandLineTest`'s simultaneous imports and reruns, and `ImportAfterGapTest` | Expected failures became assertions. The rerun from another machine had to succeed at headquarters. It must now be refused there, and succeed at the first run's site. The stock must still be 2 | [Only that site has the first observations](bug-import-resend-observes-again.md) |
 | `BulkImportInputTest.cellThatEqualsTheKeyColumnNameIsData` | The expected failure became `ambiguousHeaderIsRefusedUntilASecondColumnIsNamed`, which requires the refusal | [No rule reads such a file rightly](bug-data-row-is-refused-as-header.md) |

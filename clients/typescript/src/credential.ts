@@ -8,6 +8,8 @@ export interface Credential {
   /** The `sub` claim, or undefined if the token is unreadable. */
   principal: string | undefined;
   tokenHash: string;
+  /** The `jti` claim, which a revocation names. */
+  credentialId?: string | undefined;
 }
 
 const NO_CREDENTIAL: Credential = { bearerToken: "", principal: undefined, tokenHash: "" };
@@ -94,6 +96,7 @@ async function parseCredential(bearerToken: string): Promise<Credential> {
     bearerToken,
     principal: isPrintable(bearerToken) ? findSubject(bearerToken) : undefined,
     tokenHash: encodeBase64Url(new Uint8Array(digest)),
+    credentialId: findCredentialId(bearerToken),
   };
 }
 
@@ -121,6 +124,12 @@ export function encodeBase64Url(bytes: Uint8Array): string {
 export function findSubject(bearerToken: string): string | undefined {
   const sub = readClaims(bearerToken)?.sub;
   return typeof sub === "string" ? sub : undefined;
+}
+
+/** `token` is a bearer token, or the certificate of a signing key. */
+export function findCredentialId(token: string): string | undefined {
+  const jti = readClaims(token)?.jti;
+  return typeof jti === "string" ? jti : undefined;
 }
 
 /** Returns the unverified claims, or undefined if `bearerToken` is unreadable. */

@@ -1,4 +1,5 @@
 import { createDeferred, sleep } from "./concurrency.js";
+import { CopyCipher, type StoredText } from "./copy-cipher.js";
 import { OutboxInUseError, OxbowError, PersistenceDeniedError } from "./errors.js";
 import { OutboxContent } from "./outbox-content.js";
 import type { OutboxChange, OutboxStore, StoredOutbox } from "./outbox-store.js";
@@ -49,12 +50,15 @@ class OutboxDatabase implements StoredOutbox {
   initialWrites: string[] = [];
   #warning: Promise<Error | undefined> | undefined;
   readonly #content = new OutboxContent();
+  readonly #cipher: CopyCipher;
   #database: IDBDatabase | undefined;
 
   constructor(
     private readonly name: string,
     private readonly releaseLock: () => Promise<void>,
-  ) {}
+  ) {
+    this.#cipher = new CopyCipher(name);
+  }
 
   /** A browser may ask the user first, so opening does not wait for the answer. */
   get warning(): Promise<Error | undefined> {
@@ -70,10 +74,19 @@ class OutboxDatabase implements StoredOutbox {
   async loadContent(): Promise<void> {
     this.#database = await openDatabase(this.name);
     const store = this.#database.transaction(OBJECT_STORE).objectStore(OBJECT_STORE);
-    const [keys, values] = await Promise.all([
+    const [keys, storedValues] = await Promise.all([
       getResult(store.getAllKeys()),
-      getResult<string[]>(store.getAll()),
+      getResult<StoredText[]>(store.getAll()),
     ]);
+    const values: string[] = [];
+    for (const stored of storedValues) {
+      const text = await this.#cipher.decryptText(stored);
+      if (text === undefined) {
+        // Only a local copy is encrypted, and it can be fetched again.
+        return runTransaction(this.#database, (store) => store.clear());
+      }
+      values.push(text);
+    }
     this.initialState = this.#content.state = values[0];
     this.initialWrites = values.slice(1);
     this.initialWrites.forEach((write, index) =>
@@ -86,7 +99,7 @@ class OutboxDatabase implements StoredOutbox {
       await reserveSpace(change.reservedBytes);
     }
     try {
-      await commitChanges(this.#database!, [change]);
+      await this.#commitChanges([change]);
     } catch (error) {
       if (!isQuotaError(error)) {
         await this.#reopenDatabase(change);
@@ -97,6 +110,13 @@ class OutboxDatabase implements StoredOutbox {
       }
     }
     this.#content.applyChange(change);
+    if (
+      change.reservedBytes !== undefined &&
+      change.erasesHistory &&
+      this.#content.writes.size === 0
+    ) {
+      await this.#cipher.eraseKey();
+    }
   }
 
   close(): Promise<void> {
@@ -104,11 +124,29 @@ class OutboxDatabase implements StoredOutbox {
     return this.releaseLock();
   }
 
+  async #commitChanges(changes: OutboxChange[]): Promise<void> {
+    const isCopy = changes.some((change) => change.reservedBytes !== undefined);
+    const ciphertexts = new Map<string, StoredText>();
+    for (const [, text] of isCopy ? changes.flatMap((change) => change.addedWrites) : []) {
+      ciphertexts.set(text, await this.#cipher.encryptText(text));
+    }
+    await runTransaction(this.#database!, (store) => {
+      for (const change of changes) {
+        change.removedSequences?.forEach((sequence) => store.delete(sequence));
+        store.delete(IDBKeyRange.upperBound(change.finishedSequence));
+        store.put(change.state, STATE_KEY);
+        change.addedWrites.forEach(([sequence, text]) =>
+          store.put(ciphertexts.get(text) ?? text, sequence),
+        );
+      }
+    });
+  }
+
   async #commitAfterRelease(change: OutboxChange): Promise<void> {
     const deadlineMillis = performance.now() + RELEASE_TIMEOUT_MILLIS;
     for (;;) {
       try {
-        return await commitChanges(this.#database!, [change]);
+        return await this.#commitChanges([change]);
       } catch (error) {
         if (!isQuotaError(error) || performance.now() > deadlineMillis) {
           throw error;
@@ -122,9 +160,10 @@ class OutboxDatabase implements StoredOutbox {
   async #reopenDatabase(change: OutboxChange): Promise<void> {
     this.#database?.close();
     this.#database = await openDatabase(this.name);
+    this.#cipher.unloadKey();
     const snapshot = this.#content.createSnapshot();
     try {
-      await commitChanges(this.#database, snapshot ? [snapshot, change] : [change]);
+      await this.#commitChanges(snapshot ? [snapshot, change] : [change]);
     } catch (error) {
       this.#database.close();
       throw error;
@@ -194,17 +233,6 @@ function acquireLock(name: string, timeoutMillis: number): Promise<() => Promise
     released.catch((error: unknown) =>
       reject(signal.aborted ? new OutboxInUseError(`${name} is open in another tab`) : error),
     );
-  });
-}
-
-function commitChanges(database: IDBDatabase, changes: OutboxChange[]): Promise<void> {
-  return runTransaction(database, (store) => {
-    for (const change of changes) {
-      change.removedSequences?.forEach((sequence) => store.delete(sequence));
-      store.delete(IDBKeyRange.upperBound(change.finishedSequence));
-      store.put(change.state, STATE_KEY);
-      change.addedWrites.forEach(([sequence, write]) => store.put(write, sequence));
-    }
   });
 }
 

@@ -152,7 +152,7 @@ export class NodePool {
     if (bearerToken !== (request.bearerToken ?? bearerToken)) {
       throw new UnavailableError("bearerToken has changed since the request was made");
     }
-    request.checkCredential?.();
+    request.checkCredential?.(credential);
     const sessionTokens = this.getSessionTokens(principal);
     if (!request.dropsReadGuarantees) {
       await sessionTokens.pendingDrop?.catch(() => {});

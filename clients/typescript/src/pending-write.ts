@@ -60,6 +60,8 @@ export class PendingWrite {
   firstPrediction: Prediction | undefined;
   /** The wall clock at its submission, unless an earlier release stored it. It is stored. */
   submittedAtMillis: number | undefined;
+  /** The credential id of the token that submitted it, likewise. */
+  submitterId: string | undefined;
   /** The value of `performance.now()` at its submission, unless it is resumed. */
   monotonicSubmissionMillis: number | undefined;
   prediction: WriteReply | undefined;
@@ -97,13 +99,16 @@ export class PendingWrite {
   static parseRecord(record: string): PendingWrite {
     const textIndex = record.indexOf("{");
     if (textIndex > 0) {
-      const [key, observations, prediction, submittedAt] = record.slice(0, textIndex).split(" ");
+      const [key, observations, prediction, submittedAt, submitterId] = record
+        .slice(0, textIndex)
+        .split(" ");
       const write = new PendingWrite(Number(key), record.slice(textIndex));
       write.observations = observations ? decodeURIComponent(observations) : undefined;
       write.firstPrediction = prediction
         ? parseJson<Prediction>(decodeURIComponent(prediction))
         : undefined;
       write.submittedAtMillis = submittedAt ? Number(submittedAt) : undefined;
+      write.submitterId = submitterId ? decodeURIComponent(submitterId) : undefined;
       return write;
     }
     // Format version 1 used the sequence as key, and stored a field that is now added at each send.
@@ -113,7 +118,13 @@ export class PendingWrite {
 
   formatRecord(): string {
     const prediction = this.firstPrediction ? formatJson(this.firstPrediction) : "";
-    const fields = [this.key, this.observations ?? "", prediction, this.submittedAtMillis ?? ""];
+    const fields = [
+      this.key,
+      this.observations ?? "",
+      prediction,
+      this.submittedAtMillis ?? "",
+      this.submitterId ?? "",
+    ];
     return fields.map(encodeURIComponent).join(" ") + this.text;
   }
 

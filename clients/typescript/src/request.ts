@@ -1,3 +1,5 @@
+import type { Credential } from "./credential.js";
+
 /** An HTTP request that any node can serve. It is a POST if it has a `body`. */
 export interface NodeRequest {
   /** The encoded path and query. */
@@ -19,7 +21,7 @@ export interface NodeRequest {
   /** If set, the request is sent only with this bearer token. */
   bearerToken?: string;
   /** Called once the source has given the bearer token. If it throws, the request is not sent. */
-  checkCredential?: () => void;
+  checkCredential?: (credential: Credential) => void;
   /** Whether the application does not see a refusal of this request. */
   isBackground?: boolean;
   /** The node to ask first. Default: the current one. */

@@ -1,5 +1,5 @@
 import { Notifier, sleep } from "./concurrency.js";
-import { findSubject, type Credential } from "./credential.js";
+import { findCredentialId, findSubject, type Credential } from "./credential.js";
 import { RefusedError } from "./errors.js";
 import { Exchange } from "./exchange.js";
 import type { NodePool } from "./node-pool.js";
@@ -235,6 +235,7 @@ export class SignIns {
   }
 
   async #signChain(key: SigningKey, queue: WriteQueue, chain: ChainState): Promise<SignedBatch[]> {
+    const signerId = findCredentialId(key.certificate!);
     const groups: { writes: PendingWrite[]; texts: string[]; length: number }[] = [];
     for (let sequence = chain.finishedSequence + 1; sequence <= chain.lastSequence; sequence++) {
       const write = queue.writes.get(sequence);
@@ -242,7 +243,7 @@ export class SignIns {
         if (queue.findUnverifiedHash(sequence) !== undefined) {
           break;
         }
-        const text = formatWrite(queue, chain, write);
+        const text = formatWrite(queue, chain, write, signerId, this.pool.unsupportedFields);
         if ((groups.at(-1)?.length ?? Infinity) + text.length > MAX_BATCH_LENGTH) {
           groups.push({ writes: [], texts: [], length: 0 });
         }

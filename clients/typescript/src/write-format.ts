@@ -6,15 +6,24 @@ import type { WriteQueue } from "./write-queue.js";
 
 const MAX_SKIPPED_IDS = 1024;
 /** A write is sent without one of these if a node refuses it, unless its outcome depends on it. */
-export const OPTIONAL_FIELDS = ["resend_age_ms", "attempt", "on_predicted_conflict"];
+export const OPTIONAL_FIELDS = [
+  "resend_age_ms",
+  "attempt",
+  "on_predicted_conflict",
+  "submitted_with",
+];
 
-/** Returns `text`, which is the write's JSON by default, with the ordering fields of one send. */
+/**
+ * Returns `text`, which is the write's JSON by default, with the ordering fields of one send.
+ * `senderId` is the credential id of the token that sends or signs it.
+ */
 export function formatWrite(
   queue: WriteQueue,
   chain: ChainState,
   write: PendingWrite,
+  senderId: string | undefined,
+  omittedFields: ReadonlySet<string>,
   text = write.text,
-  omittedFields?: ReadonlySet<string>,
 ): string {
   const getId = (sequence: number): WriteId => ({
     session: queue.findSession(sequence)!,
@@ -45,7 +54,11 @@ export function formatWrite(
     attempt: queue.hasBindingConflict(write) ? "after_conflict" : undefined,
     on_refusal: write.submittedRefusal && "submit",
     observations: write.observations,
-    resend_age_ms: omittedFields?.has("resend_age_ms") ? undefined : write.findResendAgeMillis(),
+    resend_age_ms: omittedFields.has("resend_age_ms") ? undefined : write.findResendAgeMillis(),
+    submitted_with:
+      write.submitterId === senderId || omittedFields.has("submitted_with")
+        ? undefined
+        : write.submitterId,
   };
 
   return joinObjects(formatJson(fields), text);

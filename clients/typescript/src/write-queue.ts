@@ -180,6 +180,7 @@ export class WriteQueue {
     const added = calls.map((call, index) =>
       this.#createWrite(next, call, this.outbox.nextKey + index, ++chain.lastSequence),
     );
+    added.forEach((write) => (write.submitterId = credential.credentialId));
     // An idle sender takes these writes at once. Recording that here saves it a sync.
     const isSenderIdle = isBlocked || (this.writes.get(firstSequence - 1)?.acknowledged ?? true);
     if (isSenderIdle && added.length <= MAX_IMMEDIATE_WRITES) {

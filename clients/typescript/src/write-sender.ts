@@ -1,6 +1,7 @@
 import { BatchBudget } from "./batch-budget.js";
 import type { CallbackDispatcher } from "./callback-dispatcher.js";
 import { Backoff, sleep } from "./concurrency.js";
+import type { Credential } from "./credential.js";
 import { RefusedError, UnavailableError, hasErrorCode } from "./errors.js";
 import { Exchange } from "./exchange.js";
 import type { NodePool } from "./node-pool.js";
@@ -17,7 +18,10 @@ const SCOPE_RESEND_MILLIS = 25;
 /** The `field` of a 413 that concerns the request line or the headers, not the body. */
 const HEADERS_FIELD = "headers";
 
-/** A batch was not sent, because its bearer token is new and signed writes must precede it. */
+/**
+ * A batch was not sent, because its bearer token is new. Signed writes must precede it, or it
+ * must name the token that submitted its writes.
+ */
 class DeliveryPendingError extends Error {}
 
 /** Sends a chain's writes in order, one batch at a time, until `signal` aborts. */
@@ -49,7 +53,7 @@ export class WriteSender {
       }
       const credential = this.pool.credentials.latest;
       const foreignWrite = this.window.findForeignWrite(credential.tokenHash);
-      const batch = this.window.takeBatch(this.#budget.maxLength, credential.tokenHash);
+      const batch = this.window.takeBatch(this.#budget.maxLength, credential);
       const [firstWrite = foreignWrite] = batch.keys();
       if (!firstWrite) {
         this.#budget.recordIdle();
@@ -62,7 +66,7 @@ export class WriteSender {
           ? this.window.queue.isHeldElsewhere(foreignWrite)
             ? this.#leaveToHoldingSite(foreignWrite)
             : this.#verifySubmitter(foreignWrite)
-          : this.#sendBatch([...batch.keys()], [...batch.values()], credential.bearerToken));
+          : this.#sendBatch([...batch.keys()], [...batch.values()], credential));
         backoff = new Backoff();
       } catch (error) {
         this.window.resendFrom(firstWrite.sequence);
@@ -116,7 +120,11 @@ export class WriteSender {
     }
   }
 
-  async #sendBatch(batch: PendingWrite[], texts: string[], bearerToken: string): Promise<void> {
+  async #sendBatch(
+    batch: PendingWrite[],
+    texts: string[],
+    { bearerToken, credentialId }: Credential,
+  ): Promise<void> {
     const isUnverified = batch.some(
       (write) => this.window.queue.findUnverifiedHash(write.sequence) !== undefined,
     );
@@ -135,8 +143,11 @@ export class WriteSender {
       namesValidationScope: true,
       principal: this.window.queue.principal,
       bearerToken: isUnverified ? bearerToken : undefined,
-      checkCredential: () => {
-        if (this.window.queue.awaitsDelivery) {
+      checkCredential: (sender) => {
+        const lacksSubmitter =
+          sender.credentialId !== credentialId &&
+          batch.some((write) => write.submitterId === credentialId);
+        if (lacksSubmitter || this.window.queue.awaitsDelivery) {
           throw new DeliveryPendingError();
         }
       },

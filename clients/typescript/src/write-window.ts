@@ -1,5 +1,6 @@
 import type { CallbackDispatcher } from "./callback-dispatcher.js";
 import { Notifier } from "./concurrency.js";
+import type { Credential } from "./credential.js";
 import { RefusedError } from "./errors.js";
 import { formatJson } from "./json.js";
 import { findChain, type ChainState, type Refusal } from "./outbox-state.js";
@@ -135,13 +136,13 @@ export class WriteWindow {
   }
 
   /** Returns the next writes to send, with their JSON. Only the first may exceed `maxLength`. */
-  takeBatch(maxLength: number, tokenHash: string): Map<PendingWrite, string> {
+  takeBatch(maxLength: number, { tokenHash, credentialId }: Credential): Map<PendingWrite, string> {
     const batch = new Map<PendingWrite, string>();
     let batchLength = 0;
     this.#omittedFields = new Set(this.unsupportedFields);
     this.#firstAttempts = new Set();
     for (const write of this.listOpenWrites(this.#nextSequenceToSend)) {
-      const text = this.#formatWrite(write);
+      const text = this.#formatWrite(write, credentialId);
       batchLength += text.length;
       if ((batchLength > maxLength && batch.size > 0) || this.#isForeign(write, tokenHash)) {
         break;
@@ -389,13 +390,13 @@ export class WriteWindow {
   }
 
   /** Returns the JSON of `write` with its ordering fields. */
-  #formatWrite(write: PendingWrite): string {
+  #formatWrite(write: PendingWrite, senderId: string | undefined): string {
     const { session, sequence } = write;
     write.sentAsNoop = write.verdict !== undefined && this.#findNoopRefusal(write) !== undefined;
     const text = write.sentAsNoop
       ? formatJson({ session, sequence, procedure: "noop", args: {} })
       : write.text;
-    return formatWrite(this.queue, this.chain!, write, text, this.#omittedFields);
+    return formatWrite(this.queue, this.chain!, write, senderId, this.#omittedFields, text);
   }
 
   /**

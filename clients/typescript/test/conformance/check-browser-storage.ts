@@ -1,8 +1,9 @@
 // Checks what a local copy leaves of a browser's quota, and of its own records. It is run like
-// check-example.ts. It creates the file `erased-record-found` if the profile has an erased record.
+// check-example.ts.
 
+import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
-import { readFile, readdir, writeFile } from "node:fs/promises";
+import { readFile, readdir } from "node:fs/promises";
 import { join } from "node:path";
 import { Freight, OxbowClient } from "../../src/index.js";
 import type * as Oxbow from "../../src/index.js";
@@ -26,16 +27,28 @@ await (
 ).acknowledgement;
 const page = await browser.newPage();
 await page.goto(pageUrl);
-await page.evaluate(eraseCopy, options);
+const offlineOptions = { ...options, nodeUrls: [new URL(pageUrl).origin] };
+assert.equal(await page.evaluate(useCopy, [options, "refresh"] as const), true);
+await page.reload();
+assert.equal(await page.evaluate(useCopy, [offlineOptions, "read"] as const), true);
+
+// A copy that has lost its key is empty, and is fetched again.
+await page.evaluate(async () =>
+  (await navigator.storage.getDirectory()).removeEntry("oxbow-copy-keys", { recursive: true }),
+);
+await assert.rejects(
+  page.evaluate(useCopy, [offlineOptions, "read"] as const),
+  /no node has served/,
+);
+assert.equal(await page.evaluate(useCopy, [options, "refresh"] as const), true);
+assert.equal(await page.evaluate(useCopy, [offlineOptions, "read"] as const), true);
+
+const key = Buffer.from(await page.evaluate(readCopyKey));
+assert.notDeepEqual(await listProfileFilesWith(key), []);
+await page.evaluate(useCopy, [options, "erase"] as const);
 await browser.close();
-const profile = join(directory, "profile");
-for (const entry of await readdir(profile, { recursive: true })) {
-  const content =
-    entry.includes("IndexedDB") && (await readFile(join(profile, entry)).catch(() => undefined));
-  if (content && content.includes(marker)) {
-    await writeFile(join(directory, "erased-record-found"), entry);
-  }
-}
+assert.deepEqual(await listProfileFilesWith(marker), []);
+assert.deepEqual(await listProfileFilesWith(key), []);
 
 const fullBrowser = await launchChromium(join(directory, "full-profile"));
 const fullPage = await fullBrowser.newPage();
@@ -49,20 +62,49 @@ await fullPage.evaluate(fillQuotaAndScan, SCAN_COUNT);
 await fullBrowser.close();
 process.exit();
 
-/** Runs in the page. */
-async function eraseCopy(clientOptions: Oxbow.ClientOptions): Promise<void> {
+async function listProfileFilesWith(value: string | Buffer): Promise<string[]> {
+  const profile = join(directory, "profile");
+  const found: string[] = [];
+  for (const entry of await readdir(profile, { recursive: true })) {
+    if ((await readFile(join(profile, entry)).catch(() => undefined))?.includes(value)) {
+      found.push(entry);
+    }
+  }
+  return found;
+}
+
+/** Runs in the page. Returns whether the copy had a record. */
+async function useCopy([clientOptions, action]: readonly [
+  Oxbow.ClientOptions,
+  "read" | "refresh" | "erase",
+]): Promise<boolean> {
   const moduleUrl = "/dist/src/index.js";
   const { IndexedDbStore, OxbowClient }: typeof Oxbow = await import(moduleUrl);
   const session = await new OxbowClient(clientOptions).openSession("erase", new IndexedDbStore(), {
     onVerdict: () => {},
     onError: () => {},
   });
-  const copy = await session.openCopy("site-001", { prefix: "stock/erased-" });
-  do {
-    await copy.waitForRefresh();
-  } while (!(await copy.scanRecords()).record);
-  await copy.erase();
-  await session.close();
+  try {
+    const copy = await session.openCopy("site-001", { prefix: "stock/erased-" });
+    if (action === "refresh") {
+      do {
+        await copy.waitForRefresh();
+      } while (!(await copy.scanRecords()).record);
+    }
+    const { record } = await copy.scanRecords();
+    await (action === "erase" ? copy.erase() : copy.close());
+    return Boolean(record);
+  } finally {
+    await session.close();
+  }
+}
+
+/** Runs in the page. */
+async function readCopyKey(): Promise<number[]> {
+  const root = await navigator.storage.getDirectory();
+  const { value } = await (await root.getDirectoryHandle("oxbow-copy-keys")).values().next();
+  const file = await (value as FileSystemFileHandle).getFile();
+  return [...new Uint8Array(await file.arrayBuffer())];
 }
 
 /** Runs in the page. It stores changes as a copy does until one fails, and then as an outbox does. */

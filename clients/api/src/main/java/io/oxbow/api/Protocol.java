@@ -13,6 +13,9 @@ public final class Protocol {
   /** The field of a write whose value {@code "submit"} turns a refusal into a listed rejection. */
   public static final String ON_REFUSAL_FIELD = "on_refusal";
 
+  /** The id of the token with which a device took a write, if another token sends it. */
+  public static final String SUBMITTER_FIELD = "submitted_with";
+
   /** The {@code field} of a 413 that concerns the request line or the headers, not the body. */
   public static final String HEADERS_FIELD = "headers";
 

@@ -37,6 +37,7 @@ public record WriteBatch(
     String procedure = request.procedure();
     return procedure != null
         && request.retry() == null
+        && submission.submitterId() == null
         && (submission.attempt() != WriteSubmission.Attempt.AFTER_CONFLICT
             || request.rejectOnPredictedConflict()
             || catalog.hasFeatureVersion(FeatureVersion.RELEASE_0_8))
@@ -109,7 +110,8 @@ public record WriteBatch(
         readAcceptance(input),
         readFlag(input),
         input.readVarint(),
-        ConflictPolicy.EXPLICIT);
+        ConflictPolicy.EXPLICIT,
+        null);
   }
 
   private static void writeRequest(ByteWriter output, WriteRequest request) {

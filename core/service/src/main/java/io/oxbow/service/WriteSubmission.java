@@ -5,14 +5,17 @@ import io.oxbow.api.Protocol;
 import io.oxbow.engine.acceptance.FirstAcceptance;
 import io.oxbow.engine.acceptance.WriteValidator;
 import io.oxbow.engine.builtin.BuiltInProcedure;
+import io.oxbow.engine.builtin.DeviceBlocks;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.write.Write;
 import io.oxbow.engine.write.WriteExtension;
 import io.oxbow.engine.write.WriteFeature;
 import io.oxbow.engine.write.WriteRequest;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstAcceptance what the acknowledgement of an earlier submission returned
  * @param submitsOnRefusal whether a call that the node refuses is logged, to be rejected and listed
  * @param resendAgeMillis the time since the first submission, if a node may hold a copy; else 0
+ * @param submitterId the credential with which its device took the write, unless that sends it
  */
 public record WriteSubmission(
     WriteRequest request,
@@ -35,7 +39,8 @@ public record WriteSubmission(
     @Nullable FirstAcceptance firstAcceptance,
     boolean submitsOnRefusal,
     long resendAgeMillis,
-    ConflictPolicy conflictPolicy) {
+    ConflictPolicy conflictPolicy,
+    @Nullable String submitterId) {
   /** The reason code of a copy that was sent as {@link Attempt#AFTER_CONFLICT}. */
   public static final String CONFLICT_REPORTED = "conflict_reported";
 
@@ -93,7 +98,8 @@ public record WriteSubmission(
         firstAcceptance,
         false,
         0,
-        ConflictPolicy.EXPLICIT);
+        ConflictPolicy.EXPLICIT,
+        null);
   }
 
   public WriteSubmission withRequest(WriteRequest newRequest) {
@@ -106,7 +112,8 @@ public record WriteSubmission(
         firstAcceptance,
         submitsOnRefusal,
         resendAgeMillis,
-        conflictPolicy);
+        conflictPolicy,
+        submitterId);
   }
 
   public WriteSubmission withoutReadTokens() {
@@ -119,7 +126,8 @@ public record WriteSubmission(
         firstAcceptance,
         submitsOnRefusal,
         resendAgeMillis,
-        conflictPolicy);
+        conflictPolicy,
+        submitterId);
   }
 
   public WriteSubmission withAttempt(Attempt newAttempt) {
@@ -132,7 +140,8 @@ public record WriteSubmission(
         firstAcceptance,
         submitsOnRefusal,
         resendAgeMillis,
-        conflictPolicy);
+        conflictPolicy,
+        submitterId);
   }
 
   public WriteSubmission withFirstAcceptance(FirstAcceptance acceptance) {
@@ -145,7 +154,8 @@ public record WriteSubmission(
         acceptance,
         submitsOnRefusal,
         resendAgeMillis,
-        conflictPolicy);
+        conflictPolicy,
+        submitterId);
   }
 
   public WriteSubmission withResendAge(long ageMillis) {
@@ -158,7 +168,8 @@ public record WriteSubmission(
         firstAcceptance,
         submitsOnRefusal,
         ageMillis,
-        conflictPolicy);
+        conflictPolicy,
+        submitterId);
   }
 
   public WriteSubmission withSubmissionOnRefusal() {
@@ -171,7 +182,8 @@ public record WriteSubmission(
         firstAcceptance,
         true,
         resendAgeMillis,
-        conflictPolicy);
+        conflictPolicy,
+        submitterId);
   }
 
   public WriteSubmission withConflictPolicy(ConflictPolicy policy) {
@@ -184,7 +196,34 @@ public record WriteSubmission(
         firstAcceptance,
         submitsOnRefusal,
         resendAgeMillis,
-        policy);
+        policy,
+        submitterId);
+  }
+
+  public WriteSubmission withSubmitterId(String credentialId) {
+    return new WriteSubmission(
+        request,
+        minCopies,
+        writesFollowReads,
+        attempt,
+        readTokens,
+        firstAcceptance,
+        submitsOnRefusal,
+        resendAgeMillis,
+        conflictPolicy,
+        credentialId);
+  }
+
+  /** Returns the refusal of a write whose {@link #submitterId} is revoked or blocked, or null. */
+  public @Nullable Refusal findSubmitterDenial(Catalog catalog, Supplier<DeviceBlocks> blocks) {
+    return submitterId != null
+            && (catalog.isCredentialRevoked(submitterId)
+                || blocks.get().credentialIds().contains(submitterId))
+        ? new Refusal(
+            ErrorCode.FORBIDDEN,
+            "the write was submitted with the token %s, which is revoked or blocked"
+                .formatted(submitterId))
+        : null;
   }
 
   /** Returns a signed write as it is submitted {@code ageMillis} after its signing. */
@@ -224,15 +263,17 @@ public record WriteSubmission(
             refusal.code().getCode(),
             refusal.message(),
             refusal.field() == null ? Map.of() : Map.of("field", refusal.field()));
-    return WriteValidator.createRefusedCall(
-        catalog,
-        request,
-        context.caller(),
-        site,
-        acceptTimeMillis,
-        rejection,
-        context.denial() != null,
-        isOnlyCopy);
+    Write refused =
+        WriteValidator.createRefusedCall(
+            catalog,
+            request,
+            context.caller(),
+            site,
+            acceptTimeMillis,
+            rejection,
+            context.denial() != null,
+            isOnlyCopy);
+    return refused != null && isUnattended() ? markUnattended(refused) : refused;
   }
 
   /** Returns whether a node has acknowledged a copy. An exception's retry is a new write. */
@@ -266,11 +307,25 @@ public record WriteSubmission(
         || (conflictPolicy.isBinding() && copy.canBindConflict());
   }
 
-  /** Returns {@code write}, the validated request, with its mark if it {@link #isUnattended}. */
-  public Write markUnattended(Write write) {
-    return isUnattended() && write.hasFeature(WriteFeature.DEFAULT_BINDING_CONFLICTS)
+  /** Returns {@code write}, the validated request, with the extensions that these options need. */
+  public Write addExtensions(Write write) {
+    Write marked = isUnattended() ? markUnattended(write) : write;
+    return submitterId != null && write.hasFeature(WriteFeature.SUBMITTER_REVOCATIONS)
+        ? marked.withExtension(
+            WriteExtension.SUBMITTER, submitterId.getBytes(StandardCharsets.UTF_8))
+        : marked;
+  }
+
+  /** Returns {@code write}, or a copy if it can take {@link WriteExtension#UNATTENDED}. */
+  public static Write markUnattended(Write write) {
+    return needsUnattendedMark(write)
         ? write.withExtension(WriteExtension.UNATTENDED, new byte[0])
         : write;
+  }
+
+  public static boolean needsUnattendedMark(Write write) {
+    return write.hasFeature(WriteFeature.DEFAULT_BINDING_CONFLICTS)
+        && write.findExtension(WriteExtension.UNATTENDED) == null;
   }
 
   /** Returns whether no worker has seen a prediction of the write, or will see one in time. */

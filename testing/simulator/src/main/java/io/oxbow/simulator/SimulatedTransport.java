@@ -312,7 +312,8 @@ final class SimulatedTransport implements Transport, Scheduler {
         json.has(Protocol.ON_REFUSAL_FIELD),
         json.path("resend_age_ms").asLong(),
         Objects.requireNonNull(
-            ConflictPolicy.parse(json.path("on_predicted_conflict").textValue())));
+            ConflictPolicy.parse(json.path("on_predicted_conflict").textValue())),
+        json.path(Protocol.SUBMITTER_FIELD).textValue());
   }
 
   private static JsonNode parseJson(String text) {

@@ -12,7 +12,6 @@ import io.oxbow.service.ConflictPolicy;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.service.WriteSubmission.Attempt;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,10 +103,7 @@ final class DefaultConflictTest extends SessionTestBase {
     scanner.logWrite(findLeader(), createQueuedSubmission(request));
     scanner.logWrite(findLeader(), createQueuedSubmission(request));
 
-    List<Object> codes = listExceptionCodes(findLeader());
-    ExpectedFailure.expectFailure(
-        "delivered-rejection-not-listed",
-        () -> assertThat(codes).containsExactly("insufficient_stock"));
+    assertThat(listExceptionCodes(findLeader())).containsExactly("insufficient_stock");
   }
 
   @Test
@@ -260,10 +256,27 @@ final class DefaultConflictTest extends SessionTestBase {
     assertThat(scanner.logWrite(NODE_A, partial.toSignedDelivery(0)).outcome())
         .isEqualTo(Outcome.MERGED);
 
-    List<Object> codes = listExceptionCodes();
-    ExpectedFailure.expectFailure(
-        "delivered-rejection-not-listed",
-        () -> assertThat(codes).containsExactly("alternative_unseen"));
+    assertThat(listExceptionCodes()).containsExactly("alternative_unseen");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"site, 0", "site, 3000", "cut, 0", "headquarters, 0"})
+  void partialGrantOfAQueuedScanIsListedOnce(String target, long resendDelayMillis) {
+    receiveStock(3);
+    String node = target.equals("headquarters") ? findLeader() : NODE_A;
+    if (target.equals("cut")) {
+      blockUploads();
+    }
+    new ScriptedScanner(cluster).logWrite(node, new WriteSubmission(createPartialReservation()));
+    cluster.getSimulation().runFor(resendDelayMillis);
+
+    scanner.logWrite(node, createQueuedSubmission(createPartialReservation()));
+    scanner.logWrite(node, createQueuedSubmission(createPartialReservation()));
+    unblockUploads();
+    scanner.awaitVerdict(node, createPartialReservation());
+
+    assertThat(listExceptionCodes(node)).containsExactly("alternative_unseen");
+    assertThat(readStock(NODE_C)).isEqualTo(0L);
   }
 
   private static WriteSubmission createQueuedSubmission(WriteRequest queued) {

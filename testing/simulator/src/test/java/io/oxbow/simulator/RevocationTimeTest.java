@@ -28,6 +28,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A scanner is stolen with a pending receipt, and revoked since the time of the theft. */
 final class RevocationTimeTest {
@@ -71,6 +72,34 @@ final class RevocationTimeTest {
 
   @Test
   void keyFromAStolenDiskBackdatesNoWrite() {
+    long stock = readStockAfterForgery(() -> {});
+
+    ExpectedFailure.expectFailure(
+        "stolen-node-passes-revocation", () -> assertThat(stock).isEqualTo(5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keyOfARevokedNodeBackdatesNoWrite(boolean isKnownAtOtherSite) {
+    long stock =
+        readStockAfterForgery(
+            () -> {
+              Map<String, ?> arguments = Map.of("principal", "node:stolen");
+              fleet.commitWrite("hq-1", WriteRequest.createCall("nodes", 1, "revoke", arguments));
+              if (isKnownAtOtherSite) {
+                reconnectOtherSite();
+              }
+            });
+
+    assertThat(stock).isEqualTo(5);
+  }
+
+  @Test
+  void keyThatAnAdminHasReplacedBackdatesNoWriteAtACutSite() {
+    assertThat(readStockAfterForgery(this::replaceKey)).isEqualTo(5);
+  }
+
+  private long readStockAfterForgery(Runnable beforeForgery) {
     fleet.waitUntil(() -> fleet.cluster.isReady("hq-1"));
     RecordKey key = RecordKey.of(Catalog.SYSTEM_PARTITION, AcceptanceKey.RECORD_NAME);
     RecordResult stolenKey =
@@ -79,20 +108,17 @@ final class RevocationTimeTest {
             (service, responder) ->
                 service.getRecord(NodePair.CONTEXT, key, ReadView.LATEST, responder));
 
-    long stock =
-        readStockAfterRevocation(
-            _ -> {
-              WriteRequest request = RecoveryCluster.createReceipt("thief", 1, 500);
-              FirstAcceptance forged = submitReceipt(NODE_A, new WriteSubmission(request));
-              byte[] proof =
-                  AcceptanceKey.decodeRecord(stolenKey.value())
-                      .createProof(Write.create(request, CONTEXT.caller(), SITE, 1));
-              ByteBuffer.wrap(forged.proof()).put(proof);
-              resendReceipt("thief", 1, 500, forged);
-            });
-
-    ExpectedFailure.expectFailure(
-        "stolen-node-passes-revocation", () -> assertThat(stock).isEqualTo(5));
+    return readStockAfterRevocation(
+        _ -> {
+          beforeForgery.run();
+          WriteRequest request = RecoveryCluster.createReceipt("thief", 1, 500);
+          FirstAcceptance forged = submitReceipt(NODE_A, new WriteSubmission(request));
+          byte[] proof =
+              AcceptanceKey.decodeRecord(stolenKey.value(), 0)
+                  .createProof(Write.create(request, CONTEXT.caller(), SITE, 1));
+          ByteBuffer.wrap(forged.proof()).put(proof);
+          resendReceipt("thief", 1, 500, forged);
+        });
   }
 
   @Test
@@ -119,18 +145,24 @@ final class RevocationTimeTest {
     long stock =
         readStockAfterRevocation(
             first -> {
-              Map<String, ?> arguments =
-                  Map.of("feature_version", 2, "rotate_acceptance_key", true);
-              fleet.commitWrite(
-                  "hq-1", WriteRequest.createCall("keys", 1, "finalize_upgrade", arguments));
-              fleet.simulation.getNetwork().healAll();
-              fleet.cutSite(SITE);
-              fleet.simulation.runFor(8000);
-              fleet.cutSite(OTHER_SITE);
+              replaceKey();
+              reconnectOtherSite();
               resendReceipt("s", 1, 5, first);
             });
 
     assertThat(stock).isZero();
+  }
+
+  private void replaceKey() {
+    Map<String, ?> arguments = Map.of("feature_version", 2, "rotate_acceptance_key", true);
+    fleet.commitWrite("hq-1", WriteRequest.createCall("keys", 1, "finalize_upgrade", arguments));
+  }
+
+  private void reconnectOtherSite() {
+    fleet.simulation.getNetwork().healAll();
+    fleet.cutSite(SITE);
+    fleet.simulation.runFor(8000);
+    fleet.cutSite(OTHER_SITE);
   }
 
   /** {@code afterTheft} gets the first acknowledgement of a receipt of 5. */

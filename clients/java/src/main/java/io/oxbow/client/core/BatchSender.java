@@ -133,7 +133,7 @@ final class BatchSender {
    * Returns the writes that are still to be sent, up to the first of an unverified token, and takes
    * them to be at any node.
    */
-  List<OutgoingWrite> releaseWrites() throws IOException {
+  List<OutgoingWrite> releaseWrites(@Nullable String signerId) throws IOException {
     List<ChainedWrite> writes = new ArrayList<>();
     for (ChainedWrite write = chain.findFirstUnresolved();
         write != null && (write.isResolved || queue.findUnverifiedHash(write.sequence) == null);
@@ -147,7 +147,7 @@ final class BatchSender {
       write.markOutcomeUnknown();
       queue.markHeld(write.sequence);
       // A node lists the conflicts of signed writes by itself.
-      released.add(toOutgoing(write, Listing.NEVER));
+      released.add(toOutgoing(write, Listing.NEVER, signerId));
     }
     return released;
   }
@@ -245,14 +245,20 @@ final class BatchSender {
     return !write.isResolved && !dropIfTooLarge(write) && !dropIfDependencyRefused(write);
   }
 
-  private OutgoingWrite toOutgoing(ChainedWrite write, Listing listing) {
+  private OutgoingWrite toOutgoing(ChainedWrite write, Listing listing, @Nullable String senderId) {
+    String submitterId = write.stored.submitterId();
+
     return new OutgoingWrite(
         write.stored,
         chain.getOldestSequence() - 1,
         write.findAttemptKind(),
         write.submittedRefusal != null,
         write.findResendAgeMillis(pool.scheduler),
-        listing);
+        listing,
+        Objects.equals(submitterId, senderId)
+                || pool.unsupportedFields.contains(Protocol.SUBMITTER_FIELD)
+            ? null
+            : submitterId);
   }
 
   private Batch takeBatch(BearerCredential credential) throws IOException {
@@ -310,7 +316,11 @@ final class BatchSender {
     omittedFields = Set.copyOf(pool.unsupportedFields);
     for (ChainedWrite write : batch.writes()) {
       boolean isListable = write.conflictPolicy == null && !write.wasEverAcknowledged();
-      OutgoingWrite outgoing = toOutgoing(write, isListable ? Listing.IF_DELAYED : Listing.NEVER);
+      OutgoingWrite outgoing =
+          toOutgoing(
+              write,
+              isListable ? Listing.IF_DELAYED : Listing.NEVER,
+              queue.findCredentialId(credential));
       writes.add(
           (chain.wasDelayed(write) ? outgoing.toDelayed() : outgoing).omitFields(omittedFields));
     }

@@ -26,6 +26,11 @@ public record BearerCredential(@Nullable String principal, String bearerToken) {
     }
   }
 
+  /** Returns the id that a revocation names, of a bearer token or a signing key's certificate. */
+  static @Nullable String findCredentialId(String token) {
+    return readClaims(token).path("jti").textValue();
+  }
+
   @Override
   public String toString() {
     return "a token of " + principal;

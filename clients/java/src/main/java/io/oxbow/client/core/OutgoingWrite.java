@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
+import io.oxbow.api.Protocol;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReference;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param submitsOnRefusal whether a node that refuses the call passes it to the commit group
  * @param resendAgeMillis see {@link ChainedWrite#findResendAgeMillis}
  * @param listing whether it asks the commit group to list a conflict, which its worker is not told
+ * @param submitterId that of the write, unless the same token sends it
  */
 public record OutgoingWrite(
     StoredWrite write,
@@ -25,12 +27,17 @@ public record OutgoingWrite(
     @Nullable String attempt,
     boolean submitsOnRefusal,
     long resendAgeMillis,
-    Listing listing) {
+    Listing listing,
+    @Nullable String submitterId) {
   /**
    * A write is sent without one of these if a node refuses it, unless its outcome depends on it.
    */
   private static final List<String> OPTIONAL_FIELDS =
-      List.of("resend_age_ms", BindingConflicts.ATTEMPT_FIELD, BindingConflicts.POLICY_FIELD);
+      List.of(
+          "resend_age_ms",
+          BindingConflicts.ATTEMPT_FIELD,
+          BindingConflicts.POLICY_FIELD,
+          Protocol.SUBMITTER_FIELD);
 
   /** When an attempt has {@code "on_predicted_conflict": "list"}. */
   public enum Listing {
@@ -45,7 +52,14 @@ public record OutgoingWrite(
       @Nullable String attempt,
       boolean submitsOnRefusal,
       long resendAgeMillis) {
-    this(write, acknowledgedSequence, attempt, submitsOnRefusal, resendAgeMillis, Listing.NEVER);
+    this(
+        write,
+        acknowledgedSequence,
+        attempt,
+        submitsOnRefusal,
+        resendAgeMillis,
+        Listing.NEVER,
+        null);
   }
 
   /** Returns whether {@code problem} is an older node's refusal of one of the optional fields. */
@@ -62,14 +76,26 @@ public record OutgoingWrite(
   OutgoingWrite toLaterAttempt() {
     return isFirstAttempt()
         ? new OutgoingWrite(
-            write, acknowledgedSequence, null, submitsOnRefusal, resendAgeMillis, listing)
+            write,
+            acknowledgedSequence,
+            null,
+            submitsOnRefusal,
+            resendAgeMillis,
+            listing,
+            submitterId)
         : this;
   }
 
   OutgoingWrite toDelayed() {
     return listing == Listing.IF_DELAYED
         ? new OutgoingWrite(
-            write, acknowledgedSequence, attempt, submitsOnRefusal, resendAgeMillis, Listing.ALWAYS)
+            write,
+            acknowledgedSequence,
+            attempt,
+            submitsOnRefusal,
+            resendAgeMillis,
+            Listing.ALWAYS,
+            submitterId)
         : this;
   }
 
@@ -89,7 +115,8 @@ public record OutgoingWrite(
         omitsAttempt ? null : attempt,
         submitsOnRefusal,
         fields.contains("resend_age_ms") ? 0 : resendAgeMillis,
-        fields.contains(BindingConflicts.POLICY_FIELD) ? Listing.NEVER : listing);
+        fields.contains(BindingConflicts.POLICY_FIELD) ? Listing.NEVER : listing,
+        submitterId);
   }
 
   public void appendJson(StringBuilder json) {
@@ -108,6 +135,9 @@ public record OutgoingWrite(
     }
     if (resendAgeMillis > 0) {
       json.append(",\"resend_age_ms\":").append(resendAgeMillis);
+    }
+    if (submitterId != null) {
+      json.append(",\"submitted_with\":").append(new String(Json.encodeValue(submitterId), UTF_8));
     }
     if (write.observations() != null) {
       json.append(",\"observations\":")

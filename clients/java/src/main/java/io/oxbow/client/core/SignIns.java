@@ -223,7 +223,8 @@ final class SignIns {
     List<SignedBatch> batches = listPendingBatches();
     try {
       if (queue != null && key.certificate() != null) {
-        List<List<OutgoingWrite>> chains = queue.releaseWrites();
+        List<List<OutgoingWrite>> chains =
+            queue.releaseWrites(BearerCredential.findCredentialId(key.certificate().certificate()));
         batches.removeIf(batch -> batch.principal().equals(key.principal()));
         for (List<OutgoingWrite> writes : chains) {
           signChain(key, queue, writes, batches);

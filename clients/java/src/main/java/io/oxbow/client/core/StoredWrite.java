@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param observations those of its first acknowledgement, which every later send carries
  * @param prediction that of its first acknowledgement, if the application was told one
  * @param submittedAtMillis the wall clock at its submission; 0 in an earlier release's outbox
+ * @param submitterId the credential id of the token that submitted it; null in such an outbox
  */
 public record StoredWrite(
     String principal,
@@ -38,7 +39,8 @@ public record StoredWrite(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasBindingConflict,
     @Nullable String observations,
     WriteReply.@Nullable Prediction prediction,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long submittedAtMillis) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long submittedAtMillis,
+    @Nullable String submitterId) {
   /** Encodes {@code body}, which must have a session and a sequence. */
   public static StoredWrite create(
       String principal, ChainPosition link, WriteBody body, @Nullable Problem noopCause) {
@@ -60,7 +62,8 @@ public record StoredWrite(
         false,
         null,
         null,
-        0);
+        0,
+        null);
   }
 
   public WriteReference toReference() {
@@ -90,7 +93,8 @@ public record StoredWrite(
         hasBindingConflict,
         observations,
         prediction,
-        submittedAtMillis);
+        submittedAtMillis,
+        submitterId);
   }
 
   /** Returns whether the body exceeds the size that the protocol allows. */
@@ -121,7 +125,8 @@ public record StoredWrite(
         hasBindingConflict,
         observations,
         prediction,
-        submittedAtMillis);
+        submittedAtMillis,
+        submitterId);
   }
 
   StoredWrite withBindingConflict() {
@@ -137,7 +142,8 @@ public record StoredWrite(
         true,
         observations,
         prediction,
-        submittedAtMillis);
+        submittedAtMillis,
+        submitterId);
   }
 
   StoredWrite withAcknowledgement(String text, WriteReply.@Nullable Prediction firstPrediction) {
@@ -153,10 +159,11 @@ public record StoredWrite(
         hasBindingConflict,
         text,
         firstPrediction,
-        submittedAtMillis);
+        submittedAtMillis,
+        submitterId);
   }
 
-  StoredWrite withSubmissionTime(long timeMillis) {
+  StoredWrite withSubmission(long timeMillis, @Nullable String credentialId) {
     return new StoredWrite(
         principal,
         session,
@@ -169,7 +176,8 @@ public record StoredWrite(
         hasBindingConflict,
         observations,
         prediction,
-        timeMillis);
+        timeMillis,
+        credentialId);
   }
 
   StoredWrite withLink(ChainPosition changed) {
@@ -185,6 +193,7 @@ public record StoredWrite(
         hasBindingConflict,
         observations,
         prediction,
-        submittedAtMillis);
+        submittedAtMillis,
+        submitterId);
   }
 }

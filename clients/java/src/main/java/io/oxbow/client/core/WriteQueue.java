@@ -32,6 +32,8 @@ final class WriteQueue {
   private final Map<Long, WriteChain> chains = new TreeMap<>();
   private final List<StoredWrite> confirmedWrites = new ArrayList<>();
   private @Nullable String session;
+  private @Nullable String parsedToken;
+  private @Nullable String parsedCredentialId;
 
   /** The last write that a node may hold, apart from the requests in flight. */
   private long heldSequence;
@@ -70,7 +72,8 @@ final class WriteQueue {
     ChainPosition link = state.getNextLink();
     List<StoredWrite> writes = new ArrayList<>(calls.size());
     for (WriteBody call : calls) {
-      StoredWrite write = createWrite(call, firstSequence + writes.size(), link);
+      StoredWrite write =
+          createWrite(call, firstSequence + writes.size(), link, findCredentialId(credential));
       writes.add(write);
       link = write.getNextLink();
     }
@@ -115,6 +118,14 @@ final class WriteQueue {
 
   boolean acceptsCredential(BearerCredential credential) {
     return principal.equals(credential.principal());
+  }
+
+  @Nullable String findCredentialId(BearerCredential credential) {
+    if (!credential.bearerToken().equals(parsedToken)) {
+      parsedToken = credential.bearerToken();
+      parsedCredentialId = BearerCredential.findCredentialId(parsedToken);
+    }
+    return parsedCredentialId;
   }
 
   /** Returns whether {@code credential} is verified, or has submitted every pending write. */
@@ -170,10 +181,10 @@ final class WriteQueue {
    * Returns each chain's writes without an outcome, for another principal to deliver. From now on
    * any node may hold them.
    */
-  List<List<OutgoingWrite>> releaseWrites() throws IOException {
+  List<List<OutgoingWrite>> releaseWrites(@Nullable String signerId) throws IOException {
     List<List<OutgoingWrite>> released = new ArrayList<>();
     for (WriteChain chain : chains.values()) {
-      released.add(chain.sender.releaseWrites());
+      released.add(chain.sender.releaseWrites(signerId));
     }
     storeAttempt(heldSequence);
     return released;
@@ -398,7 +409,8 @@ final class WriteQueue {
     return session;
   }
 
-  private StoredWrite createWrite(WriteBody call, long sequence, ChainPosition link) {
+  private StoredWrite createWrite(
+      WriteBody call, long sequence, ChainPosition link, @Nullable String submitterId) {
     List<WriteReference> dependencies = null;
     if (call.dependencies() != null) {
       dependencies = new ArrayList<>();
@@ -423,7 +435,7 @@ final class WriteQueue {
             .withVersion(call.version());
     StoredWrite write =
         StoredWrite.create(principal, link, body, null)
-            .withSubmissionTime(core.pool.scheduler.getWallClockMillis());
+            .withSubmission(core.pool.scheduler.getWallClockMillis(), submitterId);
     // Later tokens name the write itself, so no node covers them once its only copy is lost.
     List<String> readTokens = tokens.getSnapshot().tokens();
     return Boolean.TRUE.equals(call.writesFollowReads())

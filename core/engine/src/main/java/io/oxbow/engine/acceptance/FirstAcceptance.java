@@ -126,7 +126,10 @@ public record FirstAcceptance(
     boolean isProven = key != null && proof != null && key.isProof(copy, site, proof);
     boolean isSiteValid =
         catalog.getSite(site) != null
-            && (isProven || copy.getRetry() != null || caller.isValidAt(site));
+            && (isProven
+                || copy.getRetry() != null
+                || caller.isValidAt(site)
+                || (key != null && proof != null && key.isFormerProof(copy, site, proof)));
     Write marked = copy.withFirstCopy(isSiteValid ? site : copy.getSite(), wasDeferred);
     marked = isProven ? AcceptanceKey.applyProof(marked, Objects.requireNonNull(proof)) : marked;
     if (losesInputs(catalog, copy)) {

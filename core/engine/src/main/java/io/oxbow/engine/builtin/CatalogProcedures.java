@@ -14,8 +14,10 @@ import io.oxbow.engine.value.InvalidFieldException;
 import io.oxbow.engine.value.Timestamps;
 import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.value.Values;
+import io.oxbow.engine.write.AcceptanceKey;
 import io.oxbow.engine.write.Role;
 import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteExtension;
 import io.oxbow.engine.write.WriteFeature;
 import io.oxbow.engine.write.WriteRequest;
 import java.nio.charset.StandardCharsets;
@@ -262,8 +264,22 @@ final class CatalogProcedures {
           new Revocation(
               rejectsAll ? 0 : previous.cutoffCsn(),
               Math.min(previous.sinceMillis(), parseMillis(arguments.getField("since"))));
-      return Execution.createApplied(
-          null, Catalog.createKey(recordName), revocation.encode(write.getAcceptTimeMillis()));
+      SequencedMap<RecordKey, byte @Nullable []> effects = new LinkedHashMap<>();
+      effects.put(Catalog.createKey(recordName), revocation.encode(write.getAcceptTimeMillis()));
+      AcceptanceKey key = catalog.getAcceptanceKey();
+      byte[] secret = write.findExtension(WriteExtension.SECRET);
+      if (key != null && secret != null && secret.length > 0 && replacesAcceptanceKey(write)) {
+        effects.put(Catalog.createKey(AcceptanceKey.RECORD_NAME), key.encodeSuccessor(secret));
+      }
+      return Execution.createSuccess(Outcome.APPLIED, null, effects);
+    }
+
+    /** A revoked node's disk has the key. */
+    boolean replacesAcceptanceKey(Write write) {
+      return write.hasFeature(WriteFeature.REPLACED_ACCEPTANCE_KEYS)
+          && !write.isRefusedCall()
+          && getRecordName(decodeArguments(write))
+              .startsWith(Catalog.REVOKED_PRINCIPAL_PREFIX + Catalog.NODE_PRINCIPAL_PREFIX);
     }
 
     private static long parseMillis(ValueNode timestamp) {

@@ -30,10 +30,12 @@ public final class FinalizeUpgrade extends CatalogProcedures.CatalogProcedure {
           """);
   }
 
-  /** Gives a call of this procedure that a commit node has validated its secret. */
+  /** Gives a validated call of this procedure, or a revocation of a node, its secret. */
   public static Write addSecret(Write write, RandomGenerator random) {
     if (write.getProcedureVersion() != 0
-        || !(BuiltInProcedure.find(write) instanceof FinalizeUpgrade)) {
+        || !(BuiltInProcedure.find(write) instanceof FinalizeUpgrade
+            || (BuiltInProcedure.find(write) instanceof CatalogProcedures.Revoke revoke
+                && revoke.replacesAcceptanceKey(write)))) {
       return write;
     }
     // No site gets a write of headquarters, and every member reads this format.

@@ -9,6 +9,7 @@ import io.oxbow.engine.value.ValueNode;
 import io.oxbow.engine.write.AcceptanceKey;
 import io.oxbow.engine.write.Caller;
 import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteExtension;
 import io.oxbow.engine.write.WriteRequest;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -513,6 +514,11 @@ public final class Catalog {
         .get(write.getBuffer(), write.getCredentialStart(), write.getCredentialEnd());
   }
 
+  public @Nullable Revocation findSubmitterRevocation(Write write) {
+    byte[] id = write.findExtension(WriteExtension.SUBMITTER);
+    return id == null ? null : records.revokedCredentials.byName().get(id, 0, id.length);
+  }
+
   public @Nullable Revocation findPrincipalRevocation(Write write) {
     return records
         .revokedPrincipals
@@ -606,7 +612,7 @@ public final class Catalog {
       } else if (name.equals(FeatureVersion.KEY)) {
         featureVersion = FeatureVersion.checkSupported(FeatureVersion.decode(value));
       } else if (name.equals(AcceptanceKey.RECORD_NAME)) {
-        acceptanceKey = value == null ? null : AcceptanceKey.decodeRecord(value);
+        acceptanceKey = value == null ? null : AcceptanceKey.decodeRecord(value, version);
       } else if (name.equals(TOPOLOGY_KEY)) {
         topology =
             value == null

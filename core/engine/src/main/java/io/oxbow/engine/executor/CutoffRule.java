@@ -47,8 +47,7 @@ public final class CutoffRule {
   static @Nullable CutoffRule findRule(
       Catalog catalog, Write write, @Nullable SiteRecord site, @Nullable RecordReader sealReader) {
     long csn = write.getAcceptedCsn();
-    if (catalog.findCredentialRevocation(write) == null
-        && catalog.findPrincipalRevocation(write) == null
+    if (findRevocation(catalog, write) == null
         && catalog.getVersionState(write).isOpen()
         && (site == null || site.history().getCutoffCsn() <= csn)) {
       return null;
@@ -62,7 +61,8 @@ public final class CutoffRule {
   /** Returns the rejection of a revoked caller or a closed version, or null if the write runs. */
   @Nullable Execution findRejection() {
     if (isRejectedBy(catalog.findCredentialRevocation(write))
-        || isRejectedBy(catalog.findPrincipalRevocation(write))) {
+        || isRejectedBy(catalog.findPrincipalRevocation(write))
+        || isRejectedBy(catalog.findSubmitterRevocation(write))) {
       return Execution.createConflict(
           Execution.FORBIDDEN, "the write's credential or principal is revoked", Map.of());
     }
@@ -88,8 +88,7 @@ public final class CutoffRule {
       return execution;
     }
     Execution listed = execution;
-    Revocation revocation = catalog.findCredentialRevocation(write);
-    revocation = revocation != null ? revocation : catalog.findPrincipalRevocation(write);
+    Revocation revocation = findRevocation(catalog, write);
     if (revocation != null) {
       String change = "its credential or principal is revoked";
       listed = listed.withCause(createCause("credential_revoked", change, revocation.cutoffCsn()));
@@ -111,6 +110,12 @@ public final class CutoffRule {
     return "version " + version + " of procedure '" + procedure + "' is closed";
   }
 
+  private static @Nullable Revocation findRevocation(Catalog catalog, Write write) {
+    Revocation revocation = catalog.findCredentialRevocation(write);
+    revocation = revocation != null ? revocation : catalog.findPrincipalRevocation(write);
+    return revocation != null ? revocation : catalog.findSubmitterRevocation(write);
+  }
+
   /**
    * Headquarters acknowledges nothing before its verdict, so a revocation applies there at once.
    */
@@ -118,7 +123,8 @@ public final class CutoffRule {
     return revocation != null
         && (site == null
             || revocation.cutoffCsn() <= effectiveCsn
-            || revocation.sinceMillis() <= AcceptanceKey.getFirstAcceptTimeMillis(write));
+            || revocation.sinceMillis()
+                <= AcceptanceKey.getFirstAcceptTimeMillis(catalog.getAcceptanceKey(), write));
   }
 
   private ExceptionCause createCause(String code, String change, long cutoffCsn) {

@@ -7,9 +7,10 @@ import io.oxbow.engine.write.Write;
 import io.oxbow.engine.write.WriteExtension;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Lists a write whose verdict equals its prediction, if its worker may still be misinformed. */
-final class PredictionCauses {
+public final class PredictionCauses {
   private static final ExceptionCause OUTDATED_CONFLICT =
       ExceptionCause.create(
           "conflict_outdated",
@@ -44,9 +45,14 @@ final class PredictionCauses {
 
   /** Returns {@code execution}, with a cause if it takes an alternative that no worker has seen. */
   static Execution checkAlternative(Write write, Execution execution) {
-    return execution.getOutcome() == Outcome.MERGED
-            && write.findExtension(WriteExtension.UNATTENDED) != null
-        ? execution.withCause(UNSEEN_ALTERNATIVE)
-        : execution;
+    ExceptionCause cause = findUnseenAlternative(write, execution.getOutcome());
+    return cause == null ? execution : execution.withCause(cause);
+  }
+
+  /** Returns the cause that {@code copy} gives its write's {@code outcome}, or null. */
+  public static @Nullable ExceptionCause findUnseenAlternative(Write copy, Outcome outcome) {
+    return outcome == Outcome.MERGED && copy.findExtension(WriteExtension.UNATTENDED) != null
+        ? UNSEEN_ALTERNATIVE
+        : null;
   }
 }

@@ -10,10 +10,13 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The secret with which a site node authenticates the time and the site of a write's first
@@ -22,7 +25,8 @@ import javax.crypto.spec.SecretKeySpec;
  * and thread-safe.
  *
  * <p>All nodes share the key. That trusts them no further, since each vouches for the times and the
- * first sites of its own writes.
+ * first sites of its own writes. The revocation of a node replaces it. A former secret may then be
+ * a thief's, so its proofs give a site, but no time.
  */
 public final class AcceptanceKey {
   /** The length of a proof: the time, and a truncated HMAC. */
@@ -33,10 +37,18 @@ public final class AcceptanceKey {
   private static final String ALGORITHM = "HmacSHA256";
   private static final int SECRET_BYTES = 32;
 
+  private static final int MAX_FORMER_SECRET_COUNT = 16;
+
+  private final String secret;
+  private final long csn;
+  private final List<AcceptanceKey> formerKeys;
   private final ThreadLocal<Mac> mac;
 
-  private AcceptanceKey(byte[] secret) {
-    mac = ThreadLocal.withInitial(() -> createMac(secret));
+  private AcceptanceKey(String secret, long csn, List<AcceptanceKey> formerKeys) {
+    this.csn = csn;
+    this.secret = secret;
+    this.formerKeys = formerKeys;
+    mac = ThreadLocal.withInitial(() -> createMac(secret.getBytes(UTF_8)));
   }
 
   /** Returns a new secret, for {@link WriteExtension#SECRET}. */
@@ -50,27 +62,57 @@ public final class AcceptanceKey {
     return Values.fromJava(Map.of("secret", HexFormat.of().formatHex(secret)));
   }
 
-  public static AcceptanceKey decodeRecord(byte[] value) {
+  public static AcceptanceKey decodeRecord(byte[] value, long csn) {
+    ValueNode fields = ValueNode.decode(RECORD_NAME, value);
+    ValueNode former = fields.getField("former_secrets");
     return new AcceptanceKey(
-        ValueNode.decode(RECORD_NAME, value).getField("secret").getString().getBytes(UTF_8));
+        fields.getField("secret").getString(),
+        csn,
+        former.isPresent()
+            ? former.getElements().stream()
+                .map(each -> new AcceptanceKey(each.getString(), 0, List.of()))
+                .toList()
+            : List.of());
   }
 
-  /** Returns the earliest time at which a node is known to have accepted {@code write}. */
-  public static long getFirstAcceptTimeMillis(Write write) {
+  /** Returns the record with {@code newSecret}, of which this key is the newest former one. */
+  public byte[] encodeSuccessor(byte[] newSecret) {
+    List<String> formerSecrets =
+        Stream.concat(Stream.of(this), formerKeys.stream())
+            .limit(MAX_FORMER_SECRET_COUNT)
+            .map(key -> key.secret)
+            .toList();
+    return Values.fromJava(
+        Map.of("secret", HexFormat.of().formatHex(newSecret), "former_secrets", formerSecrets));
+  }
+
+  /**
+   * Returns the earliest time at which a node is known to have accepted {@code write}. A node that
+   * lacked {@code key} has verified its proof with a secret that may be stolen.
+   */
+  public static long getFirstAcceptTimeMillis(@Nullable AcceptanceKey key, Write write) {
     byte[] first = write.findExtension(WriteExtension.FIRST_ACCEPT_TIME);
-    return first == null || first.length != Long.BYTES
+    return first == null
+            || first.length != Long.BYTES
+            || (key != null
+                && write.hasFeature(WriteFeature.REPLACED_ACCEPTANCE_KEYS)
+                && write.getAcceptedCsn() < key.csn)
         ? write.getAcceptTimeMillis()
         : Math.min(write.getAcceptTimeMillis(), ByteBuffer.wrap(first).getLong());
   }
 
   public byte[] createProof(Write accepted) {
-    return createProof(accepted, accepted.getFirstSite(), getFirstAcceptTimeMillis(accepted));
+    return createProof(accepted, accepted.getFirstSite(), getFirstAcceptTimeMillis(this, accepted));
   }
 
   /** Returns whether {@code proof} shows that {@code firstSite} has acknowledged {@code copy}. */
   public boolean isProof(Write copy, String firstSite, byte[] proof) {
     return MessageDigest.isEqual(
         proof, createProof(copy, firstSite, ByteBuffer.wrap(proof).getLong()));
+  }
+
+  public boolean isFormerProof(Write copy, String firstSite, byte[] proof) {
+    return formerKeys.stream().anyMatch(key -> key.isProof(copy, firstSite, proof));
   }
 
   /** Returns {@code copy} with the time in {@code proof}, which has been verified. */

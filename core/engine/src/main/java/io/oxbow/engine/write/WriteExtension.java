@@ -18,7 +18,9 @@ public enum WriteExtension {
   /** The hashes of the guarded keys that the prediction changed, unless they can be inferred. */
   GUARDED_KEYS(6),
   /** Empty. The write waited on its device, so no worker saw its prediction in time. */
-  UNATTENDED(7);
+  UNATTENDED(7),
+  /** The id of the credential with which a device took the write, if another one sent it. */
+  SUBMITTER(8);
 
   static final int MAX_TAG = values()[values().length - 1].tag;
 

@@ -61,6 +61,13 @@ public enum WriteFeature {
   SEALED_FORMER_RIGHTS(6),
   /** A node withholds a prediction with a choice until it has ruled out copies with another. */
   CONFIRMED_CHOICES(6),
+  /** The revocation of the credential in {@link WriteExtension#SUBMITTER} applies too. */
+  SUBMITTER_REVOCATIONS(6),
+  /**
+   * The revocation of a node replaces the {@link AcceptanceKey}, and a time counts only if the
+   * current key has proved it.
+   */
+  REPLACED_ACCEPTANCE_KEYS(6),
   /**
    * A restriction is waived only for the records that the prediction changed, which the write may
    * store as {@link WriteExtension#GUARDED_KEYS}. A record retains a restriction that was waived.

@@ -405,6 +405,10 @@ final class CommandPass {
       if (verdict.contentHash() != pending.contentHash) {
         return Refusal.createSequenceReused(pending.sequence);
       }
+      if (writer.tryListUnattendedDuplicate(
+          recorder.getCatalog(), source, pending, record, verdict, csn + 1)) {
+        csn++;
+      }
     }
     return verdict == null
         ? null

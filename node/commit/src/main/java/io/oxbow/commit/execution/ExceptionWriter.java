@@ -13,6 +13,7 @@ import io.oxbow.engine.exception.ExceptionIndex.Listing;
 import io.oxbow.engine.exception.ExceptionLocation;
 import io.oxbow.engine.exception.ExceptionResolution;
 import io.oxbow.engine.exception.RetryExecutor;
+import io.oxbow.engine.executor.PredictionCauses;
 import io.oxbow.engine.record.ExceptionCause;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.record.RecordKey;
@@ -121,12 +122,14 @@ final class ExceptionWriter {
 
   /**
    * Lists a write whose duplicate at {@code csn} has another prediction than the verdict, since the
-   * client may have had only that answer. A write is listed for that once in the whole fleet.
+   * client may have had only that answer. So is an alternative that the duplicate shows to be
+   * unseen. A write is listed for these once in the whole fleet.
    *
    * @param first the write's verdict
    * @param shown that verdict as the duplicate's replica set may see it
+   * @return whether there is a new entry at {@code csn}
    */
-  void addCopyException(
+  boolean addCopyException(
       Catalog catalog,
       Source source,
       PendingWrite duplicate,
@@ -146,11 +149,17 @@ final class ExceptionWriter {
         writeEntry(new ExceptionLocation(source.replicaSet(), shown.csn()), csn, record);
         writeRecord(source.setRecords().createBackdatedExceptionKey(), csn, new byte[] {1});
       }
-      return;
+      return false;
     }
     // The rule of a first copy, so that the order in which the copies arrive does not matter.
-    if (!CommandWriteRunner.isMispredicted(write, first.outcome(), first.detail())) {
-      return;
+    boolean isMispredicted =
+        CommandWriteRunner.isMispredicted(write, first.outcome(), first.detail());
+    if (!isMispredicted) {
+      ExceptionCause cause = PredictionCauses.findUnseenAlternative(write, first.outcome());
+      if (cause == null) {
+        return false;
+      }
+      record = new ExceptionRecord(write, shown, List.of(cause.reason()));
     }
     String id = record.computeId();
     indexPreviousCsn(source.replicaSet(), duplicate, id, csn);
@@ -158,6 +167,7 @@ final class ExceptionWriter {
     boolean isListed =
         hasEntry(replicaSets.stream(), first.csn())
             || readListing(id).isMispredicted()
+            || (!isMispredicted && !readListing(id).csnsBySet().isEmpty())
             || isRetried(id)
             // A resubmission has listed the duplicate for its changed verdict.
             || hasRecord(location.createExceptionKey())
@@ -166,6 +176,7 @@ final class ExceptionWriter {
       writeEntry(location, csn, record);
       indexEntries(id, List.of(source.replicaSet()), first.outcome(), true, csn);
     }
+    return !isListed;
   }
 
   /**

@@ -8,11 +8,13 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.SiteRecord;
+import io.oxbow.engine.executor.PredictionCauses;
 import io.oxbow.engine.record.ExceptionCause;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.schedule.ScheduledCalls;
 import io.oxbow.engine.write.Write;
+import io.oxbow.engine.write.WriteExtension;
 import io.oxbow.replication.CopyPredictions;
 import io.oxbow.replication.LaterCopies;
 import io.oxbow.replication.ResultChange;
@@ -200,14 +202,15 @@ final class VerdictWriter {
         && CommandFeature.CHECKED_DUPLICATES.isEnabledIn(commandVersion)) {
       // The set's own run may have a withheld result, which differs from every prediction.
       Verdict complete =
-          isMispredicted(pending, verdict) ? findCompleteVerdict(pending, record, first) : null;
+          mayNeedException(pending, verdict) ? findCompleteVerdict(pending, record, first) : null;
       // A resubmission meets the copies in another order, which must not move the exception.
       boolean staysUnlisted =
           pending.wasUnlisted
               && pending.previousVerdict != null
               && !VerdictChanges.isChanged(pending.previousVerdict, complete);
       if (complete != null && !staysUnlisted) {
-        exceptions.addCopyException(catalog, source, pending, record, complete, verdict, csn);
+        var _ =
+            exceptions.addCopyException(catalog, source, pending, record, complete, verdict, csn);
       }
       if (complete != null) {
         addCopyPrediction(source, pending, record, complete, csn);
@@ -236,6 +239,21 @@ final class VerdictWriter {
         run.builder.addVerdict(verdict);
       }
     }
+  }
+
+  /**
+   * Lists {@code first} at {@code csn} if headquarters' {@code duplicate} shows that no worker has
+   * seen it. Returns whether it has, and so has used that CSN.
+   */
+  boolean tryListUnattendedDuplicate(
+      Catalog catalog,
+      Source source,
+      PendingWrite duplicate,
+      SessionRecord record,
+      Verdict first,
+      long csn) {
+    return duplicate.write.findExtension(WriteExtension.UNATTENDED) != null
+        && exceptions.addCopyException(catalog, source, duplicate, record, first, first, csn);
   }
 
   /**
@@ -296,8 +314,9 @@ final class VerdictWriter {
         : verdict.withChange(CopyPredictions.decodeChange(stored).withholdResult());
   }
 
-  private static boolean isMispredicted(PendingWrite pending, Verdict verdict) {
-    return CommandWriteRunner.isMispredicted(pending.write, verdict.outcome(), verdict.detail());
+  private static boolean mayNeedException(PendingWrite pending, Verdict verdict) {
+    return CommandWriteRunner.isMispredicted(pending.write, verdict.outcome(), verdict.detail())
+        || PredictionCauses.findUnseenAlternative(pending.write, verdict.outcome()) != null;
   }
 
   /** Returns the first verdict, or {@code copy} of it once that has expired. */

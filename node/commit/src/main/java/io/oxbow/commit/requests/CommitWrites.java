@@ -9,6 +9,7 @@ import io.oxbow.commit.state.StoredVerdicts;
 import io.oxbow.engine.acceptance.WriteValidator;
 import io.oxbow.engine.builtin.BuiltInProcedure;
 import io.oxbow.engine.builtin.CredentialSelector;
+import io.oxbow.engine.builtin.DeviceBlocks;
 import io.oxbow.engine.builtin.FinalizeUpgrade;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.expression.ExecutionLimits;
@@ -259,7 +260,12 @@ public final class CommitWrites {
   private Write validateWrite(Catalog catalog, RequestContext context, WriteSubmission submission)
       throws WriteRefusedException {
     long nowMillis = clock.getWallClockMillis();
+    Refusal denial = submission.findSubmitterDenial(catalog, () -> DeviceBlocks.NONE);
     try {
+      if (denial != null) {
+        throw new WriteRefusedException(
+            WriteRefusedException.Kind.FORBIDDEN, denial.code().getCode(), null, denial.message());
+      }
       Write write =
           validator.validate(
               catalog,
@@ -274,11 +280,12 @@ public final class CommitWrites {
       if (closedVersion != null) {
         throw closedVersion;
       }
-      return submission.markUnattended(write);
+      return submission.addExtensions(write);
     } catch (WriteRefusedException e) {
       Write refusedCall =
-          submission.createRefusedCall(
-              Refusal.fromException(e), catalog, context, Catalog.HEADQUARTERS, nowMillis);
+          (denial == null ? submission : submission.withSubmissionOnRefusal())
+              .createRefusedCall(
+                  Refusal.fromException(e), catalog, context, Catalog.HEADQUARTERS, nowMillis);
       if (refusedCall == null) {
         throw e;
       }

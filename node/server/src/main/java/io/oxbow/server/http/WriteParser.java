@@ -68,6 +68,7 @@ final class WriteParser {
   private Attempt attempt = Attempt.UNKNOWN;
   private boolean submitsOnRefusal;
   private long resendAgeMillis;
+  private @Nullable String submitterId;
   private int minCopies = 1;
   private long acknowledgedSequence;
   private boolean writesFollowReads;
@@ -94,6 +95,7 @@ final class WriteParser {
     WRITES_FOLLOW_READS,
     OBSERVATIONS,
     RESEND_AGE_MS,
+    SUBMITTED_WITH,
     READ_TOKEN,
     FIRST,
     PREVIOUS,
@@ -265,6 +267,7 @@ final class WriteParser {
           acknowledgedSequence = readInteger(name, 0, SessionEndpoints.MAX_SEQUENCE);
       case WRITES_FOLLOW_READS -> writesFollowReads = readBoolean(name);
       case RESEND_AGE_MS -> resendAgeMillis = readInteger(name, 0, SessionEndpoints.MAX_SEQUENCE);
+      case SUBMITTED_WITH -> submitterId = readCredentialId(name);
       case OBSERVATIONS -> firstAcceptance = FirstAcceptance.decode(readString(name));
       case READ_TOKEN -> readTokens = decodeSessionTokens(readString(name));
     }
@@ -323,7 +326,8 @@ final class WriteParser {
         firstAcceptance,
         submitsOnRefusal,
         resendAgeMillis,
-        conflictPolicy);
+        conflictPolicy,
+        submitterId);
   }
 
   private @Nullable WriteLink createLink() {
@@ -359,6 +363,15 @@ final class WriteParser {
     if (text.isEmpty() || text.length() > SessionKey.MAX_NAME_BYTES) {
       throw new ProblemException(
           ErrorCode.UNKNOWN_PROCEDURE, name, "unknown procedure " + quoteText(text));
+    }
+    return text;
+  }
+
+  private String readCredentialId(String name) throws IOException {
+    String text = readString(name);
+    if (text.isEmpty() || text.length() > SessionKey.MAX_NAME_BYTES) {
+      throw createInvalid(
+          name, name + " must have 1 to " + SessionKey.MAX_NAME_BYTES + " characters");
     }
     return text;
   }

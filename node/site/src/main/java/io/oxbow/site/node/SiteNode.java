@@ -86,7 +86,6 @@ public final class SiteNode implements NodeService {
   private final Replica replica;
   private final RequestSupport support;
   private final ExceptionReads exceptionReads;
-  private final DeviceBlockReads deviceBlockReads;
   private final RecordReads recordReads;
   private final WatchReads watchReads;
   private final SessionReads sessionReads;
@@ -124,10 +123,10 @@ public final class SiteNode implements NodeService {
             parts.peerReads,
             parts.longPolls,
             new TokenResolutions(),
-            new PageReader(environment));
+            new PageReader(environment),
+            new DeviceBlockReads(view, identity.siteName()));
     acceptanceQueue = new AcceptanceQueue(replica, support, this::handleEntry);
     exceptionReads = new ExceptionReads(support);
-    deviceBlockReads = new DeviceBlockReads(view, identity.siteName());
     recordReads = new RecordReads(support);
     watchReads =
         new WatchReads(support, recordReads, replica.getViewChanges(), replica.getOriginId());
@@ -391,12 +390,12 @@ public final class SiteNode implements NodeService {
 
   @Override
   public boolean hasSessions(String principal) {
-    return deviceBlockReads.hasSessions(principal);
+    return support.deviceBlocks().hasSessions(principal);
   }
 
   @Override
   public DeviceBlocks getDeviceBlocks() {
-    return deviceBlockReads.readBlocks();
+    return support.deviceBlocks().readBlocks();
   }
 
   /** Returns the published view for inspection. It reads the whole tail from the disk. */

@@ -11,6 +11,7 @@ import io.oxbow.replay.WriteRunner;
 import io.oxbow.replication.Sha256;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.pacing.PacingPolicy;
 import io.oxbow.site.replica.PublishedView;
 import io.oxbow.site.replica.SessionState;
@@ -122,6 +123,22 @@ public final class AcceptanceQueue {
       Write copy = logged.withPrediction(prediction);
       if (addPredictionCopy(copy)) {
         var _ = appendWrite(session, copy, prediction, false);
+      }
+    }
+  }
+
+  /**
+   * Logs a copy of {@code logged} that lists its merge, unless it is unattended itself, or its
+   * prediction differs from a merge. {@code session} must hold the write.
+   */
+  void logUnattendedCopy(SessionState session, Write logged) {
+    Outcome predicted = logged.getPredictedOutcome();
+    if ((predicted == Outcome.MERGED || predicted == Outcome.DEFERRED)
+        && !logged.isRefusedCall()
+        && WriteSubmission.needsUnattendedMark(logged)) {
+      Write copy = WriteSubmission.markUnattended(logged).withPrediction(Execution.DEFERRED);
+      if (addPredictionCopy(copy)) {
+        var _ = appendWrite(session, copy, Execution.DEFERRED, false);
       }
     }
   }

@@ -40,7 +40,8 @@ public record RequestSupport(
     PeerReads peerReads,
     LongPolls longPolls,
     TokenResolutions tokenResolutions,
-    PageReader pageReader) {
+    PageReader pageReader,
+    DeviceBlockReads deviceBlocks) {
 
   /** With an uplink, what the token names is bound to arrive, so a longer wait pays. */
   private static final int CONNECTED_WAIT_FACTOR = 8;

@@ -367,9 +367,13 @@ public final class WriteAcceptance {
       reply.addResult(session.getKey(), submission, refusal);
       return;
     }
-    Refusal denial = context.denial();
+    Refusal denial =
+        context.denial() != null
+            ? context.denial()
+            : submission.findSubmitterDenial(
+                published.getPrefix().getCatalog(), support.deviceBlocks()::readBlocks);
     if (denial != null) {
-      refuseContent(session, submission, denial);
+      refuseContent(session, submission.withSubmissionOnRefusal(), denial);
       return;
     }
     try {
@@ -407,8 +411,11 @@ public final class WriteAcceptance {
         known != null
             ? known
             : support.lookup().findFirstCopy(context.caller(), session, id.sequence());
-    if (known instanceof WriteStatus verdict && verdict.isRejected() && submission.isUnattended()) {
-      listRejection(session, submission, verdict);
+    if (submission.isUnattended()
+        && known instanceof WriteStatus verdict
+        && !verdict.isTentative()
+        && verdict.outcome() != Outcome.APPLIED) {
+      listUnseenVerdict(session, submission, verdict);
     }
     if (known != null) {
       reply.addRetry(session.getKey(), submission, known);
@@ -416,8 +423,8 @@ public final class WriteAcceptance {
     return known != null;
   }
 
-  /** Logs a copy without a prediction, since the reply with the conflict has reached nobody. */
-  private void listRejection(
+  /** Logs a copy without a prediction, since the conflict or the merge has reached nobody. */
+  private void listUnseenVerdict(
       SessionState session, WriteSubmission submission, WriteStatus verdict) {
     if (!verdict.isUnchanged()
         || !session.holdsWrite(verdict.sequence())
@@ -557,7 +564,7 @@ public final class WriteAcceptance {
             support.environment().getClock().getWallClockMillis(),
             submission.firstAcceptance());
     CredentialSelector.checkCall(write, context.isKnownName());
-    write = submission.markUnattended(write);
+    write = submission.addExtensions(write);
     // A peer may get the write before the commits that it follows.
     return submission.writesFollowReads() ? reads.markFollower(write) : write;
   }

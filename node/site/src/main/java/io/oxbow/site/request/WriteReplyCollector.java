@@ -240,6 +240,7 @@ public final class WriteReplyCollector {
       SessionState session = support.published().getSession(sessions.get(index));
       long sequence = status.sequence();
       if (submissions.get(index).isUnattended() && session.holdsWrite(sequence)) {
+        queue.logUnattendedCopy(session, copy.getValue());
         // A rejection is listed if any copy has no prediction.
         queue.logPrediction(session, copy.getValue(), status.withoutPrediction());
       }

@@ -21,7 +21,6 @@ import io.oxbow.client.ProcedureCall;
 import io.oxbow.cluster.ClusterNode;
 import io.oxbow.fleet.Polling;
 import io.oxbow.systemtests.Commands;
-import io.oxbow.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -311,9 +310,6 @@ class ClientConformanceTest extends ClientScenarios {
   @Test
   void browserCopyLeavesSpaceForTheOutboxAndIsErased() throws Exception {
     runBrowserCheck("check-browser-storage.js");
-    Path finding = directory.resolve("check-browser-storage.js/erased-record-found");
-    ExpectedFailure.expectFailure(
-        "browser-erase-leaves-records", () -> assertThat(finding).doesNotExist());
   }
 
   @Test

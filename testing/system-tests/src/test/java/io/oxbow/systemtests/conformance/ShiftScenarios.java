@@ -14,7 +14,6 @@ import io.oxbow.client.ProcedureCall;
 import io.oxbow.client.core.BearerCredential;
 import io.oxbow.engine.write.Role;
 import io.oxbow.fleet.Polling;
-import io.oxbow.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -103,9 +102,34 @@ abstract class ShiftScenarios extends ClientScenarios {
           driver.runCommand(createWriteCommand("submit", List.of(createReceipt(name, 500))));
           driver.runCommand(createOpenCommand(cluster.issueToken("ana", SITE), name));
           List<String> events = drainEvents(driver);
-          ExpectedFailure.expectFailure(
-              "revoked-token-scans-commit", () -> assertThat(events).doesNotContain("1 committed"));
+          assertThat(events).containsExactly("1 rejected");
         });
+  }
+
+  @Test
+  void writesOfATokenThatWasRevokedDuringACutAreRejected() {
+    cluster.cut(SITE);
+    runForEachClient(
+        (driver, name) -> {
+          String lostToken = cluster.issueToken("ana", SITE);
+          driver.runCommand(createOpenCommand(lostToken, name));
+          driver.runCommand("await-key");
+          driver.runCommand("sign-out");
+          driver.runCommand("close");
+          var _ = commitRevocation(lostToken);
+          openSessionOffline(driver, lostToken, name);
+          driver.runCommand(createWriteCommand("submit", List.of(createReceipt(name, 500))));
+          driver.runCommand(createOpenCommand(cluster.issueToken("ana", SITE), name));
+          assertThat(
+                  Polling.waitUntil(TIMEOUT, () -> readAvailable(driver, name, "tentative") == 500))
+              .isTrue();
+        });
+    cluster.heal(SITE);
+    runForEachClient(
+        (driver, _) ->
+            assertThat(drainEvents(driver))
+                .last()
+                .isEqualTo("1 rejected after {\"quantity\":500}"));
   }
 
   @Test
@@ -190,14 +214,17 @@ abstract class ShiftScenarios extends ClientScenarios {
   }
 
   private static void revokeToken(String token) {
+    waitUntilSiteHas(commitRevocation(token));
+  }
+
+  private static long commitRevocation(String token) {
     String id = BearerCredential.readClaims(token).path("jti").asText();
     Map<String, ?> arguments =
         Map.of("credential_id", id, "all_pending_writes", true, "force", true);
-    waitUntilSiteHas(
-        cluster
-            .createAdminClient()
-            .sendWrite(ProcedureCall.of("revoke", arguments), Duration.ofMinutes(1))
-            .csn());
+    return cluster
+        .createAdminClient()
+        .sendWrite(ProcedureCall.of("revoke", arguments), Duration.ofMinutes(1))
+        .csn();
   }
 
   private static void queueOffline(ClientDriver driver, String name, String token, List<?> calls)

@@ -9,3 +9,14 @@
 
 A verdict whose result has changed is now a notice too. The clients store the first prediction with the write and compare the verdict with that,
 because a node compares it with the copy that committed, which after a failover need not be the one that the worker saw.
+
+## A second review, by an independent tester (a model)
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A committed scan returned to "at the site, not yet final" after a sign-in. A browser check timed out once for that, and the cause is from reading | The page listed the pending writes, which include one for a moment after its callback | Progress never replaces a verdict |
+| A quantity of 0 and a blank SKU were queued | No check | The form refuses them |
+| Cancel in the quantity dialog blocked Show stock | It empties a required field | A read needs only the SKU |
+| Raw JSON, and one line for 250 queued scans | | Results are in words, and queued scans are summed |
+
+`check-example.ts` and `check-offline-example.ts` cover these.

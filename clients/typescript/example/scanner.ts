@@ -15,7 +15,7 @@ import {
 } from "../src/index.js";
 import { NoticeStore } from "./notice-store.js";
 import { forgetToken, recallToken, rememberToken } from "./remembered-token.js";
-import { StatusBar, formatAge, setText } from "./status-bar.js";
+import { StatusBar, formatAge, formatScanCount, setText } from "./status-bar.js";
 import { WriteList, type StockArguments } from "./write-list.js";
 
 const DEVICE_SETTINGS = ["nodes", "partition", "session"];
@@ -205,6 +205,9 @@ function refreshPage(scanner: Scanner): void {
 }
 
 function selectStock(scanner: Scanner): Promise<void> {
+  if (!getInput("sku").reportValidity()) {
+    return Promise.resolve();
+  }
   shownSku = getValue("sku");
   // The next scan replaces the selected text.
   getInput("sku").select();
@@ -236,10 +239,18 @@ async function showStock({ stock, statusBar }: Scanner): Promise<void> {
       : read.record?.tentative
         ? " (tentative)"
         : "";
-  const unsent = read.listPendingWrites().flatMap(({ write, acknowledged }) => {
+  const quantitiesByProcedure = new Map<string, bigint[]>();
+  for (const { write, acknowledged } of read.listPendingWrites()) {
     const args = write.args as StockArguments;
-    return acknowledged || args.sku !== sku ? [] : `${write.procedure} ${args.quantity}`;
-  });
+    if (!acknowledged && args.sku === sku) {
+      const quantities = quantitiesByProcedure.get(write.procedure) ?? [];
+      quantitiesByProcedure.set(write.procedure, [...quantities, BigInt(args.quantity)]);
+    }
+  }
+  const unsent = [...quantitiesByProcedure].map(
+    ([procedure, quantities]) =>
+      `${procedure} ${quantities.reduce((sum, each) => sum + each)} in ${formatScanCount(quantities.length)}`,
+  );
   showStockLines(
     `${sku}: ${read.record?.value.available ?? 0} available${age}${note}`,
     unsent.length > 0 ? `Waiting on this device: ${unsent.join(", ")}` : "",

@@ -49,7 +49,7 @@ export class StatusBar {
       }
     }
     const lines = [...counts].flatMap(([text, count]) =>
-      count === 0 ? [] : `${count} ${count === 1 ? "scan" : "scans"} ${text}`,
+      count === 0 ? [] : `${formatScanCount(count)} ${text}`,
     );
     return unsentCount > 0 && !(await this.session.hasCertifiedKey())
       ? [...lines, "If you sign out now, your scans wait for your return."]
@@ -62,6 +62,10 @@ export function setText(element: HTMLElement, text: string): void {
   if (element.textContent !== text) {
     element.textContent = text;
   }
+}
+
+export function formatScanCount(count: number): string {
+  return `${count} ${count === 1 ? "scan" : "scans"}`;
 }
 
 export function formatAge(ageMillis: number): string {

@@ -1,11 +1,5 @@
 // The list of writes. Outcomes that need the worker's attention are kept until they are dismissed.
-import {
-  formatJson,
-  type Prediction,
-  type Problem,
-  type WriteBody,
-  type WriteReply,
-} from "../src/index.js";
+import { type Prediction, type Problem, type WriteBody, type WriteReply } from "../src/index.js";
 import type { Notice, NoticeStore } from "./notice-store.js";
 
 const MAX_DISPLAYED_WRITES = 200;
@@ -29,7 +23,11 @@ export class WriteList {
   }
 
   showProgress(write: WriteBody, state: string, description: string): void {
-    if (this.#hasNotice(write)) {
+    // A write stays pending for a moment after its verdict's callback.
+    if (
+      this.#hasNotice(write) ||
+      this.writeList.querySelector(`#write-${write.sequence}.committed`)
+    ) {
       return;
     }
     showItem(this.writeList, createNotice(write, state, description));
@@ -129,11 +127,9 @@ function summarizeOutcome(write: WriteBody, reply: Prediction | WriteReply): str
 function describeReply(write: WriteBody, reply: WriteReply): string {
   const requested = (write.args as StockArguments).quantity;
   const granted = findGranted(write, reply);
-  const detail =
-    granted < requested
-      ? `only ${granted} of ${requested}`
-      : (reply.reason?.message ?? formatJson(reply.result ?? {}));
-  return `${reply.status}: ${reply.outcome} ${detail}`;
+  const quantity = `${granted < requested ? "only " : ""}${granted} of ${requested}`;
+  const detail = reply.result ? quantity : (reply.reason?.message ?? "");
+  return `${reply.status}: ${reply.outcome} ${detail}`.trim();
 }
 
 function createNotice(

@@ -16,12 +16,13 @@ await connectScanner(page);
 // Headless Chromium denies persistence to a page that is not installed.
 await waitForText(page, "#warning", "may delete unsent scans");
 await pressButton(page, "Receive", "3");
-await waitForText(page, "#write-1", 'tentative: applied {"quantity":3}');
+await waitForText(page, "#write-1", "tentative: applied 3 of 3");
 await pressButton(page, "Reserve", "5");
 await waitForText(page, "#write-2", "tentative: merged only 3 of 5");
 await pressButton(page, "Reserve", "1");
 await waitForText(page, "#write-3", "tentative: conflict");
-await pressButton(page, "Receive", "0");
+await page.getByLabel("SKU").fill("long".repeat(100));
+await page.getByRole("button", { name: "Receive" }).click();
 await waitForText(page, "#write-4", "refused: ");
 await pressButton(page, "Show stock", "1");
 await waitForText(page, "#stock", `${SKU}: 0 available (tentative)`);
@@ -59,6 +60,7 @@ assert.equal(await secondTab.locator("b").count(), 0);
 await checkOneWritePerScan(secondTab);
 await checkNoticesStay(secondTab);
 await checkLateReadIsDropped(secondTab);
+await checkVerdictIsNotReplaced(secondTab);
 await checkReadIsRepeatedAfterAcknowledgement(secondTab);
 await secondTab.getByRole("button", { name: "Sign out" }).click();
 await secondTab.getByLabel("Token").waitFor();
@@ -124,6 +126,22 @@ async function checkReadIsRepeatedAfterAcknowledgement(target: Page): Promise<vo
   await waitForText(target, "#stock", "unsent: 0 available (may lack writes");
   await target.unroute("**/v1/writes/batch*");
   await target.locator("#stock", { hasText: /^unsent: 1 available( \(tentative\))?$/ }).waitFor();
+}
+
+/** A sign-in lists the pending writes, which may include one whose verdict is already shown. */
+async function checkVerdictIsNotReplaced(target: Page): Promise<void> {
+  const state = await target.evaluate(async () => {
+    const moduleUrl = "/dist/example/write-list.js";
+    const { WriteList } = await import(moduleUrl);
+    const writes = document.createElement("ul");
+    const list = new WriteList(document.body.appendChild(writes), document.createElement("ul"));
+    const write = { sequence: 9999, procedure: "receive_stock", args: { sku: "a", quantity: 1 } };
+    await list.showReply(write, { status: "committed", outcome: "applied" });
+    list.showProgress(write, "saved", "saved on this device");
+    writes.remove();
+    return writes.firstElementChild!.className;
+  });
+  assert.equal(state, "committed");
 }
 
 async function checkNoticesStay(target: Page): Promise<void> {

@@ -82,7 +82,10 @@ async function checkWitnessFaults(): Promise<void> {
   await injectFaults("cut witness-2");
   await waitForText(pages, "#witnesses tr", "witness-2Unreachable");
   await waitForText(pages, "#problems", "Witnesses that do not count: witness-2.");
-  await injectFaults("heal witness-2");
+  await injectFaults("cut witness-3");
+  await waitForTile("Loss of headquarters", "Waiting1 of 3");
+  await waitForText(pages, "#problems", "No verdicts: the commit group waits for two witnesses.");
+  await injectFaults("heal witness-2", "heal witness-3");
   await waitForText(pages, "#problems", HEALTHY);
 }
 

@@ -34,7 +34,9 @@
 | The benchmarks' pallet ids, except in the warehouse shape | They start with the partition's initial and number, and are up to 4 bytes longer | The id ranges of two partitions could overlap, which is now a duplicate |
 | `CallSchedulerTest.callOvertakesTheCostlyCallsOfAnotherSite` | Both sites' calls are due in the same millisecond. Those of headquarters are still issued first | The costly ones were due 1 ms earlier. With one more procedure to register, a walk read the clock at exactly that millisecond, so the other calls were rightly not due yet |
 | `ScannerDevice` | It carries a device to the site of a blocked write's partition only if that is a site's. Any other blocked write must resolve where the device is | A delivered write is now blocked at other sites, also in `global`. Seed 3 sent the device to a site of that name, and threw |
-| `SimulationTest` | **Weaker in coverage:** it no longer requires the counter `refused_operations` | A scan that is carried to a site without the right is no longer dropped on the device. In the seeds it is blocked until the device returns, which the required `blocked_writes` counts. None of 69 seeds had a refusal, and none of 50 a `forbidden` verdict, so only directed tests now cover `onRefusal`. A workload with invalid calls should bring that path back |
+| `SimulationTest`, `OperationAudit`, `WriteLedger` and the checker's `StockModel` | In every fifth seed, scanners also submit a receipt of 0 units. Only that call may be refused as `invalid`, and if it was queued its verdict must be that rejection. The test requires `refused_operations`, which it had dropped for a time, and the new `rejected_invalid_calls`. The draws have their own stream, but the added writes change those seeds' schedules | A scan that is carried to a site without the right is no longer refused on the device, but blocked until the device returns. So none of 69 seeds had a refusal |
+| `ViewOracle` and `ReferenceRun` | The reference run counts a refused call as rejected once the view does, so a write that requires it is rejected there too. Nobody else has read this change | No seed had a refused call. With them, seeds 8, 23 and 33 reported `dependency_rejected`, which is the verdict that such a write gets |
+| `ProgressCheck` | Stricter. It takes the large write's CSN from the ledger only after the answer `expired` | Any reply without a verdict had sufficed, which its reader had noted |
 | `HelloTest`, `LinkTest`, `UpgradeProgressTest` | They expect link protocol 8 and feature version 3. `LinkTest` also requires that a finalized fleet refuses protocol 7 | The release's versions |
 | `WitnessLosses` | It also empties a last witness that the restore refuses, and restores again | A gap restore used to ignore a witness that it could not use |
 | `ExactRestoreTest.backupOfLostCommitsIsRefusedBeforeAnyClaim` | It confirms the gap before it expects the refusal | [Until then the backup's commits are taken](bug-repeated-restore-loses-commits.md), which `RestorePlanTest` checks |
@@ -55,7 +57,7 @@
 | `DuplicateBacklogTest` | It counts each command's seeks on the executor loop, in place of its duplicates, with the same limit of 100 | The seeks moved to the workers, as its journal file had foreseen |
 | `LargeEffectsTest.entryBeyondTheMemoryBudgetCommitsOverSeveralCommands` | It requires six parts after an interrupted first command, in place of six interruptions. Both mean seven commands | A part that fits the budget is not interrupted |
 
-An independent reader (a model) read the client libraries' rows, from `DeviceScenarios` to `SiteContext`. The changes of set-up keep their assertions, and `session.test.ts` still compares the whole call and its ordering fields. `WriteIdentityTest` follows an intended change, which another test checks. `SiteContext` is looser than it needs to be: it also ignores such a refusal by a node of this release, which is left to the conformance tests. An ignored refusal cannot hide a lost write from the final audit. That reader reversed the tests of a clock correction, and nobody else has read that change.
+An independent reader (a model) read the client libraries' rows, from `DeviceScenarios` to `SiteContext`. The changes of set-up keep their assertions, and `session.test.ts` still compares the whole call and its ordering fields. `WriteIdentityTest` follows an intended change, which another test checks. `SiteContext` is looser than it needs to be: it also ignores such a refusal by a node of this release, which is left to the conformance tests. An ignored refusal cannot hide a lost write from the final audit. That reader reversed the tests of a clock correction.
 
 ### A review of the checks of write acceptance
 
@@ -112,7 +114,7 @@ An independent reader (a model) compared each with its form at 0.7.0.
 | --- | --- |
 | `ChunkUploaderTest`, `LogReaderTest` and `PostgresServer` | As strict. Code moved into helpers, and no assertion changed. No reproduction script of this area changed |
 | The new tests of these fixes | They can fail. With the fixes taken out, all 14 new system test cases failed, apart from the expected failure, which was not run. So did the new cases of `LogReaderTest` and `ChunkUploaderTest`. Two of `ImportLedgerTest`'s three cases failed with a ledger that ignores other imports |
-| `BulkImportInputTest.bothImportersFindTheSameRows`, changed by that reader and not reviewed again | **Looser.** Its row `503,ID` now follows line 50. The guess that accepted it in line 2 [imported other files wrongly](bug-title-is-taken-for-header.md). The refusal of such a row is an expected failure |
+| `BulkImportInputTest.bothImportersFindTheSameRows`, changed by that reader | **Looser.** Its row `503,ID` now follows line 50. The guess that accepted it in line 2 [imported other files wrongly](bug-title-is-taken-for-header.md). The refusal of such a row is a limit |
 
 ### A review of the checks of confirmed hints
 
@@ -126,9 +128,19 @@ An independent reader (a model) compared each with its earlier form, and measure
 | The audits of `HintValidationTest` and `SuppliedValuesTest` | Stricter on the records, and right not to expect a stop. They no longer check which key and member the report names |
 | The delivery of confirmations, `HintFaults` and `RepairTest` | As strict or stricter. In `RepairTest`, which the table lacks, an expected failure became an assertion |
 
-An independent reader (a model) judged the changes of `ScannerDevice` and `SimulationTest`. The first corrects the simulator, and loses no coverage. The second follows an intended change of the clients, but **it is not as strict, and has no replacement yet**: the seeds need invalid calls, and the counter must then return.
+An independent reader (a model) judged the changes of `ScannerDevice` and `SimulationTest`. The first corrects the simulator, and loses no coverage. The second follows an intended change of the clients, but was not as strict. The invalid calls in the table have since brought the counter back.
 
-No second reader has judged the three reversed tests of the clients' clocks, the moved row of `bothImportersFindTheSameRows`, or the limit of 1,150 ms for a drain over slow witnesses.
+### A review of the readers' own changes
+
+An independent reader (a model) compared each with its earlier form, by reading.
+
+| Check | Finding |
+| --- | --- |
+| The three reversed tests of the clients' clocks | **The old ones were wrong, and the new ones are as strict.** A sleep and a correction give a client the same readings, and too small an age shows a write twice, where too large a one only defers it. The new tests bound the age from below, and that of a batch from above too. The Java client keeps the old assertion for a write that was never sent |
+| `bothImportersFindTheSameRows` | **The old one was wrong.** It required `id,owner` above `503,ID` to be data, but a title `Year,Sorted by,ID` above `2027,name,id` has that form too. It passed only by the guess from digits. The row after line 50 still checks that both importers agree, and the refusal in line 2 has its own test |
+| The limit of 1,150 ms in `backlogDrainsAtPaceOfSlowWitnessesWithoutTimeout` | **Accepted.** The old 1,000 ms was the product's timeout, and a longer lag then ended the protection. Now a lag only delays verdicts, and the manual promises no figure for it. The test keeps both old assertions. The new limit includes up to 100 ms of a stale status, and its reader showed that it catches the fault that it is meant for. Its margin over the measured lags is only 58 ms |
+| Two exemptions that `ViewOracle` got in 0.7.0 | **Accepted.** A copy that was logged again may wait only while its predecessor is in the view and has not run, and a write may omit its predecessor only if its binding reason is `conflict_reported`. Neither can hide a wrong value, since the reference run still compares each |
+| `RestartRuleOverrideTest.wrongOverrideReusesNoCsnAndTheSiteResubmits`, of 0.7.0 | **Accepted.** It no longer says how a returning member drops the lost write, but requires the stock that shows that it has |
 
 ## Release 0.7.0: the replaced recovery
 

@@ -16,7 +16,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 
 /**
  * Checks that each operation that an application submitted takes effect exactly once. It knows no
@@ -54,7 +56,19 @@ final class OperationAudit implements Participant {
 
   private static final String SKU_PREFIX = "audit-";
 
+  /** Its quantity is below the procedure's minimum. */
+  static final Operation INVALID_CALL =
+      new Operation(
+          "receive_stock",
+          Map.of("partition", SimulatedCluster.SHARED_PARTITION, "sku", "invalid", "quantity", 0L));
+
+  private static final int SUBMISSIONS_PER_INVALID_CALL = 25;
+
   private final RunContext run;
+
+  /** Separate from the run's stream, so that it takes none of the other participants' draws. */
+  private final RandomGenerator invalidCallRandom;
+
   private final Recorder recorder;
   private final List<Submission> submissions = new ArrayList<>();
   private final Map<Long, Submission> submissionsByCsn = new HashMap<>();
@@ -63,6 +77,12 @@ final class OperationAudit implements Participant {
   OperationAudit(RunContext run) {
     this.run = run;
     this.recorder = run.recorder();
+    invalidCallRandom = new SplittableRandom(31 * run.cluster().getSimulation().getSeed());
+  }
+
+  /** Returns whether a scanner should submit {@link #INVALID_CALL} before its next operation. */
+  boolean drawInvalidCall() {
+    return run.hasInvalidCalls() && invalidCallRandom.nextInt(SUBMISSIONS_PER_INVALID_CALL) == 0;
   }
 
   /**
@@ -84,6 +104,9 @@ final class OperationAudit implements Participant {
   void recordVerdict(Submission submission, WriteReply verdict) {
     submission.hasVerdict = true;
     submission.verdictCsn = Objects.requireNonNull(verdict.csn());
+    if (submission.operation.equals(INVALID_CALL)) {
+      recorder.incrementCount("rejected_invalid_calls");
+    }
     Submission other = submissionsByCsn.putIfAbsent(verdict.csn(), submission);
     if (other != null && !other.equals(submission)) {
       recorder.addViolation(
@@ -92,11 +115,17 @@ final class OperationAudit implements Participant {
     }
   }
 
-  /** Only a device that was carried to another site has writes that a node may refuse. */
+  /**
+   * A node may refuse an invalid call, and the writes of a device that was carried to another site.
+   */
   void recordRefusal(Submission submission, Problem problem) {
     submission.isRefused = true;
     recorder.incrementCount("refused_operations");
-    if (!problem.hasCode(ErrorCode.FORBIDDEN) && !"requires".equals(problem.field())) {
+    boolean isInvalid =
+        submission.operation.equals(INVALID_CALL) && problem.hasCode(ErrorCode.INVALID);
+    if (!isInvalid
+        && !problem.hasCode(ErrorCode.FORBIDDEN)
+        && !"requires".equals(problem.field())) {
       recorder.addViolation(
           Check.ALWAYS_WRITABLE, submission.operation + " was refused: " + problem);
     } else if (submission.isAcknowledged && !submission.isCopied) {

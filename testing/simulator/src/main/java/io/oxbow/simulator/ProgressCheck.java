@@ -1,7 +1,9 @@
 package io.oxbow.simulator;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.NodeService;
+import io.oxbow.service.Refusal;
 import io.oxbow.service.RequestContext;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
@@ -108,9 +110,9 @@ final class ProgressCheck {
             node,
             request,
             verdict -> verdictCsn[0] = verdict.csn(),
-            () -> {
+            isExpired -> {
               // Once a peer site has the verdict, it can expire before this site gets its frame.
-              if (run.ledger().mayHaveExpired(request.getId())) {
+              if (isExpired && run.ledger().mayHaveExpired(request.getId())) {
                 verdictCsn[0] = run.ledger().getVerdictCsn(request.getId());
               }
             });
@@ -223,11 +225,15 @@ final class ProgressCheck {
 
   private void sendProbe(String node, Runnable onVerdict, Runnable onFailure) {
     WriteRequest request = WriteRequest.createCall("probe-" + probeCount++, 1, "noop", Map.of());
-    sendWrite(node, request, _ -> onVerdict.run(), onFailure);
+    sendWrite(node, request, _ -> onVerdict.run(), _ -> onFailure.run());
   }
 
+  /** {@code onFailure} learns whether the node answered {@code expired}. */
   private void sendWrite(
-      String node, WriteRequest request, Consumer<WriteStatus> onVerdict, Runnable onFailure) {
+      String node,
+      WriteRequest request,
+      Consumer<WriteStatus> onVerdict,
+      Consumer<Boolean> onFailure) {
     run.api()
         .submitWrites(
             node,
@@ -241,7 +247,10 @@ final class ProgressCheck {
                   && !status.isTentative()) {
                 onVerdict.accept(status);
               } else {
-                onFailure.run();
+                onFailure.accept(
+                    results != null
+                        && results.getFirst() instanceof Refusal refusal
+                        && refusal.code() == ErrorCode.EXPIRED);
               }
             });
   }

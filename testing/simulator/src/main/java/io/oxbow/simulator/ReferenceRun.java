@@ -56,6 +56,11 @@ final class ReferenceRun implements RecordReader {
     return Prediction.of(execution);
   }
 
+  /** A refused call is deferred, but its rejection is certain. */
+  void recordRefusedCall(Write write) {
+    predictedRejections.add(Map.entry(write.getSessionKey(), write.getSequence()));
+  }
+
   /** Returns whether {@code write} cannot run here, or its site has lost a subscription. */
   boolean maySuspend(Write write) {
     SiteRecord site = prefix.getCatalog().getAcceptingSite(write);

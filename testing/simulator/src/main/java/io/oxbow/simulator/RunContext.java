@@ -22,6 +22,11 @@ record RunContext(
     return cluster.getSimulation().getSeed() % 7 == 2;
   }
 
+  /** Returns whether the scanners of this run also submit invalid calls. */
+  boolean hasInvalidCalls() {
+    return cluster.getSimulation().getSeed() % 5 == 3;
+  }
+
   long getNowMillis() {
     return cluster.getSimulation().getNowMillis();
   }

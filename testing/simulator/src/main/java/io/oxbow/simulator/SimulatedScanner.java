@@ -249,6 +249,9 @@ final class SimulatedScanner implements SessionObserver {
     int count = random.nextInt(10) == 0 ? random.nextInt(1, 30) : 1;
     boolean isHotKeyBatch = run.hasHotKey() && random.nextInt(5) > 0;
     while (count-- > 0 && core.getPendingCount() < MAX_PENDING_WRITES) {
+      if (audit.drawInvalidCall()) {
+        submitOperation(OperationAudit.INVALID_CALL, List.of(), /* isBinding= */ false);
+      }
       if (isHotKeyBatch) {
         submitOperation(workload.drawHotKeyOperation(), List.of(), /* isBinding= */ false);
         continue;

@@ -161,6 +161,12 @@ final class ViewOracle {
             succeededIds.add(predecessor);
           }
         }
+        if (write.isRefusedCall()
+            && hasEffect(
+                execution,
+                VirtualRecords.createRejectionKey(write.getSessionKey(), id.sequence()))) {
+          reference.recordRefusedCall(write);
+        }
         if (isSuspended(write, execution, reference)) {
           suspendedIds.add(id);
         }
@@ -233,10 +239,13 @@ final class ViewOracle {
   /** Returns whether the view lacks what {@code copy} needs, or must not show its conflict. */
   private static boolean isSuspended(Write copy, Execution execution, ReferenceRun reference) {
     return (copy.isRejectOnPredictedConflict() && copy.getPredictedOutcome() == Outcome.DEFERRED)
-        || (IntStream.range(0, execution.getEffectCount())
-                .mapToObj(execution::getEffectKey)
-                .anyMatch(VirtualRecords.ANY_SUSPENDED_KEY::equals)
-            && reference.maySuspend(copy));
+        || (hasEffect(execution, VirtualRecords.ANY_SUSPENDED_KEY) && reference.maySuspend(copy));
+  }
+
+  private static boolean hasEffect(Execution execution, RecordKey key) {
+    return IntStream.range(0, execution.getEffectCount())
+        .mapToObj(execution::getEffectKey)
+        .anyMatch(key::equals);
   }
 
   private void countViewAfterShift(String node, long shiftCount, TentativeView expected) {

@@ -277,6 +277,9 @@ final class WriteLedger {
     } else if (refusal.code() == ErrorCode.FORBIDDEN
         && isInOtherSitesPartition(write, getSite(node))) {
       recorder.incrementCount("forbidden_writes");
+    } else if (refusal.code() == ErrorCode.INVALID
+        && write.getOperation().equals(OperationAudit.INVALID_CALL)) {
+      recorder.incrementCount("invalid_writes");
     } else if (refusal.code() == ErrorCode.SESSION_AHEAD && write.followsReads) {
       recorder.incrementCount("writes_ahead_of_reads");
       idsAheadOfReads.add(id);

@@ -126,6 +126,8 @@ class SimulationTest {
           "device_other_site",
           "blocked_writes",
           "signed_deliveries",
+          "refused_operations",
+          "rejected_invalid_calls",
           "detected_damage",
           "topology_changes",
           "expired_holds",

@@ -164,7 +164,7 @@ public final class VirtualRecords {
     return new Rebase.Change(createCsnKey(csn), PRESENT);
   }
 
-  static RecordKey createRejectionKey(SessionKey session, long sequence) {
+  public static RecordKey createRejectionKey(SessionKey session, long sequence) {
     return createKey(REJECTED, session, sequence);
   }
 

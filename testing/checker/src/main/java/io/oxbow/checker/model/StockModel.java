@@ -23,6 +23,9 @@ final class StockModel {
 
   ModelResult receiveStock(Fields arguments) {
     long quantity = arguments.getInteger("quantity");
+    if (quantity < 1) {
+      return ModelResult.createRejection("invalid");
+    }
     addStock(arguments.getText("partition"), arguments.getText("sku"), quantity);
     return ModelResult.createApplied(Map.of("quantity", quantity));
   }

@@ -25,7 +25,6 @@ import io.oxbow.service.RequestContext;
 import io.oxbow.service.Responders;
 import io.oxbow.service.SessionToken;
 import io.oxbow.service.SiteChange;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -15,7 +15,7 @@
   - *Every member reads every base.* That gives up what hints gain on [cold keys](cold-keys.md#five-members-with-hints).
   - *Only the second member compares, and tells nobody.* The other three would still install the wrong result, and outvote it.
 - **Not covered.**
-  - Two members with the same wrong record can confirm each other.
+  - Two members with the same wrong record can [confirm each other](bug-two-members-confirm-wrong-record.md).
   - A preparer that [computes a wrong result from right values](bug-wrong-hinted-result-is-installed.md) is found only by an audit, which is still one hint in 256. Only `pipeline.hint_audit_interval=1` closes that, at the cost of five executions.
   - A member of release 0.7.0 still trusts every hint.
   - The diverged member serves its own wrong results for the few seconds of its vote. A site that took them repairs itself when its own digests reach that range.

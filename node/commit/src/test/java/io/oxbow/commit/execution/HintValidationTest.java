@@ -244,6 +244,28 @@ final class HintValidationTest {
     assertAuditKeepsOwnResult(block);
   }
 
+  /** The preparer's store also stands for that of the member which confirms its hint. */
+  @Test
+  void aWrongValueThatTwoMembersShareChangesNoRecord() {
+    applyBlock(site.buildReceipts(range(0, 20)));
+    evictCaches();
+    CommittedStore store = preparer.state.getStore();
+    store.apply(
+        List.of(new Effect(RecordKey.of("global", "stock/7-sku"), 8, null)), store.getPosition());
+    Command.Section block = site.buildReceipts(range(0, 20));
+    deliverHint(prepareBlock(block), false);
+    Command command = new Command(0, 64 << 20, List.of(block));
+    TestMember reference = createReference(command);
+
+    receiver.addEntry(++lastIndex, command);
+    runTasks();
+
+    assertThat(receiver.state.getApplied().csn()).isEqualTo(reference.state.getApplied().csn());
+    ExpectedFailure.expectFailure(
+        "two-members-confirm-wrong-record",
+        () -> assertThat(receiver.listRecords()).isEqualTo(reference.listRecords()));
+  }
+
   @Test
   void randomInterleavingsGiveTheSerialResult() {
     Random random = new Random(1);
@@ -506,14 +528,20 @@ final class HintValidationTest {
     Command command = new Command(0, 64 << 20, List.of(block));
     receiver.addEntry(++lastIndex, command);
     runTasks();
+    TestMember reference = createReference(command);
+
+    assertThat(receiver.takeCount("commit_peer_differences")).isPositive();
+    assertThat(receiver.listRecords()).isEqualTo(reference.listRecords());
+  }
+
+  /** Returns a member without hints that has applied the earlier commands and {@code command}. */
+  private TestMember createReference(Command command) {
     TestMember reference = createMember();
     appliedCommands.add(command);
     range(0, appliedCommands.size())
         .forEach(
             index -> reference.applyWithoutSpeculation(index + 2L, appliedCommands.get(index)));
-
-    assertThat(receiver.takeCount("commit_peer_differences")).isPositive();
-    assertThat(receiver.listRecords()).isEqualTo(reference.listRecords());
+    return reference;
   }
 
   private void evictCaches() {

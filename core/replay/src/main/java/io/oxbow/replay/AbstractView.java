@@ -33,6 +33,7 @@ abstract class AbstractView implements TentativeView {
   private Stamp greatestStamp = new Stamp(0, 0, 0);
   private Stamp greatestStampAtRebase = greatestStamp;
   private long predictionCostSteps;
+  private int lastCatalogUses;
 
   /** The cost of replays that appends have run and not yet paid for. */
   private long unpaidCostSteps;
@@ -88,8 +89,8 @@ abstract class AbstractView implements TentativeView {
     return rebase != null && stamp.compareTo(greatestStampAtRebase) > 0;
   }
 
-  /** A shifted write counts as a replay, since its effects change, but not as an execution. */
-  final void countShiftedWrites(int count) {
+  /** The shift of a run counts as one replay, whatever its length, and as no execution. */
+  final void countShiftedRuns(int count) {
     replayCount += count;
     shiftCount += count;
   }
@@ -99,7 +100,14 @@ abstract class AbstractView implements TentativeView {
     if (isReplay) {
       replayCount++;
     }
-    return runner.run(write, reader);
+    Execution execution = runner.run(write, reader);
+    lastCatalogUses = runner.takeCatalogUses();
+    return execution;
+  }
+
+  /** Returns the catalog uses of the last run or prediction. */
+  final int getLastCatalogUses() {
+    return lastCatalogUses;
   }
 
   @Override
@@ -107,6 +115,7 @@ abstract class AbstractView implements TentativeView {
     long startCostSteps = runner.getTotalCostSteps();
     executionCount++;
     predictedExecution = runner.predict(write, openPublishedReader());
+    lastCatalogUses = runner.takeCatalogUses();
     predictionCostSteps = runner.getTotalCostSteps() - startCostSteps;
     return predictedExecution;
   }

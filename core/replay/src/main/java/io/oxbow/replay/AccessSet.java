@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The reader of one execution, which collects its {@link KeyAccess} to each key in order. */
@@ -23,7 +22,6 @@ abstract class AccessSet implements CounterReader {
   private final KeyTable keys;
   private final RangeGuards guards;
   private final RecordReader base;
-  private final @Nullable RecordKey counterKey;
   private final List<KeyAccess> accesses = new ArrayList<>(4);
   private @Nullable Map<RecordKey, KeyAccess> accessesByKey;
 
@@ -31,7 +29,6 @@ abstract class AccessSet implements CounterReader {
     keys = tables.keys();
     guards = tables.guards();
     this.base = base;
-    counterKey = tables.hotKeys().getHotKey();
   }
 
   /** Returns the value of the key just before the write. */
@@ -39,6 +36,8 @@ abstract class AccessSet implements CounterReader {
 
   /** Lists the keys that have a row just before the write, and records nothing. */
   abstract List<RecordKey> listInputKeys(RecordKey start, RecordKey end, int limit);
+
+  abstract boolean isCounterCandidate(KeyAccess access);
 
   final RecordReader getBase() {
     return base;
@@ -99,13 +98,13 @@ abstract class AccessSet implements CounterReader {
   }
 
   @Override
-  public final @Nullable RecordKey getCounterKey() {
-    return counterKey;
+  public final boolean isCounterCandidate(RecordKey key) {
+    return isCounterCandidate(findOrAddAccess(key));
   }
 
   @Override
-  public final void acceptCounterRange(CounterRange range) {
-    findOrAddAccess(Objects.requireNonNull(counterKey)).counterRange = range;
+  public final void acceptCounterRange(RecordKey key, CounterRange range) {
+    findOrAddAccess(key).counterRange = range;
   }
 
   final void addEffects(Execution execution) {

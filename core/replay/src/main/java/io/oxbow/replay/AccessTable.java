@@ -4,12 +4,13 @@ import static io.oxbow.replay.ValueTable.NONE;
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
 import io.oxbow.engine.record.CounterRange;
-import io.oxbow.engine.value.CounterShift;
 import io.oxbow.engine.write.Stamp;
 import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.BumpAllocator;
 import io.oxbow.replay.memory.PagedHeap;
 import io.oxbow.replay.memory.Treap;
+import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Each key has two chains in tentative order. <em>Writers</em> have an output, and may also
  * read; <em>readers</em> only read. The input of an access is the output of the preceding writer,
  * or the base value. Separate chains find that writer without passing any reader.
+ *
+ * <p>An access with a counter range is a member of a run ({@link CounterRunTable}). Each member but
+ * the first is a writer that directly follows the previous member, and has read its output. A
+ * change that would break this splits the run first.
  */
 final class AccessTable {
   /** The size of the chain headers, which are at the start of a key's node. */
@@ -31,26 +36,16 @@ final class AccessTable {
   private static final int NEXT_OF_WRITE = WRITE_NODE + 4;
   private static final int OUTPUT = NEXT_OF_WRITE + 4;
   private static final int OBSERVED_INPUT = OUTPUT + 4;
-  private static final int READ_STATE = OBSERVED_INPUT + 4;
-  private static final int NODE_BYTES = 48;
-
-  // READ_STATE is a long: whether the access reads, and above that its counter range, if any.
-  private static final long IS_READ = 1;
-  private static final int FIELD_INDEX_SHIFT = 1;
-  private static final int TOTAL_INDEX_SHIFT = 7;
-
-  /** Also stands for no total. A traced record is too small to have that many fields. */
-  private static final int FIELD_INDEX_MASK = 0x3f;
-
-  private static final int DECREASE_SHIFT = 13;
-  private static final int INCREASE_SHIFT = 38;
-  private static final long MAX_COUNTER_DELTA = (1L << 25) - 1;
+  private static final int IS_READ = OBSERVED_INPUT + 4;
+  private static final int COUNTER_RUN = IS_READ + 4;
+  private static final int NODE_BYTES = COUNTER_RUN + 4;
 
   private final PagedHeap heap;
   private final BumpAllocator allocator;
   private final ValueTable values;
   private final ValueTable passValues;
   private final WriteTable writes;
+  private final CounterRunTable runs;
   private final Treap writers;
   private final Treap readers;
 
@@ -59,7 +54,9 @@ final class AccessTable {
       BumpAllocator allocator,
       VersionTable versions,
       ValueTable passValues,
-      WriteTable writes) {
+      WriteTable writes,
+      CounterRunTable runs) {
+    this.runs = runs;
     this.heap = heap;
     this.allocator = allocator;
     this.passValues = passValues;
@@ -78,82 +75,104 @@ final class AccessTable {
   /** Records {@code access} of the write with {@code stamp}, anywhere in the tail. */
   int insertNode(int writeNode, Stamp stamp, KeyAccess access) {
     Treap chain = access.isWritten ? writers : readers;
-    return addNode(writeNode, access, chain, findPrevious(chain, access.keyNode, stamp));
+    int previousWriter = findPrevious(writers, access.keyNode, stamp);
+    splitRunBefore(getNextWriter(access.keyNode, previousWriter));
+    return addNode(
+        writeNode,
+        access,
+        chain,
+        access.isWritten ? previousWriter : findPrevious(readers, access.keyNode, stamp));
   }
 
   private int addNode(int writeNode, KeyAccess access, Treap chain, int previous) {
     int node = allocator.allocateZeroed(NODE_BYTES);
     heap.putInt(node, KEY_NODE, access.keyNode);
     heap.putInt(node, WRITE_NODE, writeNode);
-    setReadState(node, access);
     chain.insertAfter(access.keyNode, previous, node);
     if (access.isWritten) {
       setOutput(node, access.output);
     }
+    setReadState(node, access);
     return node;
   }
 
-  /** Records whether and how an execution read the key. An unchanged page stays clean. */
+  /**
+   * Records whether and how an execution read the key. A writer must have the output of that
+   * execution. An unchanged page stays clean.
+   */
   void setReadState(int node, KeyAccess access) {
-    CounterRange range = access.counterRange;
-    long state = access.isRead ? IS_READ : 0;
-    if (range != null && Math.max(range.fieldIndex(), range.totalIndex()) < FIELD_INDEX_MASK) {
-      state =
-          encodeRange(
-              range.fieldIndex(), range.totalIndex(), range.maxDecrease(), range.maxIncrease());
+    leaveRun(node);
+    if (isRead(node) != access.isRead) {
+      heap.putInt(node, IS_READ, access.isRead ? 1 : 0);
     }
-    if (heap.getLong(node, READ_STATE) != state) {
-      heap.putLong(node, READ_STATE, state);
+    if (access.counterRange != null) {
+      joinRun(node, access.counterRange, Objects.requireNonNull(access.input));
     }
   }
 
-  boolean hasCounterRange(int node) {
-    return heap.getLong(node, READ_STATE) >>> DECREASE_SHIFT != 0;
+  /** Returns NULL if the access has no counter range. */
+  int getCounterRun(int node) {
+    return heap.getInt(node, COUNTER_RUN);
   }
 
-  /** Makes the range relative to {@code input} after {@code shift}, if it includes that. */
-  boolean tryShiftRange(int node, CounterShift shift, byte[] input) {
-    if (!hasCounterRange(node)) {
-      return false;
+  private void joinRun(int node, CounterRange range, byte[] input) {
+    int fieldsIndex = runs.internFields(range, input);
+    int previous = isWriter(node) ? writers.getPrevious(node) : NULL;
+    int run = previous == NULL ? NULL : getCounterRun(previous);
+    if (run == NULL
+        || findNextOfKey(previous) != node
+        || !runs.tryExtendRun(run, node, fieldsIndex, range)) {
+      run = runs.addRun(node, fieldsIndex, range);
     }
-    long state = heap.getLong(node, READ_STATE);
-    int fieldIndex = (int) (state >>> FIELD_INDEX_SHIFT) & FIELD_INDEX_MASK;
-    int totalIndex = (int) (state >>> TOTAL_INDEX_SHIFT) & FIELD_INDEX_MASK;
-    long delta = 0;
-    for (CounterShift part = shift; part != null; part = part.getNext()) {
-      int index = part.findFieldIndex(input);
-      if (index < 0 || index >= FIELD_INDEX_MASK) {
-        return false;
-      } else if (index == fieldIndex) {
-        delta = part.getDelta();
-      } else if (index != totalIndex
-          || part.getDelta() < -MAX_COUNTER_DELTA
-          || part.getDelta() > MAX_COUNTER_DELTA) {
-        return false;
-      }
-    }
-    long maxDecrease = (state >>> DECREASE_SHIFT) & MAX_COUNTER_DELTA;
-    long maxIncrease = state >>> INCREASE_SHIFT;
-    if (delta < -maxDecrease || delta > maxIncrease) {
-      return false;
-    }
-    heap.putLong(
-        node,
-        READ_STATE,
-        encodeRange(fieldIndex, totalIndex, maxDecrease + delta, maxIncrease - delta));
-    return true;
+    heap.putInt(node, COUNTER_RUN, run);
   }
 
-  private static long encodeRange(
-      int fieldIndex, int totalIndex, long maxDecrease, long maxIncrease) {
-    return IS_READ
-        | ((long) fieldIndex << FIELD_INDEX_SHIFT)
-        | ((long) (totalIndex & FIELD_INDEX_MASK) << TOTAL_INDEX_SHIFT)
-        | (Math.min(maxDecrease, MAX_COUNTER_DELTA) << DECREASE_SHIFT)
-        | (Math.min(maxIncrease, MAX_COUNTER_DELTA) << INCREASE_SHIFT);
+  /** Takes {@code node} out of its run, if any, and stores its output with the run's shifts. */
+  private void leaveRun(int node) {
+    int run = getCounterRun(node);
+    if (run == NULL) {
+      return;
+    }
+    if (isWriter(node) && runs.isShifted(run)) {
+      heap.putInt(node, OUTPUT, values.replace(heap.getInt(node, OUTPUT), loadOutput(node)));
+    }
+    heap.putInt(node, COUNTER_RUN, NULL);
+    int first = runs.getFirstMember(run);
+    int last = runs.getLastMember(run);
+    if (first == last) {
+      runs.freeRun(run);
+    } else if (node == first) {
+      runs.setMembers(run, writers.getNext(node), last, runs.getMemberCount(run) - 1);
+    } else {
+      splitRunBefore(node == last ? NULL : writers.getNext(node));
+      runs.setMembers(run, first, writers.getPrevious(node), runs.getMemberCount(run) - 1);
+    }
+  }
+
+  /** Makes {@code node} the first member of a run, unless it is NULL or in none. */
+  private void splitRunBefore(int node) {
+    int run = node == NULL ? NULL : getCounterRun(node);
+    if (run == NULL || runs.getFirstMember(run) == node) {
+      return;
+    }
+    int suffixRun = runs.copyRun(run);
+    int last = runs.getLastMember(run);
+    int suffixCount = 1;
+    for (int member = node; member != last; member = writers.getNext(member)) {
+      heap.putInt(member, COUNTER_RUN, suffixRun);
+      suffixCount++;
+    }
+    heap.putInt(last, COUNTER_RUN, suffixRun);
+    runs.setMembers(suffixRun, node, last, suffixCount);
+    runs.setMembers(
+        run,
+        runs.getFirstMember(run),
+        writers.getPrevious(node),
+        runs.getMemberCount(run) - suffixCount);
   }
 
   void setOutput(int writer, byte @Nullable [] output) {
+    leaveRun(writer);
     int similar = ValueTable.isLarge(output) ? findInputHandle(writer) : NONE;
     heap.putInt(writer, OUTPUT, values.replace(heap.getInt(writer, OUTPUT), output, similar));
   }
@@ -179,6 +198,7 @@ final class AccessTable {
 
   /** Frees a node, and returns the handle of its output, which the caller then owns. */
   int removeNode(int node) {
+    leaveRun(node);
     int output = heap.getInt(node, OUTPUT);
     (output != NONE ? writers : readers).remove(getKeyNode(node), node);
     passValues.free(heap.getInt(node, OBSERVED_INPUT));
@@ -212,15 +232,19 @@ final class AccessTable {
   }
 
   boolean isRead(int node) {
-    return (heap.getLong(node, READ_STATE) & IS_READ) != 0;
+    return heap.getInt(node, IS_READ) != 0;
   }
 
   byte @Nullable [] loadOutput(int writer) {
-    return values.load(heap.getInt(writer, OUTPUT));
+    byte[] stored = values.load(heap.getInt(writer, OUTPUT));
+    int run = getCounterRun(writer);
+    return run == NULL ? stored : runs.applyShifts(run, Objects.requireNonNull(stored));
   }
 
   boolean matchesOutput(int writer, byte @Nullable [] value) {
-    return values.matches(heap.getInt(writer, OUTPUT), value);
+    return (value != null && getCounterRun(writer) != NULL)
+        ? Arrays.equals(loadOutput(writer), value)
+        : values.matches(heap.getInt(writer, OUTPUT), value);
   }
 
   /** Returns whether the input that the write read is recorded, because it may have changed. */
@@ -229,6 +253,7 @@ final class AccessTable {
   }
 
   void setObservedInput(int node, byte @Nullable [] input) {
+    splitRunBefore(node);
     heap.putInt(node, OBSERVED_INPUT, passValues.store(input));
   }
 

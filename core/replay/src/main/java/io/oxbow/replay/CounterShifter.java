@@ -3,6 +3,7 @@ package io.oxbow.replay;
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
 import io.oxbow.engine.value.CounterShift;
+import io.oxbow.runtime.Invariants;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * thread.
  *
  * <p>A shift turns a write's recorded execution into the one for another input, so it keeps the
- * invariant of {@link ScopedPass} at any time. It therefore follows the key's chain ahead of the
- * visit queue, up to an access that has a pending change or needs an execution. It does not pass a
- * queued write, which may change the counter again.
+ * invariant of {@link ScopedPass} at any time. It therefore follows the key's chain, one run at a
+ * time, ahead of the visit queue, up to an access that has a pending change or needs an execution.
+ * It starts no run after a queued write, which may change the counter again.
  */
 final class CounterShifter {
   /** About as costly as one execution. */
@@ -23,12 +24,14 @@ final class CounterShifter {
 
   private final AbstractView view;
   private final AccessTable accesses;
+  private final CounterRunTable runs;
   private final KeyTable keys;
   private final WriteTable writes;
 
   CounterShifter(AbstractView view, TailTables tables) {
     this.view = view;
     accesses = tables.accesses();
+    runs = tables.counterRuns();
     keys = tables.keys();
     writes = tables.writes();
   }
@@ -38,7 +41,7 @@ final class CounterShifter {
     KeyAccess changed = null;
     for (KeyAccess access : visit.getAccesses()) {
       if (access.hasOldInput && !Arrays.equals(access.oldInput, visit.getInput(access))) {
-        if (changed != null || !accesses.hasCounterRange(access.oldNode)) {
+        if (changed != null || accesses.getCounterRun(access.oldNode) == NULL) {
           return null;
         }
         changed = access;
@@ -60,19 +63,23 @@ final class CounterShifter {
         && shiftCount < MAX_SHIFTS_PER_STEP
         && !accesses.hasObservedInput(node)
         && !writes.hasQueuedVisitBefore(accesses.getWriteNode(node))
-        && accesses.tryShiftRange(node, shift, oldValue)) {
-      if (accesses.isWriter(node)) {
-        oldValue = Objects.requireNonNull(accesses.loadOutput(node));
-        if (accesses.getLastWriter(access.keyNode) == node) {
+        && accesses.getCounterRun(node) != NULL
+        && runs.allowsShift(accesses.getCounterRun(node), shift)) {
+      int run = accesses.getCounterRun(node);
+      Invariants.check(runs.getFirstMember(run) == node, "a shift began within a counter run");
+      int last = runs.getLastMember(run);
+      if (accesses.isWriter(last)) {
+        oldValue = Objects.requireNonNull(accesses.loadOutput(last));
+        if (accesses.getLastWriter(access.keyNode) == last) {
           keys.freezeNode(access.keyNode);
         }
-        accesses.setOutput(node, shift.applyTo(oldValue));
       }
+      runs.addShift(run, shift);
       shiftCount++;
-      node = accesses.findNextOfKey(node);
+      node = accesses.findNextOfKey(last);
     }
     if (shiftCount > 0) {
-      view.countShiftedWrites(shiftCount);
+      view.countShiftedRuns(shiftCount);
       accesses.invalidateNode(node, oldValue);
     }
     return shiftCount > 0;

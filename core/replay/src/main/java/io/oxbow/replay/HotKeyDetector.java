@@ -5,8 +5,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a key that most recent appends write, by a majority vote with a bounded score. Only its
- * counter is traced, since tracing slows an execution down. Owned by the view's thread.
+ * Finds a key that most recent appends write, by a majority vote with a bounded score. Owned by the
+ * view's thread.
  */
 final class HotKeyDetector {
   private static final int MIN_HOT_SCORE = 2;

@@ -2,6 +2,7 @@ package io.oxbow.replay;
 
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.transaction.ExecutionFilter;
 import io.oxbow.engine.write.Promotion;
 import io.oxbow.engine.write.Stamp;
 import io.oxbow.engine.write.VersionVector;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param insertions new writes in ascending order, none covered by {@code committedVector}
  * @param continuation supplies further insertions and removals, so that a long tail is merged in
  *     one pass without being on the heap
+ * @param filter selects further writes that must run again, unless {@code isFullReplay}
  */
 public record Rebase(
     RecordReader base,
@@ -35,7 +37,8 @@ public record Rebase(
     VersionVector committedVector,
     List<Stamp> removals,
     List<Insertion> insertions,
-    @Nullable Continuation continuation) {
+    @Nullable Continuation continuation,
+    @Nullable ExecutionFilter filter) {
 
   public Rebase(
       RecordReader base,
@@ -44,7 +47,7 @@ public record Rebase(
       VersionVector committedVector,
       List<Stamp> removals,
       List<Insertion> insertions) {
-    this(base, changes, isFullReplay, committedVector, removals, insertions, null);
+    this(base, changes, isFullReplay, committedVector, removals, insertions, null, null);
   }
 
   /** Called only within {@link TentativeView#stepRebase}. */

@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * One rebase of a {@link ScopedView}. Owned by that view's thread.
  *
- * <p>The pass first removes the committed writes ({@link CommitRemoval}), stages the rest of the
- * rebase in the visit queue, and then visits the queued writes in tentative order. It maintains one
- * invariant for every access that reads: either its input is still the value that it read, or that
- * value is recorded as its <em>observed input</em> and its write is queued, or an earlier access to
- * the same key is queued.
+ * <p>The pass first applies the rebase's filter, if any ({@link FilterScan}). It then removes the
+ * committed writes ({@link CommitRemoval}), stages the rest of the rebase in the visit queue, and
+ * then visits the queued writes in tentative order. It maintains one invariant for every access
+ * that reads: either its input is still the value that it read, or that value is recorded as its
+ * <em>observed input</em> and its write is queued, or an earlier access to the same key is queued.
  *
  * <p>So whatever changes a key's value at some position invalidates only the next access to the
  * key. The visit of that access compares its observed input with the input that it has by then, and
@@ -33,6 +33,7 @@ final class ScopedPass {
   private static final int LOOKUP_BATCH_SIZE = Long.SIZE;
 
   private enum Phase {
+    FILTERING,
     REMOVING_COMMITS,
     STAGING,
     VISITING
@@ -49,7 +50,8 @@ final class ScopedPass {
   private final CounterShifter shifter;
   private final TailTables tables;
   private final boolean isFullReplay;
-  private Phase phase = Phase.REMOVING_COMMITS;
+  private final @Nullable FilterScan filterScan;
+  private Phase phase = Phase.FILTERING;
 
   private final Rebase.Change[] batchChanges = new Rebase.Change[LOOKUP_BATCH_SIZE];
   private final int[] batchHashes = new int[LOOKUP_BATCH_SIZE];
@@ -70,6 +72,7 @@ final class ScopedPass {
   private final class Visit extends AccessSet {
     final int writeNode;
     final Stamp stamp;
+    boolean hasChangedInputs;
 
     Visit(int writeNode, Stamp stamp) {
       super(tables, rebase.base());
@@ -84,6 +87,17 @@ final class ScopedPass {
               ? NULL
               : accesses.findPreviousWriter(access.keyNode, stamp, access.oldNode);
       return writer == NULL ? loadBaseValue(access, true) : accesses.loadOutput(writer);
+    }
+
+    @Override
+    public boolean isTracing() {
+      return true;
+    }
+
+    /** The input that has changed is the one most likely to change again. */
+    @Override
+    boolean isCounterCandidate(KeyAccess access) {
+      return hasChangedInputs ? access.hasOldInput : access.keyNode != NULL;
     }
 
     @Override
@@ -104,6 +118,10 @@ final class ScopedPass {
     shifter = new CounterShifter(view, tables);
     this.rebase = rebase;
     isFullReplay = rebase.isFullReplay();
+    filterScan =
+        rebase.filter() == null || isFullReplay
+            ? null
+            : new FilterScan(view, tables, rebase.filter(), rebase.committedVector());
     if (isFullReplay) {
       keys.invalidateBaseValues();
       replayedSuffixStart = new Stamp(0, 0, 0);
@@ -121,6 +139,12 @@ final class ScopedPass {
 
   /** Does one step, or returns false if no write is left to visit. */
   boolean runStep() {
+    if (phase == Phase.FILTERING) {
+      if (filterScan != null && filterScan.testNextWrite()) {
+        return true;
+      }
+      phase = Phase.REMOVING_COMMITS;
+    }
     if (phase == Phase.REMOVING_COMMITS) {
       if (commitRemoval.removeNextWrite()) {
         writeCountChange--;
@@ -257,9 +281,11 @@ final class ScopedPass {
       recordAccesses(visit);
     } else if (isInserted
         || isInSuffix
+        || (filterScan != null && (writes.isStale(writeNode) || !filterScan.coversWrite(writeNode)))
         || (writes.hasFlag(writeNode, UNEXECUTED) && view.isAppendedDuringRebase(visit.stamp))
         || requiresExecution(visit)) {
       Execution execution = view.runWrite(writes.loadWrite(writeNode), visit, !isInserted);
+      writes.setCatalogUses(writeNode, view.getLastCatalogUses());
       if (writes.updatePrediction(writeNode, Prediction.of(execution))) {
         writes.addModified(writeNode);
       }
@@ -277,7 +303,8 @@ final class ScopedPass {
 
   /** Returns false if the write's inputs are unchanged, or if a shift has made up for them. */
   private boolean requiresExecution(Visit visit) {
-    if (!hasChangedInput(visit)) {
+    visit.hasChangedInputs = hasChangedInput(visit);
+    if (!visit.hasChangedInputs) {
       return phantoms.hasPhantom(visit);
     }
     KeyAccess counter = shifter.findChangedCounter(visit);
@@ -338,17 +365,18 @@ final class ScopedPass {
   /** Records an access that writes its key, as it did in the previous execution. */
   private void updateWriter(Visit visit, KeyAccess access) {
     int node = access.oldNode;
-    accesses.setReadState(node, access);
     if (!accesses.matchesOutput(node, access.output)) {
-      if (!isFullReplay) {
-        accesses.invalidateNode(
-            accesses.findNextOfKey(access.keyNode, visit.stamp, node), accesses.loadOutput(node));
-      }
+      byte[] oldOutput = isFullReplay ? null : accesses.loadOutput(node);
       if (accesses.getLastWriter(access.keyNode) == node) {
         keys.freezeNode(access.keyNode);
       }
       accesses.setOutput(node, access.output);
+      if (!isFullReplay) {
+        accesses.invalidateNode(
+            accesses.findNextOfKey(access.keyNode, visit.stamp, node), oldOutput);
+      }
     }
+    accesses.setReadState(node, access);
   }
 
   /** Moves {@code access} into, out of or between chains, and returns its node or NULL. */

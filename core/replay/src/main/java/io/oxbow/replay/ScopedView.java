@@ -36,6 +36,7 @@ public final class ScopedView extends AbstractView {
   private final WriteTable writes;
   private final AccessTable accesses;
   private final KeyTable keys;
+  private final TracingPolicy tracingPolicy = new TracingPolicy();
   private @Nullable ScopedPass pass;
   private @Nullable AccessSet predictedAccesses;
   private long writeCount;
@@ -149,6 +150,17 @@ public final class ScopedView extends AbstractView {
           }
 
           @Override
+          public boolean isTracing() {
+            return tracingPolicy.isTracing();
+          }
+
+          // A key that the tail uses once needs no run.
+          @Override
+          boolean isCounterCandidate(KeyAccess access) {
+            return access.keyNode != NULL;
+          }
+
+          @Override
           List<RecordKey> listInputKeys(RecordKey start, RecordKey end, int limit) {
             return tables
                 .ranges()
@@ -162,9 +174,10 @@ public final class ScopedView extends AbstractView {
   void appendWrite(Stamp stamp, Write write, Execution execution) {
     AccessSet accessSet = Objects.requireNonNull(predictedAccesses);
     accessSet.addEffects(execution);
-    tables.hotKeys().recordAppend(accessSet.getAccesses());
+    tracingPolicy.recordAppend(accessSet.getAccesses());
     int writeNode = writes.addNode(stamp, write, 0);
     writes.updatePrediction(writeNode, Prediction.of(execution));
+    writes.setCatalogUses(writeNode, getLastCatalogUses());
     int previous = NULL;
     for (KeyAccess access : accessSet.getAccesses()) {
       int node = appendAccess(writeNode, access);
@@ -236,7 +249,9 @@ public final class ScopedView extends AbstractView {
 
   @Override
   void publishPass() {
-    writeCount += Objects.requireNonNull(pass).getWriteCountChange();
+    long writeCountChange = Objects.requireNonNull(pass).getWriteCountChange();
+    writeCount += writeCountChange;
+    tracingPolicy.recordRebase(getCounters().replayCount(), writeCountChange < 0);
     pass = null;
     tables.ranges().finishPass();
     if (writeCount == 0) {

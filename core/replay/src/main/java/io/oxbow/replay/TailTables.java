@@ -19,14 +19,16 @@ record TailTables(
     ValueTable passValues,
     RangeGuards guards,
     RangeViews ranges,
-    HotKeyDetector hotKeys) {
+    CounterRunTable counterRuns) {
   static TailTables create(PageCache pages, PagedHeap heap) {
     // A write and its accesses are always visited together, so they share pages.
     BumpAllocator nodeAllocator = new BumpAllocator(heap);
     VersionTable versions = new VersionTable(heap);
     ValueTable passValues = new ValueTable(heap, versions);
     WriteTable writes = new WriteTable(pages, heap, nodeAllocator);
-    AccessTable accesses = new AccessTable(heap, nodeAllocator, versions, passValues, writes);
+    CounterRunTable counterRuns = new CounterRunTable(heap);
+    AccessTable accesses =
+        new AccessTable(heap, nodeAllocator, versions, passValues, writes, counterRuns);
     KeyTable keys = new KeyTable(pages, heap, versions, accesses);
     return new TailTables(
         pages,
@@ -37,7 +39,7 @@ record TailTables(
         passValues,
         new RangeGuards(keys),
         new RangeViews(writes, accesses, keys),
-        new HotKeyDetector());
+        counterRuns);
   }
 
   void transferState(Archive archive) {
@@ -47,5 +49,6 @@ record TailTables(
     accesses.transferState(archive);
     keys.transferState(archive);
     guards.transferState(archive);
+    counterRuns.transferState(archive);
   }
 }

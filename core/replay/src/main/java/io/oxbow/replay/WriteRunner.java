@@ -16,13 +16,18 @@ public interface WriteRunner {
    *
    * <p>A write runs again only when a value that it read through {@code reader} differs. If
    * anything else that decides executions changes, such as the held partitions, use a rebase with
-   * {@link Rebase#isFullReplay}.
+   * {@link Rebase#isFullReplay} or a {@link Rebase#filter}.
    */
   Execution run(Write write, RecordReader reader);
 
   /** Like {@link #run}, but on the published view, which a running rebase has not changed yet. */
   default Execution predict(Write write, RecordReader reader) {
     return run(write, reader);
+  }
+
+  /** Returns the {@link io.oxbow.engine.record.CatalogUse} bits of the runs since the last call. */
+  default int takeCatalogUses() {
+    return 0;
   }
 
   /** Returns the evaluator steps of all runs so far, or 0 if they are not counted. */

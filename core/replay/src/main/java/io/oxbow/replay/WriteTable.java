@@ -2,6 +2,7 @@ package io.oxbow.replay;
 
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
+import io.oxbow.engine.record.CatalogUse;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.write.Promotion;
 import io.oxbow.engine.write.Stamp;
@@ -46,6 +47,11 @@ final class WriteTable {
   private static final int PROMOTED_AS_FALLBACK = 128;
   private static final int FLAG_BITS = 8;
 
+  // The bits of REPLAY_STATE, which starts with the catalog uses of the last execution.
+  private static final int CATALOG_USE_MASK = (1 << CatalogUse.BIT_COUNT) - 1;
+  private static final int IS_RELOCATED = 1 << CatalogUse.BIT_COUNT;
+  private static final int IS_STALE = IS_RELOCATED << 1;
+
   // Offsets in a node.
   private static final int TIMESTAMP = 0;
   private static final int ORIGIN_ID = 8;
@@ -56,7 +62,7 @@ final class WriteTable {
   private static final int FIRST_ACCESS = 32;
   private static final int NEXT_MODIFIED = 36;
   private static final int ORIGIN_LINKS = 40;
-  private static final int IS_RELOCATED = ORIGIN_LINKS + Treap.LINK_BYTES;
+  private static final int REPLAY_STATE = ORIGIN_LINKS + Treap.LINK_BYTES;
   private static final int NODE_BYTES = 64;
   private static final int OWNER_BYTES = 16;
 
@@ -177,13 +183,35 @@ final class WriteTable {
    * changes nothing, if it has done so before.
    */
   boolean tryRelocateBlobs(int node) {
-    if (heap.getInt(node, IS_RELOCATED) != 0) {
+    if ((heap.getInt(node, REPLAY_STATE) & IS_RELOCATED) != 0) {
       return false;
     }
-    heap.putInt(node, IS_RELOCATED, 1);
+    heap.putInt(node, REPLAY_STATE, heap.getInt(node, REPLAY_STATE) | IS_RELOCATED);
     heap.putInt(node, WRITE, bodies.relocate(heap.getInt(node, WRITE)));
     heap.putInt(node, PREDICTION, predictions.relocate(heap.getInt(node, PREDICTION)));
     return true;
+  }
+
+  int getCatalogUses(int node) {
+    return heap.getInt(node, REPLAY_STATE) & CATALOG_USE_MASK;
+  }
+
+  /** Records an execution of the write, which is then not stale. */
+  void setCatalogUses(int node, int catalogUses) {
+    int state = heap.getInt(node, REPLAY_STATE);
+    int newState = (state & IS_RELOCATED) | catalogUses;
+    if (newState != state) {
+      heap.putInt(node, REPLAY_STATE, newState);
+    }
+  }
+
+  /** Makes the write's visit execute it, whatever its inputs are. */
+  void markStale(int node) {
+    heap.putInt(node, REPLAY_STATE, heap.getInt(node, REPLAY_STATE) | IS_STALE);
+  }
+
+  boolean isStale(int node) {
+    return (heap.getInt(node, REPLAY_STATE) & IS_STALE) != 0;
   }
 
   Promotion getPromotion(int node) {

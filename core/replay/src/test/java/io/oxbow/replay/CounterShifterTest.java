@@ -45,6 +45,7 @@ final class CounterShifterTest {
   @Test
   void shiftedViewEqualsTextbookReplay() {
     long replayCount = 0;
+    long textbookReplayCount = 0;
     long executionCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       openViews(seed);
@@ -54,9 +55,48 @@ final class CounterShifterTest {
       }
       replayCount += view.getCounters().replayCount();
       executionCount += view.getCounters().executionCount();
+      textbookReplayCount += oracle.getCounters().replayCount();
       view.close();
     }
-    assertThat(executionCount).isLessThan(replayCount / 2);
+    assertThat(executionCount).isLessThan(textbookReplayCount / 2);
+    assertThat(replayCount).isLessThan(textbookReplayCount / 2);
+  }
+
+  @Test
+  void shiftOfALongChainTakesOneStepForManyWrites() {
+    openViews(0);
+    base.putRecord(HOT_KEY, createRecord(1_000_000, 0));
+    long initialObjectCount = view.getSpaceUsage().objectCount();
+    int writeCount = 0;
+    while (writeCount < 6_400) {
+      // Only the kinds that add to the counter.
+      int kind = new SplittableRandom(sequence + 1).nextInt(200);
+      if (kind > 13 && kind < 180) {
+        appendWrites(1);
+        writeCount++;
+      } else {
+        sequence++;
+      }
+    }
+    base = base.createSuccessor();
+    base.putRecord(HOT_KEY, createRecord(900_000, 0));
+
+    runRebase(VersionVector.EMPTY);
+
+    assertThat(view.get(HOT_KEY)).isEqualTo(oracle.get(HOT_KEY));
+    assertThat(view.getCounters().replayCount()).isLessThan(writeCount / 50);
+    base = base.createSuccessor();
+    runRebase(VersionVector.EMPTY.advance(LOCAL_ORIGIN, timestamp));
+    assertThat(view.getSpaceUsage().objectCount()).isEqualTo(initialObjectCount);
+    view.close();
+  }
+
+  private void runRebase(VersionVector committed) {
+    for (TentativeView each : List.of(view, oracle)) {
+      each.beginRebase(new Rebase(base, base.getChanges(), false, committed, List.of(), List.of()));
+      assertThat(each.stepRebase(Integer.MAX_VALUE)).isTrue();
+      var _ = each.stepCleanup(Integer.MAX_VALUE);
+    }
   }
 
   private void openViews(long seed) {
@@ -114,7 +154,9 @@ final class CounterShifterTest {
       removals.add(stamps.get(random.nextInt(stamps.size())));
       tail.remove(removals.getFirst());
     }
-    Rebase rebase = new Rebase(base, base.getChanges(), false, committed, removals, insertions);
+    boolean isFullReplay = view.getCounters().rebaseCount() == 12;
+    Rebase rebase =
+        new Rebase(base, base.getChanges(), isFullReplay, committed, removals, insertions);
     view.beginRebase(rebase);
     oracle.beginRebase(rebase);
     while (!view.stepRebase(random.nextInt(1, 12))) {
@@ -172,8 +214,10 @@ final class CounterShifterTest {
   }
 
   private static void reportRange(RecordReader reader, CounterRange range) {
-    if (reader instanceof CounterReader counters && HOT_KEY.equals(counters.getCounterKey())) {
-      counters.acceptCounterRange(range);
+    if (reader instanceof CounterReader counters
+        && counters.isTracing()
+        && counters.isCounterCandidate(HOT_KEY)) {
+      counters.acceptCounterRange(HOT_KEY, range);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.transaction.ExecutionFilter.RowAccess;
 import io.oxbow.engine.write.Stamp;
 import io.oxbow.engine.write.VersionVector;
 import io.oxbow.engine.write.Write;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** Applies one seeded history to a {@link ScopedView} and to the oracle, and compares them. */
 final class RandomHistory implements AutoCloseable {
@@ -55,6 +57,9 @@ final class RandomHistory implements AutoCloseable {
   private long closedPageLoadCount;
   private long clock;
   private long lastSequence;
+  private long rebaseCount;
+  private long publishedProgramVersion;
+  private long targetProgramVersion;
 
   RandomHistory(long seed, Disk disk) {
     random = new SplittableRandom(seed);
@@ -138,30 +143,54 @@ final class RandomHistory implements AutoCloseable {
     if (!isPredicting) {
       actualRuns.add(write.getSequence());
     }
-    return program.run(write, reader);
+    return selectProgram(write).run(write, reader);
+  }
+
+  /** A rebase with a filter changes the program of some writes, as a catalog change does. */
+  private RandomProgram selectProgram(Write write) {
+    long version = isPredicting ? publishedProgramVersion : targetProgramVersion;
+    return hasChangingProgram(write)
+        ? new RandomProgram(program.seed() + 4 * version, program.keyCount(), program.valueCount())
+        : program;
+  }
+
+  private static boolean hasChangingProgram(Write write) {
+    return write.getSequence() % 5 == 0;
+  }
+
+  /** Checks that the filter sees the inputs of the write's last execution. */
+  private boolean matchesExecution(Write write, Supplier<List<RowAccess>> accesses) {
+    List<TentativeValue> reads = readsBySequence.get(write.getSequence());
+    for (RowAccess access : reads == null ? List.<RowAccess>of() : accesses.get()) {
+      if (access.loadInput() != null) {
+        assertThat(reads).contains(new TentativeValue(access.getKey(), access.loadInput()));
+      }
+    }
+    return hasChangingProgram(write);
   }
 
   /** Expects the view to run exactly those writes that read something else than the last time. */
   private Execution runInOracle(Write write, RecordReader reader) {
     List<TentativeValue> reads = new ArrayList<>();
     Execution execution =
-        program.run(
-            write,
-            new RecordReader() {
-              @Override
-              public byte[] read(RecordKey key) {
-                reads.add(new TentativeValue(key, reader.read(key)));
-                return reads.getLast().value();
-              }
+        selectProgram(write)
+            .run(
+                write,
+                new RecordReader() {
+                  @Override
+                  public byte[] read(RecordKey key) {
+                    reads.add(new TentativeValue(key, reader.read(key)));
+                    return reads.getLast().value();
+                  }
 
-              @Override
-              public List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
-                List<RecordKey> found = reader.listKeys(start, end, limit);
-                found.forEach(this::read);
-                reads.add(new TentativeValue(end, null));
-                return found;
-              }
-            });
+                  @Override
+                  public List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
+                    List<RecordKey> found = reader.listKeys(start, end, limit);
+                    found.forEach(this::read);
+                    reads.add(new TentativeValue(end, null));
+                    return found;
+                  }
+                });
     if (!reads.equals(readsBySequence.put(write.getSequence(), reads)) && !isPredicting) {
       expectedRuns.add(write.getSequence());
     }
@@ -236,6 +265,8 @@ final class RandomHistory implements AutoCloseable {
       tail.remove(removals.getLast());
     }
     boolean isFullReplay = random.nextInt(15) == 0;
+    boolean hasFilter = ++rebaseCount % 6 == 0;
+    targetProgramVersion += hasFilter ? 1 : 0;
     Rebase rebase =
         new Rebase(
             newBase,
@@ -243,7 +274,9 @@ final class RandomHistory implements AutoCloseable {
             isFullReplay,
             committedVector,
             removals,
-            insertions);
+            insertions,
+            null,
+            hasFilter ? (write, _, accesses) -> matchesExecution(write, accesses) : null);
     insertions.stream()
         .filter(Rebase.Insertion::replaysLaterWrites)
         .findFirst()
@@ -270,7 +303,8 @@ final class RandomHistory implements AutoCloseable {
     assertThat(oracle.stepCleanup(Integer.MAX_VALUE)).isTrue();
     base.releaseRecords();
     base = newBase;
-    if (!isFullReplay) {
+    publishedProgramVersion = targetProgramVersion;
+    if (!isFullReplay && !hasFilter) {
       assertThat(actualRuns).isEqualTo(expectedRuns);
     }
     actualRuns.clear();

@@ -11,7 +11,6 @@ import io.oxbow.service.Responders;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.node.SiteNode;
-import io.oxbow.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -82,8 +81,7 @@ final class CatalogReplayTest extends SessionTestBase {
 
     assertThat(readStock(NODE_A)).isEqualTo(20L);
     long replayCount = node.readPublishedView().view().getCounters().replayCount() - initialCount;
-    ExpectedFailure.expectFailure(
-        "catalog-change-stalls-drain", () -> assertThat(replayCount).isZero());
+    assertThat(replayCount).isZero();
   }
 
   @Test

@@ -61,7 +61,7 @@ final class HotKeyDrainTest {
     assertThat(fleet.readStock(NODE_A, ReadView.TENTATIVE)).isEqualTo(receiptCount);
     ReplayCounters counters =
         ((SiteNode) fleet.cluster.findService(NODE_A)).readPublishedView().view().getCounters();
-    assertThat(counters.replayCount()).isBetween(WRITE_COUNT / 2L, 2L * WRITE_COUNT);
+    assertThat(counters.replayCount()).isBetween(1L, WRITE_COUNT / 2L);
     assertThat(counters.executionCount()).isLessThan(WRITE_COUNT + WRITE_COUNT / 100);
   }
 

@@ -54,17 +54,28 @@ final class PartlyContendedDrainTest {
       replayCount += getReplayCount(fleet, NODE_B);
     }
 
-    assertThat(replayCount / seedCount).isBetween(writeCount / 8L, writeCount / 2L);
+    assertThat(replayCount / seedCount).isBetween(writeCount / 8L, writeCount * 5 / 8L);
+  }
+
+  @Test
+  void verdictsFlowAfterACatalogChangeThatAffectsNoWrite() {
+    int writeCount = SIZE_FACTOR * SHORT_WRITE_COUNT;
+    RecoveryCluster fleet = createBacklog(writeCount);
+    revokePrincipal(fleet);
+
+    fleet.simulation.getNetwork().healAll();
+    fleet.simulation.runUntil(() -> fleet.getStatus(NODE_A).tentativeCount() < writeCount, 60_000);
+
+    assertThat(fleet.getStatus(NODE_A).tentativeCount()).isGreaterThan(writeCount / 2);
+    assertThat(getReplayCount(fleet, NODE_A)).isZero();
   }
 
   @Test
   void catalogChangeReplaysLittleOfATailThatDrains() {
     int writeCount = SIZE_FACTOR * SHORT_WRITE_COUNT;
     RecoveryCluster fleet = createBacklog(writeCount);
-    fleet.commitWrite(
-        "hq-1",
-        WriteRequest.createCall(
-            "hq", 1, "revoke", Map.of("principal", "lost", "all_pending_writes", true)));
+    registerGuard(fleet);
+    revokePrincipal(fleet);
     SiteNode node = (SiteNode) fleet.cluster.findService(NODE_A);
 
     fleet.simulation.getNetwork().healAll();
@@ -78,10 +89,8 @@ final class PartlyContendedDrainTest {
   @Test
   void catalogChangeReachesTheViewOfATailThatDrainsSlowly() {
     RecoveryCluster fleet = createBacklog(SHORT_WRITE_COUNT);
-    fleet.commitWrite(
-        "hq-1",
-        WriteRequest.createCall(
-            "hq", 1, "revoke", Map.of("principal", "lost", "all_pending_writes", true)));
+    registerGuard(fleet);
+    revokePrincipal(fleet);
     SiteNode node = (SiteNode) fleet.cluster.findService(NODE_A);
     for (String member : SimulatedCluster.COMMIT_NODES) {
       for (String sender : SimulatedCluster.getNodeNames(SITE)) {
@@ -93,6 +102,33 @@ final class PartlyContendedDrainTest {
     fleet.simulation.runUntil(() -> node.getCatalog().isPrincipalRevoked("lost"), 60_000);
 
     assertThat(fleet.getStatus(NODE_A).tentativeCount()).isGreaterThan(SHORT_WRITE_COUNT * 3 / 4);
+  }
+
+  /** An indexed record is not shifted, so each change replays all of its writes. */
+  static WriteRequest createStockIndex() {
+    return WriteRequest.createCall(
+        "index",
+        1,
+        "register_index",
+        Map.of("name", "by_count", "prefix", "stock/", "fields", List.of("value.count_id")));
+  }
+
+  private static void revokePrincipal(RecoveryCluster fleet) {
+    fleet.commitWrite(
+        "hq-1",
+        WriteRequest.createCall(
+            "hq", 1, "revoke", Map.of("principal", "lost", "all_pending_writes", true)));
+  }
+
+  /** A new guard replays the whole tail. */
+  private static void registerGuard(RecoveryCluster fleet) {
+    Map<String, ?> rule = Map.of("prefix", "loan/", "guard", Map.of("exception_code", "lent"));
+    Map<String, ?> definition =
+        Map.of("name", "loan_guard", "rule", rule, "parameters", Map.of(), "check", "true");
+    fleet.commitWrite(
+        "hq-1",
+        WriteRequest.createCall(
+            "guard", 1, "register_procedure", Map.of("definition", definition)));
   }
 
   private static RecoveryCluster createBacklog(int writeCount) {
@@ -108,6 +144,7 @@ final class PartlyContendedDrainTest {
             SettingsRecords.replaceComponents(
                 SiteSettings.DEFAULTS, Map.of("siteRebaseBytes", rebaseBytes)),
             SITE);
+    fleet.commitWrite("hq-1", createStockIndex());
     fleet.startSite(SITE);
     fleet.cutSite(SITE);
     for (long first = 1; first <= writeCount; first += BATCH_WRITE_COUNT) {

@@ -81,6 +81,7 @@ final class ViewCheckpointTest {
     while (lastSequence < 48_000) {
       submitBatch();
     }
+    fleet.commitWrite("hq-1", PartlyContendedDrainTest.createStockIndex());
     // Without recent writes, replaying this tail delays the next rebase by over 2 s.
     fleet.simulation.runFor(11_000);
     long checkpointCount = node.getMetrics().getCount("site_view_checkpoints");

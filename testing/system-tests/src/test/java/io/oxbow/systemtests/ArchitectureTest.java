@@ -97,6 +97,34 @@ class ArchitectureTest {
     }
   }
 
+  /**
+   * A site replays only the writes that {@code CatalogImpact} selects, so it must know each use.
+   */
+  @Test
+  void executionsUseOnlyTheCatalogMethodsThatCatalogImpactCovers() {
+    Pattern covered =
+        Pattern.compile(
+            "find(Credential|Principal)Revocation|findFootprint|getAccepting(OrRetired)?Site"
+                + "|get(Guards|Index|LatestProcedures|MaintainedIndexes|Owners|Procedure)"
+                + "|get(ReplicaSetMembers|Restores|Restrictions|RetiredSite|Site|VersionState)"
+                + "|has(FeatureVersion|Partition)|isSuperseded|lacksPartition"
+                + "|streamUsedFieldNames|createKey|equals");
+    noClasses()
+        .that()
+        .haveNameMatching(
+            ".*\\.(WriteExecutor|CutoffRule|ConflictScopes|FollowerSuspension|TentativeRunner)"
+                + "|io\\.oxbow\\.engine\\.transaction\\.(?!CatalogImpact|IndexStep|AuditRunner).*")
+        .should()
+        .callMethodWhere(
+            describe(
+                "the target is another method of Catalog",
+                (JavaAccess<?> call) ->
+                    call.getTargetOwner().getSimpleName().equals("Catalog")
+                        && !call.getOrigin().getName().equals("maySuspendWrites")
+                        && !covered.matcher(call.getName()).matches()))
+        .check(CLASSES);
+  }
+
   @Test
   void packagesHaveNoCycles() {
     slices().matching("io.oxbow.(**)").should().beFreeOfCycles().check(CLASSES);

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -59,7 +60,7 @@ public final class Catalog {
   /** In a record's value, the CSN of the write that stored it, which that write cannot know. */
   public static final long OWN_CSN = -1;
 
-  static final String TOPOLOGY_KEY = "topology";
+  public static final String TOPOLOGY_KEY = "topology";
   public static final String SITE_PREFIX = "site/";
   public static final String RETIRED_SITE_PREFIX = "retired_site/";
   public static final String VERSION_STATE_PREFIX = "procedure_state/";
@@ -364,6 +365,26 @@ public final class Catalog {
                 .revokedPrincipals
                 .byName()
                 .hasSameEntries(other.records.revokedPrincipals.byName()));
+  }
+
+  /**
+   * Returns the names of the records, other than revocations, that differ in {@code other}, a
+   * catalog of the same history.
+   */
+  public List<String> listChangedRecords(Catalog other) {
+    Map<String, Long> otherVersions = other.records.recordVersions;
+    return Stream.concat(records.recordVersions.keySet().stream(), otherVersions.keySet().stream())
+        .filter(name -> !Objects.equals(records.recordVersions.get(name), otherVersions.get(name)))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the field names that the latest procedures and the maintained indexes use. */
+  public Stream<String> streamUsedFieldNames() {
+    return Stream.concat(
+            latestProcedures.stream().map(ProcedureRecord::procedure),
+            maintainedIndexes.stream().map(IndexRecord::program))
+        .flatMap(procedure -> procedure.getFieldNames().stream());
   }
 
   TopologyRecord getTopology() {

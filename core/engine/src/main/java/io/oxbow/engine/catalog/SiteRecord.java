@@ -100,6 +100,27 @@ public record SiteRecord(
         name, replicaSet, subscriptions, writablePartitions, PartitionSet.EMPTY, nodes, history);
   }
 
+  /** Returns whether the entries are equal, apart from their present and former nodes. */
+  public boolean differsOnlyInNodes(SiteRecord other) {
+    return withoutNodes().equals(other.withoutNodes());
+  }
+
+  private SiteRecord withoutNodes() {
+    return new SiteRecord(
+        name,
+        replicaSet,
+        subscriptions,
+        writablePartitions,
+        ownedPartitions,
+        List.of(),
+        new SiteHistory(
+            history.registrationCsn(),
+            history.subscriptionVersion(),
+            history.removedSubscriptions(),
+            history.removedWritablePartitions(),
+            List.of()));
+  }
+
   SiteRecord withNodes(List<String> newNodes) {
     return new SiteRecord(
         name, replicaSet, subscriptions, writablePartitions, ownedPartitions, newNodes, history);

@@ -4,6 +4,7 @@ import io.oxbow.engine.analysis.ArgumentPartitions;
 import io.oxbow.engine.builtin.BuiltInProcedure;
 import io.oxbow.engine.builtin.RunScheduled;
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.Guard;
 import io.oxbow.engine.catalog.IndexRecord;
 import io.oxbow.engine.catalog.ProcedureRecord;
 import io.oxbow.engine.catalog.SiteRecord;
@@ -12,8 +13,10 @@ import io.oxbow.engine.exception.RetryExecutor;
 import io.oxbow.engine.expression.AbortException;
 import io.oxbow.engine.expression.BodyRequiredException;
 import io.oxbow.engine.expression.EvaluationException;
+import io.oxbow.engine.expression.ExecutionLimits;
 import io.oxbow.engine.procedure.PinnedVariable;
 import io.oxbow.engine.procedure.Procedure;
+import io.oxbow.engine.record.CatalogUse;
 import io.oxbow.engine.record.CounterRange;
 import io.oxbow.engine.record.CounterReader;
 import io.oxbow.engine.record.DeferredException;
@@ -65,6 +68,9 @@ public final class WriteExecutor {
   private static final byte[] NO_ARGUMENTS = {Encoding.MAP, 0};
   private static final byte[] HEADQUARTERS = Catalog.HEADQUARTERS.getBytes(StandardCharsets.UTF_8);
 
+  /** Below this cost, no change of the restrictions brings an execution to its step limit. */
+  private static final long MAX_UNTRACKED_STEPS = ExecutionLimits.MAX_STEPS / 2;
+
   private final WriteContext context = new WriteContext(/* isValidation= */ false);
   private final RowMapper rows = new RowMapper();
   private final GuardRunner guards;
@@ -74,8 +80,8 @@ public final class WriteExecutor {
   /** Null at a site, and in a bulk load. */
   private final @Nullable AuditRunner audits;
 
-  /** The record whose {@link CounterRange} the current execution finds, if any. */
-  private @Nullable RecordKey counterKey;
+  /** Not null if the current execution finds a {@link CounterRange} for this reader. */
+  private @Nullable CounterReader counterReader;
 
   /** Not null while a scheduled call runs with the rights that its lost verdict proves. */
   private @Nullable List<String> provenPartitions;
@@ -237,6 +243,11 @@ public final class WriteExecutor {
     return keys;
   }
 
+  /** Returns the {@link CatalogUse} bits of the executions since the last call. */
+  public int takeCatalogUses() {
+    return context.takeCatalogUses() | guards.takeCatalogUses();
+  }
+
   private Execution executeAfterChange(
       Catalog catalog,
       Write write,
@@ -262,14 +273,14 @@ public final class WriteExecutor {
   public Execution executeWithRights(
       Catalog catalog, Write write, @Nullable SiteRecord site, RecordReader reader) {
     rows.reset(reader);
-    counterKey = isCommitGroup ? null : findCounterKey(catalog, write, reader);
+    counterReader = isCommitGroup ? null : findCounterReader(write, reader);
     try {
       Execution execution;
       try {
         execution = runAttempt(catalog, write, site, GuardRunner.Waiver.NONE);
         CounterRange range = guards.hasRun() ? null : transaction.findCounterRange();
-        if (range != null) {
-          ((CounterReader) reader).acceptCounterRange(range);
+        if (range != null && !isEvaluatedByCatalog(catalog, transaction.getCounterKey())) {
+          ((CounterReader) reader).acceptCounterRange(transaction.getCounterKey(), range);
         }
       } catch (BodyRequiredException e) {
         rows.enableJoins();
@@ -282,6 +293,7 @@ public final class WriteExecutor {
       return Execution.DEFERRED;
     } finally {
       rows.releaseReader();
+      counterReader = null;
     }
   }
 
@@ -291,7 +303,8 @@ public final class WriteExecutor {
   private Execution keepPrediction(
       Catalog catalog, Write write, @Nullable SiteRecord site, Execution execution) {
     rows.enableJoins();
-    counterKey = null;
+    counterReader = null;
+    context.addCatalogUse(CatalogUse.ANY);
     for (GuardRunner.Waiver waiver :
         List.of(GuardRunner.Waiver.LATER_RESTRICTIONS, GuardRunner.Waiver.PREDICTED_RECORDS)) {
       Execution waived = runAttempt(catalog, write, site, waiver);
@@ -304,6 +317,7 @@ public final class WriteExecutor {
 
   private Execution runAttempt(
       Catalog catalog, Write write, @Nullable SiteRecord site, GuardRunner.Waiver waiver) {
+    long startCostSteps = transaction.getFrame().getTotalCostSteps();
     guards.reset(catalog, write, waiver);
     context.reset(catalog, write);
     transaction.reset(catalog, site, rows);
@@ -314,22 +328,38 @@ public final class WriteExecutor {
     }
     execution =
         guards.addPredictedKeys(completeExecution(rows.mapEffects(catalog, write, execution)));
+    if (guards.hasEffects() && !execution.isSuccess()) {
+      context.addCatalogUse(CatalogUse.ANY);
+    }
+    if (transaction.getFrame().getTotalCostSteps() - startCostSteps > MAX_UNTRACKED_STEPS) {
+      context.addCatalogUse(CatalogUse.RESTRICTIONS);
+    }
     return audits == null ? execution : audits.addCauses(execution);
   }
 
-  /** A built-in procedure may process its nested call's effects, and an index has its own. */
-  private static @Nullable RecordKey findCounterKey(
-      Catalog catalog, Write write, RecordReader reader) {
-    RecordKey key = reader instanceof CounterReader counters ? counters.getCounterKey() : null;
-    if (key == null || write.getProcedureVersion() == 0 || write.getRetry() != null) {
-      return null;
+  /** A built-in procedure may process its nested call's effects. */
+  private static @Nullable CounterReader findCounterReader(Write write, RecordReader reader) {
+    return reader instanceof CounterReader counters
+            && counters.isTracing()
+            && write.getProcedureVersion() != 0
+            && write.getRetry() == null
+        ? counters
+        : null;
+  }
+
+  /** Returns whether an index or a restriction may read the fields of the record {@code key}. */
+  private static boolean isEvaluatedByCatalog(Catalog catalog, RecordKey key) {
+    for (Guard guard : catalog.getGuards()) {
+      if (guard.coversKey(key)) {
+        return true;
+      }
     }
     for (IndexRecord index : catalog.getMaintainedIndexes()) {
       if (key.getKey().startsWith(index.prefix())) {
-        return null;
+        return true;
       }
     }
-    return key;
+    return false;
   }
 
   /** Only the commit group holds the scheduled calls. */
@@ -436,9 +466,9 @@ public final class WriteExecutor {
     Procedure procedure = record.procedure();
     bindArguments(procedure, write);
     Execution execution =
-        counterKey == null || isSuperseded
+        counterReader == null || isSuperseded
             ? transaction.runProcedure(procedure)
-            : transaction.traceProcedure(procedure, counterKey);
+            : transaction.traceProcedure(procedure, counterReader::isCounterCandidate);
     if (procedure.keepsRangeChoice()) {
       execution = keepRangeChoice(catalog, write, procedure, execution, reader);
     }

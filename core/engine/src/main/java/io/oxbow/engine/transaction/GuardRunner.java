@@ -9,6 +9,7 @@ import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.engine.expression.AbortException;
 import io.oxbow.engine.expression.ExecutionLimits;
 import io.oxbow.engine.expression.Frame;
+import io.oxbow.engine.record.CatalogUse;
 import io.oxbow.engine.record.ExceptionCause;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.Outcome;
@@ -54,6 +55,9 @@ public final class GuardRunner {
 
   private static final int STEPS_PER_CALL = 256;
 
+  /** The cost of more calls, which depends on the restrictions, may bring a write to its limit. */
+  private static final int MAX_UNTRACKED_CALLS = 256;
+
   private final RestrictionMatcher matcher = new RestrictionMatcher();
   private final WriteContext context = new WriteContext(/* isValidation= */ false);
   private final Transaction transaction = new Transaction(context, this);
@@ -73,6 +77,8 @@ public final class GuardRunner {
   private boolean hasCheckedEffects;
   private boolean hasRun;
   private boolean isLostCommit;
+  private boolean hasEffects;
+  private int callCount;
 
   /** The result of the lost verdict, if {@link #isLostCommit} and it is known. */
   private byte @Nullable [] lostResult;
@@ -94,6 +100,8 @@ public final class GuardRunner {
     hasFoundRestriction = false;
     hasCheckedEffects = false;
     hasRun = false;
+    hasEffects = false;
+    callCount = 0;
     causesByKey.clear();
     lateRestrictionsByKey.clear();
     predictedKeyHashes = null;
@@ -140,6 +148,16 @@ public final class GuardRunner {
     return hasRun;
   }
 
+  /** Returns whether {@link #checkEffects} got any effect in this run. */
+  public boolean hasEffects() {
+    return hasEffects;
+  }
+
+  /** Returns the {@link CatalogUse} bits of the guards since the last call. */
+  public int takeCatalogUses() {
+    return context.takeCatalogUses();
+  }
+
   /** Returns a cause for each record whose restriction this run ignored. */
   public List<ExceptionCause> listCauses() {
     return List.copyOf(causesByKey.values());
@@ -160,6 +178,7 @@ public final class GuardRunner {
       return execution;
     }
     hasCheckedEffects = true;
+    hasEffects = execution.getEffectCount() > 0;
     RecordRules rules = null;
     long byteCount = 0;
     boolean hasGuardedEffect = false;
@@ -184,6 +203,8 @@ public final class GuardRunner {
         }
         if (rules == null) {
           hasRun = true;
+          // A guard gets the owner of its record.
+          context.addCatalogUse(CatalogUse.TOPOLOGY | CatalogUse.RESTRICTIONS);
           rows.checkNoHeadReturned();
           rows.enableJoins();
           context.reset(catalog, call);
@@ -259,6 +280,9 @@ public final class GuardRunner {
   /** Implements {@code find_restriction}. The ints are references into {@code frame}. */
   int findRestriction(Frame frame, int key, int record) {
     hasRun = true;
+    if (++callCount > MAX_UNTRACKED_CALLS) {
+      context.addCatalogUse(CatalogUse.RESTRICTIONS);
+    }
     frame.chargeSteps(catalog.getRestrictions().isEmpty() ? 1 : STEPS_PER_CALL);
     frame.checkString(key);
     if (frame.getTag(record) == Encoding.NULL) {

@@ -2,7 +2,6 @@ package io.oxbow.engine.transaction;
 
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.IndexRecord;
-import io.oxbow.engine.catalog.ProcedureRecord;
 import io.oxbow.engine.expression.AbortException;
 import io.oxbow.engine.expression.BodyRequiredException;
 import io.oxbow.engine.expression.ExecutionLimits;
@@ -232,12 +231,7 @@ public final class RowMapper implements RecordReader {
   private FieldNames getUsedNames(Catalog catalog) {
     if (!catalog.equals(namesCatalog)) {
       namesCatalog = catalog;
-      usedNames =
-          new FieldNames(
-              Stream.concat(
-                      catalog.getLatestProcedures().stream().map(ProcedureRecord::procedure),
-                      catalog.getMaintainedIndexes().stream().map(IndexRecord::program))
-                  .flatMap(procedure -> procedure.getFieldNames().stream()));
+      usedNames = new FieldNames(catalog.streamUsedFieldNames());
     }
     return usedNames;
   }

@@ -13,6 +13,7 @@ import io.oxbow.engine.procedure.PartitionNames;
 import io.oxbow.engine.procedure.PinnedVariable;
 import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.procedure.ProgramFeature;
+import io.oxbow.engine.record.CatalogUse;
 import io.oxbow.engine.record.CounterRange;
 import io.oxbow.engine.record.DeferredException;
 import io.oxbow.engine.record.Execution;
@@ -33,7 +34,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,7 +112,12 @@ public final class Transaction implements RecordAccess {
 
   private int heldPartition;
 
-  /** The record whose counter the execution traces, if any, and its row once that is read. */
+  /** Not null while a traced execution has yet to read the record that it traces. */
+  private @Nullable Predicate<RecordKey> isCounterCandidate;
+
+  private byte[] counterName = {};
+
+  /** The record whose counter the execution traces, if any, and its row. */
   private @Nullable RecordKey counterKey;
 
   private byte @Nullable [] counterRow;
@@ -167,6 +175,7 @@ public final class Transaction implements RecordAccess {
   /** Starts another execution with the same rights. */
   public void restart(RecordReader recordReader) {
     reader = recordReader;
+    isCounterCandidate = null;
     counterKey = null;
     counterRow = null;
     counterRange = null;
@@ -214,8 +223,11 @@ public final class Transaction implements RecordAccess {
     return locator.createError(procedure.findPath(error));
   }
 
-  /** Runs the body like {@link #runProcedure}, and prepares {@link #findCounterRange}. */
-  public Execution traceProcedure(Procedure procedure, RecordKey key) {
+  /**
+   * Runs the body like {@link #runProcedure}, and prepares {@link #findCounterRange} for the first
+   * record that it reads which has the procedure's counter and satisfies {@code isCandidate}.
+   */
+  public Execution traceProcedure(Procedure procedure, Predicate<RecordKey> isCandidate) {
     Procedure tracing = procedure.getTracingCopy();
     List<byte[]> names = tracing.getCounterNames();
     // Preconditions are not traced, so they must not have read anything.
@@ -229,20 +241,22 @@ public final class Transaction implements RecordAccess {
     if (names.size() == 1) {
       totalTrace.invalidate();
     }
-    counterKey = key;
+    isCounterCandidate = isCandidate;
+    counterName = names.getFirst();
     long startCostSteps = frame.getTotalCostSteps();
     Execution execution = runProcedure(tracing);
+    isCounterCandidate = null;
+    RecordKey key = counterKey;
     byte[] row = counterRow;
-    if (row == null
+    if (key == null
+        || row == null
         || rangeReadCount > 0
         || frame.getTotalCostSteps() - startCostSteps > MAX_TRACED_STEPS) {
       return execution;
     }
     int output = procedure.getOutput(frame);
     int fieldIndex = CounterShift.findFieldIndex(row, names.getFirst());
-    if (trace.isValid()
-        && fieldIndex != CounterShift.NO_FIELD
-        && hasOnlyCounterEffect(trace, key, output)) {
+    if (trace.isValid() && hasOnlyCounterEffect(trace, key, output)) {
       int totalIndex =
           totalTrace.isUnlimited() && hasOnlyCounterEffect(totalTrace, key, output)
               ? CounterShift.findFieldIndex(row, names.getLast())
@@ -256,6 +270,11 @@ public final class Transaction implements RecordAccess {
   /** Returns null unless the last execution was traced and has a range. */
   public @Nullable CounterRange findCounterRange() {
     return counterRange;
+  }
+
+  /** Returns the record of a range from {@link #findCounterRange}. */
+  public RecordKey getCounterKey() {
+    return Objects.requireNonNull(counterKey);
   }
 
   /** Returns whether what is written to {@code key}, and nothing else, depends on the counter. */
@@ -299,11 +318,14 @@ public final class Transaction implements RecordAccess {
       entry = addEntry(partition, key);
       byte[] value = reader.read(entry.recordKey);
       entry.value = value == null ? Frame.NULL : frame.appendRecord(value);
-      if (counterKey != null
-          && counterKey.equals(entry.recordKey)
+      if (isCounterCandidate != null
           && value != null
           && value[0] == Encoding.MAP
-          && value.length <= MAX_COUNTER_ROW_BYTES) {
+          && value.length <= MAX_COUNTER_ROW_BYTES
+          && CounterShift.findFieldIndex(value, counterName) != CounterShift.NO_FIELD
+          && isCounterCandidate.test(entry.recordKey)) {
+        isCounterCandidate = null;
+        counterKey = entry.recordKey;
         counterRow = value;
         frame.getCounterTrace().addDependent(entry.value);
         frame.getTotalTrace().addDependent(entry.value);
@@ -477,6 +499,7 @@ public final class Transaction implements RecordAccess {
 
   /** A partition of no site exists while it has a record, which an admin's import must create. */
   private boolean hasPartition(String name) {
+    context.addCatalogUse(CatalogUse.TOPOLOGY);
     if (!catalog.lacksPartition(name) || unlistedPartitions.contains(name)) {
       return true;
     }
@@ -499,7 +522,25 @@ public final class Transaction implements RecordAccess {
 
   @Override
   public int findRestriction(int key, int record) {
+    if (frame.getTag(record) != Encoding.NULL && !isUnchangedRecord(key, record)) {
+      context.addCatalogUse(CatalogUse.RESTRICTIONS);
+    }
     return guards == null ? Frame.NULL : guards.findRestriction(frame, key, record);
+  }
+
+  /** Returns whether the write read {@code record} under {@code key}. It charges no steps. */
+  private boolean isUnchangedRecord(int key, int record) {
+    byte[] bytes = frame.getBytes();
+    int searchedCount =
+        reader instanceof RecordRules ? 0 : Math.min(entryCount, MAX_SEARCHED_ENTRIES);
+    for (int index = 0; index < searchedCount; index++) {
+      Entry entry = entries[index];
+      if (entry.value == record && !entry.isWritten) {
+        return Arrays.equals(
+            bytes, key, frame.getEnd(key), bytes, entry.key, frame.getEnd(entry.key));
+      }
+    }
+    return false;
   }
 
   private boolean containsPartition(PartitionSet partitions, int partition) {

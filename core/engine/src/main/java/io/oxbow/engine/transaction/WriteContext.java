@@ -10,6 +10,7 @@ import io.oxbow.engine.expression.Expression;
 import io.oxbow.engine.expression.Frame;
 import io.oxbow.engine.expression.WriteAccess;
 import io.oxbow.engine.record.ByteHashing;
+import io.oxbow.engine.record.CatalogUse;
 import io.oxbow.engine.record.ExceptionCause;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.Outcome;
@@ -77,6 +78,9 @@ public final class WriteContext implements WriteAccess {
   private boolean isObserving;
   private boolean observesPresentState;
 
+  /** The {@link CatalogUse} bits since {@link #takeCatalogUses}. A reset keeps them. */
+  private int catalogUses;
+
   public WriteContext(boolean isValidation) {
     this.isValidation = isValidation;
   }
@@ -122,6 +126,16 @@ public final class WriteContext implements WriteAccess {
   /** Replaces the values for the next observations. Those beyond them are evaluated. */
   public void supplyObservations(List<byte[]> values) {
     suppliedObservations = values.iterator();
+  }
+
+  public void addCatalogUse(int use) {
+    catalogUses |= use;
+  }
+
+  public int takeCatalogUses() {
+    int uses = catalogUses;
+    catalogUses = 0;
+    return uses;
   }
 
   public boolean isScheduledCall() {
@@ -399,6 +413,7 @@ public final class WriteContext implements WriteAccess {
     if (awaitsSeal) {
       // Headquarters and retired sites have no pending writes.
       String site = frame.getString(condition);
+      addCatalogUse(CatalogUse.TOPOLOGY);
       SiteRecord record = catalog.getSite(site);
       if (record == null
           && !site.equals(Catalog.HEADQUARTERS)
@@ -467,6 +482,7 @@ public final class WriteContext implements WriteAccess {
     if (site.equals(Catalog.HEADQUARTERS)) {
       return site;
     }
+    addCatalogUse(CatalogUse.TOPOLOGY);
     SiteRecord record = catalog.getSite(site);
     return record == null ? null : record.replicaSet();
   }

@@ -77,17 +77,29 @@ public final class CounterShift {
     return NO_FIELD;
   }
 
+  /** Returns the encoded name of the field at {@code index} in a map. */
+  public static byte[] getFieldName(byte[] record, int index) {
+    int key = Encoding.getContentStart(record, 0);
+    for (int count = 0; count < index; count++) {
+      key = Encoding.getEnd(record, Encoding.getEnd(record, key));
+    }
+    return Arrays.copyOfRange(record, key, Encoding.getEnd(record, key));
+  }
+
   public long getDelta() {
     return delta;
   }
 
-  /** Returns the shift of the second field, if any. */
-  public @Nullable CounterShift getNext() {
-    return next;
+  /** Returns the change of the field with the encoded {@code fieldName}, or 0. */
+  public long getDelta(byte[] fieldName) {
+    if (Arrays.equals(name, fieldName)) {
+      return delta;
+    }
+    return next == null ? 0 : next.getDelta(fieldName);
   }
 
-  public int findFieldIndex(byte[] record) {
-    return findFieldIndex(record, name);
+  public int getFieldCount() {
+    return next == null ? 1 : 2;
   }
 
   /** Returns a shifted copy of {@code record}, a map in which each shifted field is an int. */

@@ -64,12 +64,17 @@ final class CounterRangeTest {
     }
 
     @Override
-    public RecordKey getCounterKey() {
-      return KEY;
+    public boolean isTracing() {
+      return true;
     }
 
     @Override
-    public void acceptCounterRange(CounterRange acceptedRange) {
+    public boolean isCounterCandidate(RecordKey key) {
+      return key.equals(KEY);
+    }
+
+    @Override
+    public void acceptCounterRange(RecordKey key, CounterRange acceptedRange) {
       range = acceptedRange;
     }
   }

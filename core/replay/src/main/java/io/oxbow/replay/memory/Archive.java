@@ -5,6 +5,7 @@ import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +85,18 @@ public final class Archive {
       result[index] = (short) transferInt(result[index]);
     }
     return result;
+  }
+
+  /** A loading archive needs an empty list. */
+  public void transferByteArrays(List<byte[]> values) {
+    int count = transferInt(values.size());
+    for (int index = 0; index < count; index++) {
+      if (input != null) {
+        values.add(input.readBytes());
+      } else {
+        Objects.requireNonNull(output).writeBytes(values.get(index));
+      }
+    }
   }
 
   public void transferBits(BitSet bits) {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PageCheckpoints {
   /** Covers the layout of every page, and every {@code transferState} method. */
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
 
   private static final String MANIFEST_NAME = "manifest";
 

@@ -7,6 +7,7 @@ import io.oxbow.engine.record.PartitionSet;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.record.RecordReader;
 import io.oxbow.engine.row.SessionMarks;
+import io.oxbow.engine.transaction.CatalogImpact;
 import io.oxbow.engine.write.SessionKey;
 import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.CommittedOrigins;
@@ -167,9 +168,18 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
    */
   public boolean needsFullReplay(CommittedPrefix target) {
     // Another lineage may hold other partitions, which decides what is deferred.
-    return !isSameLineage(getPosition(), target.getPosition())
-        // No read set shows which versions, rules, rights and indexes a write depends on.
-        || !getCatalog().hasSameRecords(target.getCatalog());
+    if (!isSameLineage(getPosition(), target.getPosition())) {
+      return true;
+    }
+    CatalogImpact impact = findCatalogImpact(target);
+    return impact != null && impact.affectsAllWrites();
+  }
+
+  /** Returns null if {@code target}, which has the same lineage, has the same catalog. */
+  @Nullable CatalogImpact findCatalogImpact(CommittedPrefix target) {
+    return catalog.hasSameRecords(target.catalog)
+        ? null
+        : new CatalogImpact(catalog, target.catalog);
   }
 
   public Position getPosition() {

@@ -1,6 +1,7 @@
 package io.oxbow.site.replica;
 
 import io.oxbow.engine.record.Execution;
+import io.oxbow.engine.transaction.CatalogImpact;
 import io.oxbow.engine.write.SessionKey;
 import io.oxbow.engine.write.Stamp;
 import io.oxbow.engine.write.VersionVector;
@@ -378,8 +379,10 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     }
     List<Rebase.Insertion> insertions = new ArrayList<>();
     boolean isFullReplay = prefix.needsFullReplay(target);
+    CatalogImpact impact = isFullReplay ? null : prefix.findCatalogImpact(target);
     boolean defersInsertions =
-        batch != null && (isFullReplay || tail.getWriteCount() > maxInsertionCount);
+        batch != null
+            && (isFullReplay || impact != null || tail.getWriteCount() > maxInsertionCount);
     VersionVector insertedVector =
         defersInsertions
             ? VersionVector.EMPTY
@@ -399,7 +402,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
               insertions,
               batch == null && insertions.size() >= maxInsertionCount
                   ? this::continueInsertions
-                  : null));
+                  : null,
+              impact));
     }
   }
 

@@ -3,6 +3,7 @@ package io.oxbow.site.replica;
 import io.oxbow.engine.acceptance.DeferredObservations;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.executor.WriteExecutor;
+import io.oxbow.engine.record.CatalogUse;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.record.PartitionSet;
@@ -42,6 +43,7 @@ public final class TentativeRunner implements WriteRunner {
   private final NavigableSet<Long> awaitedCsns = new TreeSet<>();
 
   private long highestAwaitedCsn;
+  private int catalogUses;
   private Catalog publishedCatalog;
 
   /** That of the running rebase, and otherwise the published one. */
@@ -96,12 +98,31 @@ public final class TentativeRunner implements WriteRunner {
 
   @Override
   public Execution run(Write write, RecordReader reader) {
-    return runWithScope(targetCatalog, write, reader);
+    return recordCatalogUses(runWithScope(targetCatalog, write, reader));
   }
 
   @Override
   public Execution predict(Write write, RecordReader reader) {
-    return runWithScope(publishedCatalog, write, reader);
+    return recordCatalogUses(runWithScope(publishedCatalog, write, reader));
+  }
+
+  @Override
+  public int takeCatalogUses() {
+    int uses = catalogUses | executor.takeCatalogUses();
+    catalogUses = 0;
+    return uses;
+  }
+
+  private Execution recordCatalogUses(Execution execution) {
+    catalogUses |=
+        switch (execution.getOutcome()) {
+          case APPLIED, MERGED -> 0;
+          // ConflictScopes binds its arguments again.
+          case CONFLICT -> CatalogUse.TOPOLOGY;
+          // It may replace an execution that had effects.
+          case DEFERRED -> CatalogUse.ANY;
+        };
+    return execution;
   }
 
   private Execution runWithScope(Catalog catalog, Write write, RecordReader reader) {

@@ -66,7 +66,8 @@ final class MergeRun implements AutoCloseable {
               VersionVector.EMPTY,
               List.of(),
               List.of(),
-              (insertions, _) -> addBatch(insertions) && options.isCoalescing()));
+              (insertions, _) -> addBatch(insertions) && options.isCoalescing(),
+              null));
       while (!view.stepRebase(STEP_BUDGET)) {
         // A site serves requests between the steps.
       }

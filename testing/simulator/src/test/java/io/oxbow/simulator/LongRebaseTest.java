@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rebase that outlasts {@code site.rebase_wait_millis} must not delay acknowledgements. */
 final class LongRebaseTest extends SessionTestBase {
@@ -39,10 +41,14 @@ final class LongRebaseTest extends SessionTestBase {
 
   @BeforeEach
   void startFleet() {
+    startFleet(0);
+  }
+
+  private void startFleet(long rebaseWaitMillis) {
     cluster =
         ScriptedScanner.startCluster(
             SettingsRecords.replaceComponents(
-                SiteSettings.DEFAULTS, Map.of("siteRebaseWaitMillis", 0L)),
+                SiteSettings.DEFAULTS, Map.of("siteRebaseWaitMillis", rebaseWaitMillis)),
             CommitSettings.DEFAULTS);
     scanner = new ScriptedScanner(cluster);
     scanner.decideWrite(
@@ -71,8 +77,10 @@ final class LongRebaseTest extends SessionTestBase {
     assertThat(scanner.listExceptions(NODE_A)).isEmpty();
   }
 
-  @Test
-  void writeThatOnlyTheRunningRebaseHasGetsItsVerdictAndASuccessor() {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 2000})
+  void writeThatOnlyTheRunningRebaseHasGetsItsVerdictAndASuccessor(long rebaseWaitMillis) {
+    startFleet(rebaseWaitMillis);
     isolateNodes(List.of(NODE_A));
     long csn = scanner.decideWrite(NODE_B, createReceipt("s", 1, 1)).csn();
     // Until node C has published the commit, it would also send the write as a tentative one.

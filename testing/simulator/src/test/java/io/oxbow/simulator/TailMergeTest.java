@@ -139,6 +139,9 @@ final class TailMergeTest extends SessionTestBase {
     cluster.getSimulation().runFor(3000);
     assertThat(cluster.isReady(NODE_C)).isTrue();
 
+    WriteRequest otherWrite = WriteRequest.createCall("other", 1, "noop", Map.of());
+    assertThat(new ScriptedScanner(cluster).logWrite(NODE_A, otherWrite).singleDisk()).isFalse();
+
     List<WriteSubmission> batch = List.of(new WriteSubmission(createReceipt("live", 1, 1)));
     SimulatedCluster.Answer<List<WriteResult>> answer =
         scanner.sendRequest(
@@ -148,8 +151,10 @@ final class TailMergeTest extends SessionTestBase {
 
     assertThat(readStock(NODE_A)).isEqualTo(2L * SIDE_WRITE_COUNT + 1);
     WriteResult result = answer.refusal() != null ? answer.refusal() : answer.value().getFirst();
-    ExpectedFailure.expectFailure(
-        "split-heal-stalls-writes", () -> assertThat(result).isInstanceOf(WriteStatus.class));
+    assertThat(result)
+        .isInstanceOfSatisfying(
+            WriteStatus.class, status -> assertThat(status.singleDisk()).isTrue());
+    assertThat(scanner.logWrite(NODE_C, createReceipt("live", 2, 1)).singleDisk()).isFalse();
   }
 
   @Test

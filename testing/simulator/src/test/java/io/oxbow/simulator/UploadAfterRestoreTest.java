@@ -8,7 +8,6 @@ import io.oxbow.commit.CommitSettings;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.site.node.SiteNode;
-import io.oxbow.testkit.ExpectedFailure;
 import io.oxbow.witness.WitnessSettings;
 import java.nio.file.Path;
 import java.util.Map;
@@ -58,11 +57,7 @@ final class UploadAfterRestoreTest {
     assertThat(steps.destroyAndRestoreGroup(steps.takeBackup()).isExact()).isTrue();
     steps.waitUntilProtected();
 
-    long replayCount = healAndCountReplaysBeforeUpload();
-
-    ExpectedFailure.expectFailure(
-        "upload-waits-for-replay-after-restore",
-        () -> assertThat(replayCount).isLessThan(WRITE_COUNT));
+    assertThat(healAndCountReplaysBeforeUpload()).isLessThan(WRITE_COUNT);
   }
 
   /** Also requires that the tail commits. */

@@ -158,9 +158,7 @@ final class Components implements AutoCloseable {
     membership = new Membership(disk, identity);
     List<PeerState> peers = membership.getPeers();
     markers = new SealMarkers(replica, identity, clock);
-    durability =
-        new Durability(
-            replica, membership.getSitePeers(), clock, settings.siteAcknowledgeTimeoutMillis());
+    durability = new Durability(replica, membership.getSitePeers(), clock, settings);
     watchers.setDurability(durability);
     handoff =
         new SnapshotHandoff(

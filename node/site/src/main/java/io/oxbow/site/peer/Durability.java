@@ -3,9 +3,12 @@ package io.oxbow.site.peer;
 import io.oxbow.engine.catalog.Histories;
 import io.oxbow.engine.write.VersionVector;
 import io.oxbow.runtime.Clock;
+import io.oxbow.site.SiteSettings;
 import io.oxbow.site.replica.Replica;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Decides what may be exposed to clients: whatever two of the site's disks hold, or this node's
@@ -32,22 +35,28 @@ public final class Durability {
   private final List<PeerState> sitePeers;
   private final Clock clock;
   private final long timeoutMillis;
+  private final long backlogTimeoutMillis;
+  private final Map<PeerState, PeerBacklog> backlogs = new HashMap<>();
 
   /** In order of what they wait for, because the published view only grows. */
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
 
   private long releasedCount;
 
-  public Durability(Replica replica, List<PeerState> sitePeers, Clock clock, long timeoutMillis) {
+  public Durability(
+      Replica replica, List<PeerState> sitePeers, Clock clock, SiteSettings settings) {
     this.replica = replica;
     this.sitePeers = sitePeers;
     this.clock = clock;
-    this.timeoutMillis = timeoutMillis;
+    timeoutMillis = settings.siteAcknowledgeTimeoutMillis();
+    backlogTimeoutMillis = settings.siteFailureTimeoutMillis();
   }
 
+  /** Returns whether no peer can confirm a new write: each is away, or still gets its backlog. */
   public boolean isAlone() {
     for (PeerState peer : sitePeers) {
-      if (peer.isAcknowledging()) {
+      PeerBacklog backlog = backlogs.get(peer);
+      if (peer.isAcknowledging() && (backlog == null || !backlog.isOverdue())) {
         return false;
       }
     }
@@ -112,6 +121,7 @@ public final class Durability {
 
   /** Releases the replies whose wait is over. */
   public void releaseWaiters() {
+    updateBacklogs();
     while (!waiters.isEmpty()) {
       Waiter waiter = waiters.getFirst();
       Level level = getLevel(waiter.vector(), waiter.csn());
@@ -121,6 +131,19 @@ public final class Durability {
       waiters.removeFirst();
       releasedCount++;
       waiter.listener().onLevel(level);
+    }
+  }
+
+  private void updateBacklogs() {
+    long nowMillis = clock.getMonotonicMillis();
+    for (PeerState peer : sitePeers) {
+      backlogs
+          .computeIfAbsent(
+              peer, _ -> new PeerBacklog(replica, peer, backlogTimeoutMillis, nowMillis))
+          .updateState(nowMillis);
+    }
+    if (backlogs.size() > sitePeers.size()) {
+      backlogs.keySet().retainAll(sitePeers);
     }
   }
 

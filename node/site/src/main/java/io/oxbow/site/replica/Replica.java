@@ -176,6 +176,11 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     return applier.getLatestPrefix().getCsn();
   }
 
+  /** Returns the prefix of the store. Its state may be closed, but not its catalog and vector. */
+  public CommittedPrefix getAppliedPrefix() {
+    return applier.getLatestPrefix();
+  }
+
   /** Returns the committed vector of the recent origins. */
   public VersionVector getCommittedVector() {
     return prefix.getVector();

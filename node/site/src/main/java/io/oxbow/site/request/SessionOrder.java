@@ -39,13 +39,6 @@ final class SessionOrder {
     return published.getCsn() < context.token().csn();
   }
 
-  /** Returns false while a rebase changes what the view says of the write or its predecessor. */
-  boolean isSettled(SessionState session, WriteRequest request) {
-    WriteId previous = findLinkedWrite(request);
-    return session.isSettled(request.sequence())
-        && (previous == null || getSession(previous.session()).isSettled(previous.sequence()));
-  }
-
   /** Returns whether the running rebase inserts writes that may precede the write. */
   boolean followsInsertion(SessionState session, WriteRequest request) {
     return session.isInserting()

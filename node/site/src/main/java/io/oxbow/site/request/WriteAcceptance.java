@@ -42,7 +42,7 @@ public final class WriteAcceptance {
 
   private enum Wait {
     NONE,
-    /** A rebase that changes the write's session. */
+    /** A rebase that inserts writes of the session. */
     REBASE,
     /** Writes or commits that the client knows of, and this node's view lacks. */
     VIEW,
@@ -333,7 +333,7 @@ public final class WriteAcceptance {
 
   private Wait findWait(SessionState session, WriteSubmission submission) {
     WriteRequest request = submission.request();
-    if (!waitedForRebase && !order.isSettled(session, request)) {
+    if (!waitedForRebase && order.followsInsertion(session, request)) {
       return Wait.REBASE;
     }
     if (waited) {

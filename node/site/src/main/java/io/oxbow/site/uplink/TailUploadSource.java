@@ -7,6 +7,7 @@ import io.oxbow.replication.wire.SiteNodeState;
 import io.oxbow.replication.wire.SiteReport;
 import io.oxbow.runtime.Clock;
 import io.oxbow.site.log.TentativeLog;
+import io.oxbow.site.replica.CommittedPrefix;
 import io.oxbow.site.replica.Replica;
 import io.oxbow.site.trace.SiteTracer;
 import java.util.List;
@@ -50,7 +51,7 @@ final class TailUploadSource implements UploadSource {
   @Override
   public boolean hasUnsentWrites() {
     TentativeLog tail = replica.getTail();
-    sentVector = tail.mergeHeldOrigins(sentVector, leaderVector, replica.getCommittedVector());
+    sentVector = tail.mergeHeldOrigins(sentVector, leaderVector, getBasePrefix().getVector());
     return !sentVector.dominates(tail.getReceivedVector());
   }
 
@@ -58,16 +59,24 @@ final class TailUploadSource implements UploadSource {
   public PendingBlock takeBlock(int maxRawBytes) {
     TentativeLog tail = replica.getTail();
     // The commit group knows what has committed, so the base names only what may be in flight.
-    BlockBuilder builder = new BlockBuilder(sentVector.subtract(replica.getCommittedVector()));
+    BlockBuilder builder = new BlockBuilder(sentVector.subtract(getBasePrefix().getVector()));
     tail.fillBlock(builder, sentVector, Math.min(blockBytes, maxRawBytes));
     sentVector = sentVector.merge(builder.getEnd());
     tracer.recordUpload(builder.getEnd().getTimestamp(replica.getOriginId()));
-    Catalog catalog = replica.getPrefix().getCatalog();
+    Catalog catalog = getBasePrefix().getCatalog();
     return new PendingBlock(
         builder.getRawBytes(),
         builder.getWriteCount(),
         tail.countWritesAfter(sentVector),
         () -> builder.buildCompressed(catalog));
+  }
+
+  /** The view follows a new history only after a replay of the tail, which no upload awaits. */
+  private CommittedPrefix getBasePrefix() {
+    CommittedPrefix published = replica.getPrefix();
+    return published.getPosition().getHistoryId() == getHistoryId()
+        ? published
+        : replica.getAppliedPrefix();
   }
 
   @Override

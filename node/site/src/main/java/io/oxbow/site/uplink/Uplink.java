@@ -409,9 +409,9 @@ public final class Uplink {
     uploader.getConnection().setPaused(defersToPeer && !isAnswered);
   }
 
-  /** Returns whether the published view, whose vector uploads build on, is of a former history. */
+  /** Returns whether the store, whose vector uploads build on, is of a former history. */
   private boolean isChangingHistory() {
-    return replica.getPrefix().getPosition().getHistoryId()
+    return replica.getAppliedPrefix().getPosition().getHistoryId()
         != replica.getCommitLog().getPosition().getHistoryId();
   }
 

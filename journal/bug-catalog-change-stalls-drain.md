@@ -8,7 +8,7 @@ The revoked token was served for as long. It probably also explains a `torture` 
 Any change of the catalog [replays the whole tail](bug-catalog-change-not-replayed.md). The first frames after a heal have such a change whenever the fleet changed during the cut.
 That rebase ran writes whose verdicts were already in the commit log, could not be abandoned, and published nothing meanwhile. Authentication read the published catalog.
 
-## Fix
+## First fix
 
 - Requests and links are checked against the newest stored catalog.
 - `FullReplayDelay` postpones a full replay while the tail shrinks faster than a replay would run it. It measures the net change, so new writes cannot postpone it for ever.
@@ -22,13 +22,21 @@ That rebase ran writes whose verdicts were already in the commit log, could not 
 
 The machine was busy with other jobs. The short window ended while the upload was still starting.
 
-## What remains
+That left the site without verdicts until its tail had nearly drained. A later tester (a model) saw none for 48 of 70 s.
 
-- The site shows no verdict until its tail has nearly drained, and the rebase then reads the tail's keys from the store.
-- A tail that drains at under 10,000 writes/s, as each does in a fleet-wide storm, is still replayed once. Most catalog changes concern other sites, so a read set for the catalog would avoid that.
-  It needs a place in the view's checkpoint, and must cost a write almost nothing.
-- Abandoning the rebase would need no estimate of its rate, but a pass changes the view's pages in place.
+## Second fix
 
-`PartlyContendedDrainTest` checks the fast drain, the slow one and the revocation.
+A rebase tests each write against the difference of the two catalogs, and runs only those that it affects. [replay.md](../docs/internals/replay.md#catalog-changes) has the rules.
 
-`CatalogReplayTest.revocationOfAnotherPrincipalReplaysNoWrite` is expected to fail until the catalog has a read set. A later tester (a model) saw a draining site show no verdict for 48 of 70 s.
+| Option | Outcome |
+| --- | --- |
+| The catalog's keys in each read set | Not built. Every write would gain five accesses, and a recall by value has no key to read |
+| A list of the changes that matter | It had [failed before](bug-catalog-change-not-replayed.md) |
+| A list of the changes and writes that are exempt | Chosen. An unknown record replays everything. `ArchitectureTest` fails if an execution calls another method of `Catalog` |
+
+The filter needs the write, its rows, and three bits for the rare uses that those do not show (`CatalogUse`). The bits fit in the write's node.
+
+- **Cost.** The test reads every write of the tail once, and for a recall or an index its rows too. The site shows no new verdict meanwhile. View checkpoints have version 6, so the first start after the upgrade executes the tail.
+- **What remains.** A guard, a change of the site's own rights and the end of an upgrade replay everything, and `FullReplayDelay` still postpones that. A tail of imports runs again after any change.
+- **Test.** `WarehouseReplayTest` counts the replays for each kind of change, and compares the view with textbook replay under random changes. `CatalogReplayTest.revocationOfAnotherPrincipalReplaysNoWrite` failed before.
+  `PartlyContendedDrainTest` checks that verdicts flow. The simulator's view oracle checks the filter among its other faults.

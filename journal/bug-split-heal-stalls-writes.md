@@ -1,8 +1,9 @@
-# After a split within a site, ready nodes acknowledge nothing until their tails are exchanged
+# After a split within a site, ready nodes acknowledged nothing until their tails were exchanged
 
-**Open.** Found by an independent tester (a model), on real processes.
-
+- **Found by** an independent tester (a model), on real processes.
 - **Symptom.** Two nodes each accepted 22 MB while split, and rejoined at 10 Mbit/s. Both reported `ready`, and answered `outcome_unknown` for 18 s. No write was lost.
-- **Cause.** A peer counts as acknowledging once its link is open, so a write needs its disk (`Durability`). `PeerSender` sends entries in order, so that write waits behind the whole tail.
-- **Why it is open.** A node that lacks commits [reports that it is not ready](bug-returning-peer-stalls-site.md), to all its peers. Doing so for a missing tail would make the two nodes that never split stop waiting for each other too, and leave their writes on one disk. The fix needs that state for each link.
-- **Test.** `TailMergeTest.nodeThatWasSplitOffAcknowledgesWritesWhileItsTailIsSent` is expected to fail.
+- **Cause.** A peer counted as acknowledging once its link was open, so a write needed its disk (`Durability`). `PeerSender` sends entries in order, so that write waited behind the whole tail.
+- **Fix.** The sender decides this for each peer (`PeerBacklog`). A peer that has been back for `site.failure_timeout_millis`, and still lacks what was logged while it was away, does not count until it has that.
+  The two nodes that never split keep waiting for each other. A peer that was never away always counts, however slow it is.
+- **Cost.** The node that was alone answers `single_disk` until its tail has arrived, and refuses `min_copies: 2`. Its writes still wait for one failure timeout after the link opens. No change of the protocol.
+- **Test.** `TailMergeTest.nodeThatWasSplitOffAcknowledgesWritesWhileItsTailIsSent` failed before.

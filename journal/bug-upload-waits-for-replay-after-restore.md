@@ -1,4 +1,4 @@
-# After a restore, a site uploads nothing until it has replayed its tail
+# After a restore, a site uploaded nothing until it had replayed its tail
 
 - **Found by** `oxbow torture --restores 10` with seed 277585507643019. Two `RecallWriter`s had no verdict for 180 s. None of the run's 259,346 writes was lost.
 - **Symptom.** A site with a long or costly tail is connected to the restored group, but its writes stay tentative for as long as one replay of the tail takes.
@@ -15,6 +15,7 @@
   | 2 to 4 | Connected for about 6 to 15 s each | 0 |
   | 5 | Connected without faults. The first costly write committed after about 15 s, and the tail was empty after about 37 s | 512 |
 
-- **Not fixed.** Removing the condition makes the test's assertion hold, but the upload would then use a vector of the former history, which after a gap names writes that the group lacks.
-  A fix must upload against the vector of the installed snapshot, or keep the view across an exact restore. Neither was tried. `RecallWriter` and its timeout are unchanged, so `torture --restores` can fail in this way.
-- **Test.** `UploadAfterRestoreTest.uploadAfterARestoreStartsBeforeTheTailIsReplayed` is expected to fail. The same assertion holds after a cut without a restore.
+- **Fix.** While the view is of the former history, blocks build on the vector and the catalog of the installed snapshot (`TailUploadSource`). The former vector may name writes that the group lacks after a gap.
+- **What remains.** The writes commit meanwhile, but the site shows their verdicts only when its rebase ends.
+- **Cost.** None.
+- **Test.** `UploadAfterRestoreTest.uploadAfterARestoreStartsBeforeTheTailIsReplayed` failed before. `torture --restores` was not repeated.

@@ -20,6 +20,7 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 | Devices | [older nodes](bug-older-node-costs-write.md), [tokens](bug-unverified-token-acts-as-worker.md), [restarts](bug-restart-loses-monotonic-reads.md), [clocks](bug-clock-correction-ages-write.md), [failed scans](bug-device-hides-failed-scans.md), [signed scans](bug-signed-scans-stranded-or-overtaken.md) | One sync in each read that changes the token. An outbox reserves three to four times its size |
 | Revoked tokens and nodes | [a revoked token's scans](bug-revoked-token-scans-commit.md), [a stolen disk's key](bug-stolen-node-passes-revocation.md), [a lost first reply](bug-delivered-rejection-not-listed.md), [erased copies](bug-browser-erase-leaves-records.md) | A credential id with each write in an outbox. A node's revocation voids the outstanding proofs of accept times. A browser's copy is encrypted |
 | Tools | [the mirror's cursor](bug-mirror-cursor-outlives-table.md), [freezing](bug-mirror-prevents-freezing.md), [its exits](bug-mirror-stops-in-ordinary-databases.md), [bulk loads](bug-bulk-import-reads-differently.md), [repeated calls](bug-import-ledger-is-local.md), [upgrade checks](bug-upgrade-checks-miss-old-nodes.md), [built-in names](bug-built-in-hides-stored-procedure.md) | Three commits for each 1,000 imported calls, and a record of each call for 7 days |
+| Replay | [catalog changes](bug-catalog-change-stalls-drain.md), [stock](counter-runs.md), [uploads after a restore](bug-upload-waits-for-replay-after-restore.md), [a healed split](bug-split-heal-stalls-writes.md), [resends](bug-resent-write-waits-for-rebase.md) | A cut site traces its writes on counters. View checkpoints have version 6. More `single_disk` answers after a split |
 | Thin uplinks | [copies for a peer site](bug-copies-fill-thin-uplink.md) | The two recorded seeds pass in 120 and 155 s, against a limit of 180 |
 | Imports and admin writes | [simultaneous imports](bug-simultaneous-imports-share-calls.md), [reruns](bug-import-resend-observes-again.md), [calls after a gap](bug-gap-hides-imported-calls.md), [elections](bug-admin-write-fails-during-election.md) | Up to three more commits for each import. A rerun waits for the site of its first run, and an import of calls for the nodes that a gap report misses |
 | Damage | [the end of a log](bug-damage-passes-for-old-disk.md), [the pace of digests](bug-divergence-is-found-late.md) | 20 more bytes in each synced write, and no sync. A site node with over 10 GiB causes more digest reads at the members |
@@ -36,7 +37,6 @@ No storm has been measured with these fixes, and no upgrade from 0.6.0 under loa
 - After a gap: headquarters' lost writes are named only by a range; a rejection's details can be lost; a late site's writes can run out of order; a lifted recall can return; a repeated recall lists lawful claims; writes that 0.6.0 undid can return from an older backup; and one cursor expired across a restore.
 - After a gap, the dry run of an import at a site can be listed as `verdict_changed`.
 - An excluded site that is upgraded after its link has returned acknowledges writes on one disk.
-- A resent write whose commit is in a long rebase waits up to 2 s for its acknowledgement (`SessionState.isDecidedInRebase`). `FailoverDuringDrainTest` showed that at commit 1b5f3454. Later commits changed its schedule, and 12 seeds then passed, so the cause is still there.
 
 ### Leads
 

@@ -59,7 +59,7 @@ Those seeds allocate 31.9 GB together, against 33.6 GB before, so their cost is 
 
 ## Left open
 
-- A tail that is spread over several contended keys is still executed again, and is as stale as before.
+- A tail that is spread over several contended keys was still executed again, until [counter runs](counter-runs.md).
 - A shift does not help while the counter stays near a threshold. In the recovery test the stock stays below 5, so another site's write changes the outcome of a third of the tail.
 - A conflict whose reason names the counter, as `insufficient_stock` does, runs again.
 

@@ -54,7 +54,7 @@ final class PartlyContendedDrainTest {
       replayCount += getReplayCount(fleet, NODE_B);
     }
 
-    assertThat(replayCount / seedCount).isBetween(writeCount / 8L, writeCount * 5 / 8L);
+    assertThat(replayCount / seedCount).isBetween(writeCount / 8L, writeCount * 5L / 8);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.oxbow.bench.workload.PalletDetails;
 import io.oxbow.bench.workload.SiteWorkload;
 import io.oxbow.bench.workload.WorkloadShape;
 import io.oxbow.bench.workload.WorkloadWrite;
+import io.oxbow.checker.history.Operation;
 import io.oxbow.engine.acceptance.WriteValidator;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.SiteRecord;
@@ -41,12 +42,15 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Counts the replays of a warehouse's tail, and compares its view with textbook replay. */
 final class WarehouseReplayTest {
@@ -192,6 +196,85 @@ final class WarehouseReplayTest {
         .isBetween(1L, fewCount);
     assertThat(changeCatalog("revoke", "{`principal`:`scanners`,`all_pending_writes`:true}"))
         .isEqualTo(tail.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void viewEqualsTextbookReplayUnderRandomCatalogChanges(int seed) throws WriteRefusedException {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<String> placedNames = new ArrayList<>();
+    changeCatalog(
+        "register_index", "{`name`:`by_holder`,`prefix`:`pallet/`,`fields`:[`value.holder`]}");
+    appendWrites(200);
+    for (int round = 0; round < 24; round++) {
+      appendWrites(60);
+      Map<String, Object> pallet = choosePalletArguments(random);
+      appendQuarantine(choosePalletArguments(random));
+      for (int count = random.nextInt(40); count > 0; count--) {
+        commitWrite(tail.get(committedCount++));
+      }
+      String name = "n" + round;
+      switch (random.nextInt(placedNames.isEmpty() ? 5 : 7)) {
+        case 0, 1 -> {
+          placedNames.add(name);
+          changeCatalog(
+              "place_restriction",
+              "{`name`:`%s`,`reason`:`recall`,`keys`:[`pallet/%s`]}"
+                  .formatted(name, pallet.get("pallet_id")));
+        }
+        case 2 -> {
+          placedNames.add(name);
+          changeCatalog(
+              "place_restriction",
+              "{`name`:`%s`,`reason`:`recall`,`index`:`by_holder`,`equals`:[`%s`]}"
+                  .formatted(name, workload.getSessionName(random.nextInt(4))));
+        }
+        case 3 ->
+            changeCatalog(
+                "register_index",
+                "{`name`:`%s`,`prefix`:`%s`,`fields`:[`get_field(value, '%s', 0)`]}"
+                    .formatted(
+                        name,
+                        random.nextBoolean() ? "pallet/" : "stock/",
+                        random.nextBoolean() ? "notes" : "available"));
+        case 4 -> {
+          commitCall(
+              "register_procedure",
+              createNewVersion(random.nextBoolean() ? "claim_pallet" : "move_pallet", name));
+          rebaseViews();
+        }
+        default ->
+            changeCatalog(
+                "lift_restriction",
+                "{`name`:`%s`}".formatted(placedNames.remove(random.nextInt(placedNames.size()))));
+      }
+    }
+  }
+
+  /** Returns the registration of the procedure with another description. */
+  private Map<String, ?> createNewVersion(String procedure, String description) {
+    byte[] definition = catalog.getProcedure(procedure, WriteRequest.LATEST_VERSION).definition();
+    Map<String, Object> fields = new TreeMap<>(Values.toJavaMap(definition));
+    fields.put("description", description);
+    return Map.of("definition", fields);
+  }
+
+  /** Returns the arguments of a recent claim, which a restriction of its pallet would reject. */
+  private Map<String, Object> choosePalletArguments(SplittableRandom random) {
+    List<Write> claims =
+        tail.stream().filter(write -> write.getProcedure().equals("claim_pallet")).toList();
+    int age = random.nextInt(Math.min(claims.size(), 6));
+    return Values.toJavaMap(claims.get(claims.size() - 1 - age).getArgs());
+  }
+
+  private void appendQuarantine(Map<String, Object> pallet) throws WriteRefusedException {
+    Map<String, Object> arguments =
+        Map.of(
+            "partition", pallet.get("partition"),
+            "pallet_id", pallet.get("pallet_id"),
+            "reason", "damaged");
+    Operation operation = new Operation("place_quarantine", arguments);
+    appendWrite(createWrite(new WorkloadWrite(0, "audit", tail.size(), operation, 0, false), SITE));
   }
 
   /** Returns the replays that the call causes. */

@@ -104,8 +104,8 @@ class ArchitectureTest {
   void executionsUseOnlyTheCatalogMethodsThatCatalogImpactCovers() {
     Pattern covered =
         Pattern.compile(
-            "find(Credential|Principal)Revocation|findFootprint|getAccepting(OrRetired)?Site"
-                + "|get(Guards|Index|LatestProcedures|MaintainedIndexes|Owners|Procedure)"
+            "find(Credential|Principal|Submitter)Revocation|findFootprint|getAccepting(OrRetired)?Site"
+                + "|get(AcceptanceKey|Guards|Index|LatestProcedures|MaintainedIndexes|Owners|Procedure)"
                 + "|get(ReplicaSetMembers|Restores|Restrictions|RetiredSite|Site|VersionState)"
                 + "|has(FeatureVersion|Partition)|isSuperseded|lacksPartition"
                 + "|streamUsedFieldNames|createKey|equals");

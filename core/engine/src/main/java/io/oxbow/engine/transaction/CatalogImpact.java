@@ -129,6 +129,8 @@ public final class CatalogImpact implements ExecutionFilter {
             before.findCredentialRevocation(write), after.findCredentialRevocation(write))
         || !Objects.equals(
             before.findPrincipalRevocation(write), after.findPrincipalRevocation(write))
+        || !Objects.equals(
+            before.findSubmitterRevocation(write), after.findSubmitterRevocation(write))
         || (hasChangedSites && !hasSameRights(site, after.getAcceptingSite(write)));
   }
 

@@ -43,4 +43,4 @@ Two browser checks had been relaxed, and are as strict as at first again. `check
 | Headquarters showed a cut site's old location with the current time | It has only uploaded changes | The result says so, though not which sites are cut |
 | A site's history dropped a shipment after its receipt | The site may not read the sender's partition | The result says that other partitions are missing |
 
-`check-record-search.ts` checks all four.
+`check-record-search.ts` checks all four. The same tester found a slot's end before its start, which the stored order of fields caused, and "Unprotected" wider than its tile on a phone. `ExceptionApiTest.slotIsDescribedFromItsStart` and `check-fleet-view.ts` check those.

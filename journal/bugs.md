@@ -36,7 +36,8 @@ No storm has been measured with these fixes, and no upgrade from 0.6.0 under loa
 
 - After a gap: headquarters' lost writes are named only by a range; a rejection's details can be lost; a late site's writes can run out of order; a lifted recall can return; a repeated recall lists lawful claims; writes that 0.6.0 undid can return from an older backup; and one cursor expired across a restore.
 - After a gap, the dry run of an import at a site can be listed as `verdict_changed`.
-- An excluded site that is upgraded after its link has returned acknowledges writes on one disk.
+- An excluded site that is upgraded after its link has returned acknowledges writes on one disk, as `single_disk`. [The only fix is a feature](limits.md#the-only-fix-is-a-feature).
+- The dashboard offers Retry for a call with invalid arguments, which the node then refuses. Its "Drains in" was once empty halfway through a drain, for an unknown cause.
 
 ### Leads
 

@@ -4,7 +4,12 @@ import { CredentialSource, type BearerTokenSource, type Credential } from "./cre
 import { UnavailableError } from "./errors.js";
 import { FailoverTimeout } from "./failover-timeout.js";
 import type { NodeRequest } from "./request.js";
-import { SESSION_TOKEN_HEADER, SessionTokens, type TokenSnapshot } from "./session-tokens.js";
+import {
+  SESSION_TOKEN_HEADER,
+  SessionTokens,
+  exceedsHeader,
+  type TokenSnapshot,
+} from "./session-tokens.js";
 import { VerifiedTokens, provesSignature } from "./verified-tokens.js";
 
 const PROBE_INTERVAL_MILLIS = 5000;
@@ -157,7 +162,11 @@ export class NodePool {
     if (!request.dropsReadGuarantees) {
       await sessionTokens.pendingDrop?.catch(() => {});
     }
-    return { ...credential, sessionTokens, sent: sessionTokens.takeSnapshot() };
+    const sent = sessionTokens.takeSnapshot();
+    if (request.mayOmitSessionTokens && exceedsHeader(sent)) {
+      sent.tokens = [];
+    }
+    return { ...credential, sessionTokens, sent };
   }
 
   async sendRequest(

@@ -191,6 +191,15 @@ export class PendingWrite {
     return this.acknowledged || this.observations !== undefined;
   }
 
+  /**
+   * Returns false for an acknowledged write whose resend neither binds a conflict nor follows reads.
+   * The tokens may be too long to merge until a node has such writes again.
+   */
+  needsSessionTokens(): boolean {
+    const { on_predicted_conflict, writes_follow_reads } = this.body;
+    return !this.observations || on_predicted_conflict === "reject" || writes_follow_reads === true;
+  }
+
   /** Returns whether an unanswered attempt went to another site than `destination`. */
   wasSentToAnotherSite(destination: Destination | undefined): boolean {
     const scope = destination?.scope;

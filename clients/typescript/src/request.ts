@@ -20,6 +20,8 @@ export interface NodeRequest {
   principal?: string;
   /** If set, the request is sent only with this bearer token. */
   bearerToken?: string;
+  /** Whether it may go without the session tokens while those exceed a header. */
+  mayOmitSessionTokens?: boolean;
   /** Called once the source has given the bearer token. If it throws, the request is not sent. */
   checkCredential?: (credential: Credential) => void;
   /** Whether the application does not see a refusal of this request. */

@@ -17,6 +17,10 @@ export function selectHeaderTokens(tokens: string[]): string[] {
   return endIndex < 0 ? tokens : tokens.slice(0, endIndex);
 }
 
+export function exceedsHeader({ tokens }: TokenSnapshot): boolean {
+  return selectHeaderTokens(tokens).length < tokens.length;
+}
+
 /** The tokens sent with one request. */
 export interface TokenSnapshot {
   tokens: string[];

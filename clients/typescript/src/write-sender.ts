@@ -8,7 +8,7 @@ import type { NodePool } from "./node-pool.js";
 import type { PendingWrite } from "./pending-write.js";
 import type { BatchResult, Problem } from "./protocol.js";
 import { VALIDATION_SCOPE_PARAMETER, type Destination } from "./request.js";
-import { SESSION_TOKEN_HEADER } from "./session-tokens.js";
+import { SESSION_TOKEN_HEADER, exceedsHeader } from "./session-tokens.js";
 import { isAboutContent, type BatchFailure, type WriteWindow } from "./write-window.js";
 
 const BLOCKED_RESEND_MILLIS = 5000;
@@ -53,7 +53,12 @@ export class WriteSender {
       }
       const credential = this.pool.credentials.latest;
       const foreignWrite = this.window.findForeignWrite(credential.tokenHash);
-      const batch = this.window.takeBatch(this.#budget.maxLength, credential);
+      const tokens = this.pool.getSessionTokens(this.window.queue.principal).takeSnapshot();
+      const batch = this.window.takeBatch(
+        this.#budget.maxLength,
+        credential,
+        exceedsHeader(tokens),
+      );
       const [firstWrite = foreignWrite] = batch.keys();
       if (!firstWrite) {
         this.#budget.recordIdle();
@@ -141,6 +146,7 @@ export class WriteSender {
       body: text,
       formatLaterBody: (isFirst) => formatBody(isFirst, true),
       namesValidationScope: true,
+      mayOmitSessionTokens: !batch.some((write) => write.needsSessionTokens()),
       principal: this.window.queue.principal,
       bearerToken: isUnverified ? bearerToken : undefined,
       checkCredential: (sender) => {

@@ -136,7 +136,11 @@ export class WriteWindow {
   }
 
   /** Returns the next writes to send, with their JSON. Only the first may exceed `maxLength`. */
-  takeBatch(maxLength: number, { tokenHash, credentialId }: Credential): Map<PendingWrite, string> {
+  takeBatch(
+    maxLength: number,
+    { tokenHash, credentialId }: Credential,
+    hasLongTokens: boolean,
+  ): Map<PendingWrite, string> {
     const batch = new Map<PendingWrite, string>();
     let batchLength = 0;
     this.#omittedFields = new Set(this.unsupportedFields);
@@ -144,7 +148,13 @@ export class WriteWindow {
     for (const write of this.listOpenWrites(this.#nextSequenceToSend)) {
       const text = this.#formatWrite(write, credentialId);
       batchLength += text.length;
-      if ((batchLength > maxLength && batch.size > 0) || this.#isForeign(write, tokenHash)) {
+      const [first] = batch.keys();
+      const delaysResends =
+        hasLongTokens && write.needsSessionTokens() && !first?.needsSessionTokens();
+      if (
+        (first && (batchLength > maxLength || delaysResends)) ||
+        this.#isForeign(write, tokenHash)
+      ) {
         break;
       }
       this.#nextSequenceToSend = write.sequence + 1;

@@ -85,6 +85,14 @@ async function checkWitnessFaults(): Promise<void> {
   await injectFaults("cut witness-3");
   await waitForTile("Loss of headquarters", "Waiting1 of 3");
   await waitForText(pages, "#problems", "No verdicts: the commit group waits for two witnesses.");
+  const valueOverflow = await pages[1]!
+    .locator(".tile", { hasText: "Loss of headquarters" })
+    .locator("strong")
+    .evaluate((value) => {
+      value.textContent = "Unprotected";
+      return value.scrollWidth - value.clientWidth;
+    });
+  assert.equal(valueOverflow, 0, "the longest state fits its tile at a phone's width");
   await injectFaults("heal witness-2", "heal witness-3");
   await waitForText(pages, "#problems", HEALTHY);
 }

@@ -1,6 +1,15 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { CALL, MemoryStore, MockSite, answerWrites, type MockRequest } from "./mock-site.js";
+import {
+  CALL,
+  MemoryStore,
+  MockSite,
+  answerWrites,
+  createProblem,
+  createRefusal,
+  createReply,
+  type MockRequest,
+} from "./mock-site.js";
 
 const TOKEN_HEADER = "Oxbow-Session-Token";
 
@@ -36,4 +45,52 @@ test("the tokens of many outboxes are merged in parts, and none is dropped", asy
 
   assert.ok(headers.every((header) => header.length < 8000));
   assert.equal([...sessionsByToken.values()].at(-1)!.size, 2 * stores.length);
+});
+
+test("acknowledged writes are resent although no node merges the tokens", async (context) => {
+  const site = new MockSite(context);
+  const acknowledge = (write: Parameters<typeof createReply>[0]) => ({
+    ...createReply(write, "tentative"),
+    observations: "observed",
+  });
+  site.answerBatch = (writes) => {
+    const response = answerWrites(writes, acknowledge);
+    response.headers.set(TOKEN_HEADER, `token-${writes[0]!.session}`);
+    return response;
+  };
+  const stores = Array.from({ length: 70 }, () => new MemoryStore());
+  for (const store of stores) {
+    const { session } = await site.openSession({ store });
+    await (
+      await session.submitWrite(CALL)
+    ).acknowledgement;
+    await session.close();
+  }
+  const store = stores.pop()!;
+  const unavailable = () => createRefusal(createProblem(503, "not_ready"));
+  const { answerBatch } = site;
+  site.answerBatch = unavailable;
+  const offline = await site.openSession({ store });
+  await offline.session.submitWrite(CALL);
+  await offline.session.close();
+
+  site.answerBatch = answerBatch;
+  let isMergeRefused = true;
+  site.answerRead = (request) => {
+    const header = request.headers[TOKEN_HEADER] ?? "";
+    return isMergeRefused && header.split(",").length > 40
+      ? createRefusal(createProblem(400, "invalid", TOKEN_HEADER))
+      : Response.json({ pending: [] }, { headers: { [TOKEN_HEADER]: `merged` } });
+  };
+  const client = site.createClient();
+  site.answerBatch = unavailable;
+  await Promise.all(stores.map((each) => site.openSession({ store: each, client })));
+  site.answerBatch = answerBatch;
+  const { session } = await site.openSession({ store, client });
+  const [resent, queued] = session.getPendingWrites();
+
+  await resent!.acknowledgement;
+  assert.equal(session.listPendingWrites()[1]!.acknowledged, false);
+  isMergeRefused = false;
+  await queued!.acknowledgement;
 });

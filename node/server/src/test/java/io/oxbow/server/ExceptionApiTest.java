@@ -231,6 +231,15 @@ final class ExceptionApiTest extends FleetTestBase {
   }
 
   @Test
+  void slotIsDescribedFromItsStart() throws Exception {
+    byte[] slot = Values.fromJava(Map.of("start", "08:00", "end", "09:00"));
+    addException(createCall(5, "book_dock", "P"), Outcome.MERGED, slot);
+
+    assertThat(fetchJson(supervisor, "?after=4").at("/exceptions/0/explanation/happened").asText())
+        .contains("(start 08:00, end 09:00)");
+  }
+
+  @Test
   void searchFindsWhatACardShows() throws Exception {
     addException(createCall(5, "claim_pallet", "A\"B\\C"), Outcome.APPLIED, null);
 

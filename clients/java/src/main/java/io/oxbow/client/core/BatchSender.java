@@ -264,6 +264,7 @@ final class BatchSender {
   private Batch takeBatch(BearerCredential credential) throws IOException {
     List<ChainedWrite> writes = new ArrayList<>(1);
     long bytes = 0;
+    boolean exceedsHeader = queue.tokens.getSnapshot().exceedsHeader();
     for (ChainedWrite write = chain.findWriteAfter(nextSequence - 1);
         write != null && writes.size() < Protocol.MAX_BATCH_WRITES;
         write = chain.findWriteAfter(write.sequence)) {
@@ -274,7 +275,10 @@ final class BatchSender {
       if (!writes.isEmpty()
           && (bytes + writeBytes > budget.getLimitBytes()
               || !maySend(write, credential)
-              || isHeldElsewhere(write))) {
+              || isHeldElsewhere(write)
+              || (exceedsHeader
+                  && write.stored.needsSessionTokens()
+                  && !writes.get(0).stored.needsSessionTokens()))) {
         break;
       }
       writes.add(write);

@@ -46,6 +46,11 @@ public interface Request<T> {
     return false;
   }
 
+  /** Returns false if it may go without the session tokens while those exceed a header. */
+  default boolean needsSessionTokens() {
+    return true;
+  }
+
   /** Returns whether each attempt must name the validation scope of its node. */
   default boolean namesValidationScope() {
     return false;
@@ -81,6 +86,11 @@ public interface Request<T> {
 
     public SubmitWrites(List<OutgoingWrite> writes, long transferNanos) {
       this(writes, transferNanos, null);
+    }
+
+    @Override
+    public boolean needsSessionTokens() {
+      return writes.stream().anyMatch(outgoing -> outgoing.write().needsSessionTokens());
     }
 
     @Override

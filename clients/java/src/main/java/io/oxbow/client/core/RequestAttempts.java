@@ -92,6 +92,9 @@ final class RequestAttempts<T> implements Cancellable {
     }
     state = State.RUNNING;
     sentTokens = tokens.getSnapshot();
+    if (sentTokens.exceedsHeader() && !request.needsSessionTokens()) {
+      sentTokens = new SessionTokens.Snapshot(List.of(), sentTokens.resetCount());
+    }
     mergeTokensAndSend(sentTokens.tokens());
   }
 

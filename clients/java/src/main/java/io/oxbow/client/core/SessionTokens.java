@@ -19,7 +19,11 @@ final class SessionTokens {
   private static final int MAX_HEADER_LENGTH = 6 << 10;
 
   /** The tokens sent with one request. */
-  record Snapshot(List<String> tokens, long resetCount) {}
+  record Snapshot(List<String> tokens, long resetCount) {
+    boolean exceedsHeader() {
+      return selectHeaderTokens(tokens).size() < tokens.size();
+    }
+  }
 
   /**
    * The {@code history_forked} that a copy or an outbox has met, and no call of the application

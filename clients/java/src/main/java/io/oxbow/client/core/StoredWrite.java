@@ -109,6 +109,16 @@ public record StoredWrite(
     return body.contains("\"on_predicted_conflict\"") ? toBody().onPredictedConflict() : null;
   }
 
+  /**
+   * Returns false for an acknowledged write whose resend neither binds a conflict nor follows
+   * reads. The tokens may be too long to merge until a node has such writes again.
+   */
+  boolean needsSessionTokens() {
+    return observations == null
+        || BindingConflicts.REJECT.equals(findConflictPolicy())
+        || Boolean.TRUE.equals(toBody().writesFollowReads());
+  }
+
   /** Adds the field {@code read_token} to the body of a write that has not been stored yet. */
   StoredWrite withReadToken(String token) {
     String field = ",\"read_token\":" + new String(Json.encodeValue(token), UTF_8);

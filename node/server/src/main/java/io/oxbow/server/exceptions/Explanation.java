@@ -7,6 +7,7 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.replication.Verdict;
 import io.oxbow.service.SiteChange;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -183,7 +184,9 @@ public record Explanation(
   private static String formatValue(@Nullable Object value) {
     return switch (value) {
       case Map<?, ?> fields ->
+          // A stored map is sorted by name, which puts a slot's end before its start.
           fields.entrySet().stream()
+              .sorted(Comparator.comparing(field -> field.getKey().equals("end")))
               .map(field -> formatField(field.getKey().toString(), field.getValue()))
               .collect(Collectors.joining(", "));
       case List<?> elements ->

@@ -51,6 +51,7 @@
 | `WriteIdentityTest.restartRemembersWhichWritesWereNeverSent` | The refusal is `invalid`, not `forbidden` | A resumed, forbidden write now waits for its own site, which `QueuedWriteTest` checks |
 | `QueuedWriteTest.acknowledgedWriteIsLeftToItsFirstSite` | The scripted site refuses the resend with `on_refusal`, as another site's node does | The node now makes that decision |
 | `check-example.ts`, `check-offline-example.ts` | The refused scan has a SKU of 400 characters, and not a quantity of 0. Results and queued scans are expected in words | [The form](bug-scanner-example-misleads.md) now refuses 0, which is checked |
+| The simulator's `LargeRecordEditor` | It checks the keys with its prefix, and not all keys from that prefix on | `CostlyBatchSender` writes later keys to the same partition |
 | `check-browser-storage.ts` | It searches the whole profile, also for the copy's key, and asserts the result itself | [Fixed](bug-browser-erase-leaves-records.md) |
 | The benchmarks' `SiteContext.recordRefusal` | **Looser.** A refusal of `resend_age_ms`, `submitted_with`, `attempt` or `on_predicted_conflict` is not recorded, and does not end the run | An older node refuses them during `bench upgrade`, and the client [resends without them](bug-older-node-costs-write.md) |
 | The clients' tests of a clock correction within a process | An unanswered write and a signed batch must have the wall clock's age, where they had to have none. A write that was never sent must still have none | They required [a wrong answer](bug-sleep-hides-resend-age.md) |

@@ -149,7 +149,8 @@ final class LargeRecordEditor implements Participant {
   }
 
   private void checkLengths(String source, long csn, Map<String, Map<String, Object>> records) {
-    Map<String, Map<String, Object>> edited = new TreeMap<>(records).tailMap(PREFIX);
+    Map<String, Map<String, Object>> edited = new TreeMap<>(records);
+    edited.keySet().removeIf(key -> !key.startsWith(PREFIX));
     long totalLength = 0;
     boolean isConsistent = true;
     for (Map.Entry<String, Map<String, Object>> record : edited.entrySet()) {

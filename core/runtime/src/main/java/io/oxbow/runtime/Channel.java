@@ -23,7 +23,9 @@ public enum Channel {
   /** From a commit node to a witness: the committed log, claims and reads. */
   WITNESS(10),
   /** From the commit leader to a witness: the catalog's revocations. */
-  REVOCATIONS(14);
+  REVOCATIONS(14),
+  /** Between the nodes of one site: the committed writes that a new disk lacks. */
+  RETAINED_WRITES(15);
 
   private final int wireId;
 

@@ -15,6 +15,7 @@ import io.oxbow.replication.LoggedWrite;
 import io.oxbow.service.LogPage;
 import io.oxbow.service.LogRequest;
 import io.oxbow.service.NodeService;
+import io.oxbow.testkit.SimulatedNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -25,6 +26,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -47,6 +49,10 @@ final class RecoveryEquivalence {
   private final RunContext run;
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
+
+  /** Separate, so that recorded seeds keep their other draws. */
+  private final RandomGenerator replacementRandom;
+
   private final Administrator administrator;
   private final RestoreOperator operator;
   private final Path archive;
@@ -60,6 +66,7 @@ final class RecoveryEquivalence {
     archive = createArchiveDirectory(directory);
     cluster = run.cluster();
     random = run.getRandom();
+    replacementRandom = new SplittableRandom(cluster.getSimulation().getSeed()).split().split();
     mode = run.drawElement(List.of(Mode.BACKUP, Mode.BACKUP, Mode.ARCHIVE));
     restoreCount = random.nextInt(3) == 0 ? 2 : 1;
     operator = new RestoreOperator(run, directory);
@@ -107,8 +114,10 @@ final class RecoveryEquivalence {
     Map<String, String> lostState = readState.get();
 
     for (int index = 0; index < restoreCount; index++) {
+      if (replacementRandom.nextInt(3) == 0) {
+        replaceSiteDisks(SimulatedCluster.SITES.getFirst());
+      }
       // A second restore with an archive replays the first recovery from that.
-
       if (random.nextInt(3) == 0) {
         interruptRecovery(backup, lostLog);
       }
@@ -161,6 +170,26 @@ final class RecoveryEquivalence {
       participants.addAll(OwnedWriter.startWriters(run, administrator));
     }
     return participants;
+  }
+
+  /** Replaces each disk once the previous one has copied its peers' retained writes. */
+  private void replaceSiteDisks(String site) {
+    run.recorder().incrementCount("sites_replaced_before_restore");
+    for (String name : SimulatedCluster.getNodeNames(site)) {
+      SimulatedNode node = cluster.getSimulation().getNode(name);
+      node.kill();
+      node.getDisk().wipe();
+      node.getDisk().clearFaults();
+      cluster.getCsnMonitor().recordDiskLoss(name);
+      cluster.startNode(name);
+      operator.waitUntil(
+          () -> {
+            NodeService service = cluster.findService(name);
+            return service != null
+                && Boolean.FALSE.equals(service.getStatus().details().get("has_uncopied_writes"));
+          },
+          name + " does not copy the retained writes");
+    }
   }
 
   /** Leaves a recovery that still waits for a cut site, so the next restore has to repeat it. */

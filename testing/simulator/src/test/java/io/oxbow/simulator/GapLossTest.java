@@ -1,8 +1,5 @@
 package io.oxbow.simulator;
 
-import static io.oxbow.simulator.RecoveryCluster.NODE_A;
-import static io.oxbow.simulator.RecoveryCluster.SITE;
-import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static io.oxbow.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,23 +22,6 @@ final class GapLossTest {
     runbook =
         RestoreRunbook.startFleetAndBackUp(1, SiteSettings.DEFAULTS, directory.resolve("backup"));
     fleet = runbook.fleet();
-  }
-
-  @Test
-  void siteResubmitsAWriteAfterItsDisksWereReplacedInTurn() {
-    fleet.commitWrite(NODE_A, createReceipt("s", 2, 30));
-    fleet.simulation.runFor(5000);
-    for (String name : SimulatedCluster.getNodeNames(SITE)) {
-      fleet.wipeNode(name);
-      fleet.startNodes(List.of(name));
-      fleet.simulation.runFor(3000);
-    }
-
-    runbook.restoreGroup();
-    runbook.confirmGap(3);
-
-    long stock = runbook.waitForCommonStock();
-    expectFailure("gap-loses-write-of-replaced-disks", () -> assertThat(stock).isEqualTo(130));
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.oxbow.storage.SegmentLogOptions;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -112,13 +113,17 @@ public final class RetainedWrites {
    * Durably keeps the readable records of the log in {@code directory}, which a repair set aside.
    */
   public void retainSalvagedLog(String directory, long csn) {
+    try (LogPrefixReader reader = new LogPrefixReader(disk, directory)) {
+      retainRecords(Stream.generate(reader::readNext).takeWhile(Objects::nonNull), csn);
+    }
+  }
+
+  /** Durably keeps {@code records} of a tentative log, which committed through {@code csn}. */
+  public void retainRecords(Stream<byte[]> records, long csn) {
     long recordBytes;
-    try (LogPrefixReader reader = new LogPrefixReader(disk, directory);
-        SegmentLog log =
-            SegmentLog.open(disk, INCOMING_DIRECTORY, new SegmentLogOptions(Long.MAX_VALUE, 0))) {
-      for (byte[] record; (record = reader.readNext()) != null; ) {
-        log.append(record);
-      }
+    try (SegmentLog log =
+        SegmentLog.open(disk, INCOMING_DIRECTORY, new SegmentLogOptions(Long.MAX_VALUE, 0))) {
+      records.forEachOrdered(log::append);
       log.sync();
       recordBytes = log.getEndPosition() - log.getStartPosition();
     }
@@ -126,7 +131,7 @@ public final class RetainedWrites {
   }
 
   /** Durably records that writes through {@code csn} may be missing. */
-  private void advanceDroppedCsn(long csn) {
+  public void advanceDroppedCsn(long csn) {
     if (csn > droppedCsn) {
       ByteWriter output = new ByteWriter(10);
       output.writeVarint(csn);

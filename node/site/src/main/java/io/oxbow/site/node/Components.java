@@ -27,6 +27,7 @@ import io.oxbow.site.peer.QueryLink;
 import io.oxbow.site.peer.SnapshotHandoff;
 import io.oxbow.site.recovery.CatchUp;
 import io.oxbow.site.recovery.DirectoryOwnership;
+import io.oxbow.site.recovery.RetainedCopier;
 import io.oxbow.site.recovery.SiteRepair;
 import io.oxbow.site.recovery.TailSalvage;
 import io.oxbow.site.replica.CommittedPrefix;
@@ -66,6 +67,7 @@ final class Components implements AutoCloseable {
   final LongPolls longPolls = new LongPolls();
   final TailSalvage salvage;
   final CatchUp catchUp;
+  final RetainedCopier retainedCopier;
   final DiskWatchdog watchdog;
   final PacingPolicy policy;
   final SiteTracer tracer;
@@ -202,6 +204,11 @@ final class Components implements AutoCloseable {
             new TailSalvage.Parts(
                 replica, storage, queries, readiness::canImportSalvage, requestRound),
             settings.siteBlockBytes());
+    retainedCopier =
+        new RetainedCopier(
+            environment,
+            new RetainedCopier.Parts(
+                disk, storeLoop, storage, replica, membership, catchUp, salvage));
     DigestAuditor.Subject subject =
         new DigestAuditor.Subject(
             identity.nodeName(),
@@ -243,6 +250,7 @@ final class Components implements AutoCloseable {
     details.put("scratch_bytes", getScratchBytes());
     details.put("oldest_accept_time_millis", replica.getTail().getOldestAcceptTimeMillis());
     details.put("logs_to_salvage", salvage.getPendingLogCount());
+    details.put("has_uncopied_writes", retainedCopier.isPending());
     handoff.describe(details);
     details.put("peers", membership.getPeers().stream().map(PeerState::describe).toList());
     return details;

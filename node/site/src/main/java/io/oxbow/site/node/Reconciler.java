@@ -159,6 +159,7 @@ final class Reconciler implements SnapshotHandoff.Listener {
     millisSinceMaintenance += tickMillis;
     if (millisSinceMaintenance >= MAINTENANCE_INTERVAL_MILLIS) {
       millisSinceMaintenance = 0;
+      parts.retainedCopier.handleTick();
       parts.storage.maintain(
           parts.replica,
           parts.membership.getSitePeers().stream().map(PeerState::getNeededCsn).toList(),

@@ -45,6 +45,11 @@ public final class PeerState {
     return sameSite;
   }
 
+  /** Returns whether the peer has reported a release that supports {@code version}. */
+  public boolean supportsFeatureVersion(int version) {
+    return featureVersion >= version;
+  }
+
   public boolean isAlive() {
     return leaseMillis > 0;
   }

@@ -5,6 +5,7 @@ import io.oxbow.storage.Disk;
 import io.oxbow.storage.LogPrefixReader;
 import io.oxbow.storage.SegmentLog;
 import java.util.ArrayDeque;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,11 @@ final class RetainedScan implements AutoCloseable {
   /** Returns the CSN of the last batch that could not be read to its end, or 0. */
   long getDamagedCsn() {
     return damagedCsn;
+  }
+
+  /** Returns the CSN of the batch that held the last record, or nothing for the live segments. */
+  OptionalLong findBatchCsn() {
+    return batchReader == null ? OptionalLong.empty() : OptionalLong.of(batchCsn);
   }
 
   /** Returns null at the end. */

@@ -45,10 +45,11 @@ public final class SiteStorage implements AutoCloseable {
   private static final String DISCARDED_VECTOR_FILE = "/discarded-vector";
   private static final int DISCARDED_VECTOR_FORMAT_VERSION = 1;
 
-  /** A spool that a crash has left, and what only the recovery of release 0.6.0 read. */
+  /** The scratch stores that a crash has left, and what only the recovery of release 0.6.0 read. */
   private static final List<String> UNUSED_FILES =
       List.of(
           ResubmissionSpool.STORE_NAME,
+          RetainedImport.STORE_NAME,
           "abandoned-vector",
           "known-restores",
           "retained-copy",
@@ -75,6 +76,9 @@ public final class SiteStorage implements AutoCloseable {
 
   /** Owned by the store's loop. */
   private volatile @Nullable ResubmissionSpool spool;
+
+  /** Owned by the store's loop. */
+  private volatile @Nullable RetainedImport retainedImport;
 
   private volatile long freeBytes;
   private volatile VersionVector discardedVector;
@@ -143,6 +147,21 @@ public final class SiteStorage implements AutoCloseable {
         new OpenStampProgress(searchedCsn, executedCsn, openStampProgress.submittedVector()));
   }
 
+  /**
+   * Adopts the {@link OpenStampProgress} of a peer whose entries this node copies, so that it does
+   * not submit again what that peer has resubmitted. Blocks on the disk.
+   */
+  public void addSubmittedEntries(VersionVector submitted, long executedCsn) {
+    OpenStampProgress own = openStampProgress;
+    if (!own.submittedVector().dominates(submitted)) {
+      setOpenStampProgress(
+          new OpenStampProgress(
+              own.searchedCsn(),
+              Math.max(own.executedCsn(), executedCsn),
+              own.submittedVector().merge(submitted)));
+    }
+  }
+
   OpenStampProgress getOpenStampProgress() {
     return openStampProgress;
   }
@@ -190,6 +209,28 @@ public final class SiteStorage implements AutoCloseable {
     if (deleted != null) {
       deleted.delete();
     }
+  }
+
+  /** Only the store's loop may call this and the next two methods. */
+  public void openRetainedImport() {
+    retainedImport = new RetainedImport(disk, this);
+  }
+
+  public RetainedImport getRetainedImport() {
+    return Objects.requireNonNull(retainedImport);
+  }
+
+  public void deleteRetainedImport() {
+    RetainedImport deleted = retainedImport;
+    retainedImport = null;
+    if (deleted != null) {
+      deleted.delete();
+    }
+  }
+
+  /** Returns whether {@link #maintain} would keep further retained writes. */
+  public boolean hasSpaceForRetainedWrites() {
+    return freeBytes >= 2 * settings.siteDiskReserveBytes();
   }
 
   /** The spool may use half of the reserve, since the node cannot follow without it. */
@@ -326,6 +367,10 @@ public final class SiteStorage implements AutoCloseable {
     ResubmissionSpool open = spool;
     if (open != null) {
       open.close();
+    }
+    RetainedImport openImport = retainedImport;
+    if (openImport != null) {
+      openImport.close();
     }
     tailSegments.close();
     commitSegments.close();

@@ -42,7 +42,6 @@ No storm has been measured with these fixes, and no upgrade from 0.6.0 under loa
 ### Leads
 
 - Two short `torture` runs with seed 5 and three sites failed, on four cores of an overloaded machine. One had 39 stalls and a recall without a verdict after 180 s, and in the other a restarted member stayed 27 s behind. Neither has been repeated on idle cores, so the cause is unknown.
-- By reading: `restore --accept-gap` without two witnesses may ignore a used generation; a leader that reaches one intact and one new witness never hands over; and witnesses never read their logs again, so damage there stays hidden.
 - On saturated cores, two upgraded members of a mixed group each stayed unready for 90 s. A member of 0.8.0 ignores the hints of 0.7.0.
 - Most of these fixes have directed tests, but no trigger in the random seeds or in `torture`.
 

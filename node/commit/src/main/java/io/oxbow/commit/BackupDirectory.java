@@ -1,5 +1,7 @@
 package io.oxbow.commit;
 
+import java.io.UncheckedIOException;
+import io.oxbow.engine.catalog.Histories;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.TransferControl;
@@ -17,8 +19,10 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +37,8 @@ public final class BackupDirectory {
   private static final String DESCRIPTOR_FILE = "verified";
   private static final int FORMAT_VERSION = 1;
   private static final Pattern NAME = Pattern.compile("csn-\\d{16}-\\d{8}T\\d{9}Z");
+  private static final Pattern GENERATION_NAME =
+      Pattern.compile("generation-(\\d{3})-([0-9a-f]{16})");
 
   /**
    * A verified backup.
@@ -65,6 +71,37 @@ public final class BackupDirectory {
       }
     }
     return backups;
+  }
+
+  /** Durably records that history {@code historyId} uses the CSNs of {@code generation}. */
+  static void recordGeneration(Path directory, int generation, long historyId) {
+    Path file =
+        directory.resolve(
+            String.format(Locale.ROOT, "generation-%03d-%016x", generation, historyId));
+    try {
+      LocalDisk.moveDurably(Files.write(getIncompletePath(file), new byte[0]), file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the highest generation that the fleet of {@code historyId} has recorded, or 0. */
+  public static int readLastGeneration(Path directory, long historyId) {
+    if (!Files.isDirectory(directory)) {
+      return 0;
+    }
+    try (Disk disk = LocalDisk.openReadOnly(directory)) {
+      return disk.listFiles("").stream()
+          .map(GENERATION_NAME::matcher)
+          .filter(Matcher::matches)
+          .filter(
+              name ->
+                  Histories.haveCommonAncestor(
+                      HexFormat.fromHexDigitsToLong(name.group(2)), historyId))
+          .mapToInt(name -> Integer.parseInt(name.group(1)))
+          .max()
+          .orElse(0);
+    }
   }
 
   public static boolean hasScheduledName(Path backup) {

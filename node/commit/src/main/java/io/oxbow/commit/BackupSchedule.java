@@ -38,9 +38,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has the leader keep the {@link BackupDirectory} current, and tells the log behind which entry the
- * witnesses may truncate. The directory is the only state, so a new leader continues. The witnesses
- * remember that the fleet has had a backup, which tells a new directory from an empty mount point.
- * No commit waits for the directory: while it fails or hangs, the backup becomes overdue.
+ * witnesses may truncate. The directory is the only state, so a new leader continues. The
+ * witnesses, or else the log, remember that the fleet has had a backup, which tells a new directory
+ * from an empty mount point. No commit waits for a backup: while the directory fails or hangs, the
+ * backup becomes overdue.
  *
  * <p>Owned by the main loop. One step at a time runs on a loop of its own.
  */
@@ -68,6 +69,7 @@ final class BackupSchedule {
   private final BackupSettings settings;
   private final Components components;
   private final Metrics.Counter failures;
+  private Supplier<@Nullable Path> directorySupplier = () -> null;
   private boolean isStepRunning;
   private long nextAttemptMillis = Long.MIN_VALUE;
 
@@ -102,12 +104,53 @@ final class BackupSchedule {
   }
 
   void scheduleTick(Supplier<@Nullable Path> directory) {
+    directorySupplier = directory;
     loop.schedule(
         POLL_MILLIS,
         () -> {
           scheduleTick(directory);
           runTick(directory.get());
         });
+  }
+
+  /**
+   * Records the generation of {@code override} in the directory, if the schedule has one, so that a
+   * restore does not use it again. Any thread may call it. After a failure, the result is false
+   * once another attempt is due.
+   */
+  CompletableFuture<Boolean> recordGeneration(RestoreRecord override) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          Path directory = directorySupplier.get();
+          if (directory == null || settings.intervalMillis() == 0) {
+            result.complete(true);
+            return;
+          }
+          Runnable writeRecord =
+              () -> {
+                listFleetBackups(directory);
+                BackupDirectory.recordGeneration(
+                    directory, override.generation(), override.historyId());
+              };
+          var _ =
+              CompletableFuture.runAsync(writeRecord, backupLoop)
+                  .whenCompleteAsync((_, failure) -> finishRecord(result, failure), loop);
+        });
+    return result;
+  }
+
+  private void finishRecord(CompletableFuture<Boolean> result, @Nullable Throwable failure) {
+    if (failure == null) {
+      result.complete(true);
+      return;
+    }
+    failures.increment();
+    LOG.error(
+        "after the override, the group admits no write until two witnesses or backup_directory"
+            + " have its generation: {}",
+        Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
+    loop.schedule(POLL_MILLIS, () -> result.complete(false));
   }
 
   /** Adds the schedule's state to a status, if this member runs it. */
@@ -166,12 +209,19 @@ final class BackupSchedule {
         BackupDirectory.listBackups(directory).stream()
             .filter(backup -> Histories.haveCommonAncestor(backup.historyId(), historyId))
             .toList();
-    if (backups.isEmpty()
-        && components.log().getProtection().witnesses().stream()
-            .anyMatch(WitnessProgress::hasBackup)) {
+    if (backups.isEmpty() && hasHadBackup()) {
       SharedDirectories.checkEmptyIsAccepted("backup_directory", directory);
     }
     return backups;
+  }
+
+  /** Without witnesses, only the restore itself shows that a restored group has had a backup. */
+  private boolean hasHadBackup() {
+    Protection protection = components.log().getProtection();
+    return protection.hasBackup()
+        || (protection.state() == Protection.State.NO_WITNESSES
+            && components.state().getApplied().catalog().getRestores().findLatestFounding()
+                != null);
   }
 
   /** Leaves out the backups of lost commits, which are never pruned. */

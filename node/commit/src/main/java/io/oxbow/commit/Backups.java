@@ -152,7 +152,7 @@ public final class Backups {
     if (replay != null) {
       replay.replayOnto(disk, position);
     }
-    return finishOffline(disk, members, randomBits, generation);
+    return finishOffline(disk, members, randomBits, generation, /* usedGeneration= */ 0);
   }
 
   /**
@@ -196,11 +196,15 @@ public final class Backups {
 
   /** Leaves the choice of the generation, and the start record, to the member's first start. */
   public static PendingRestore finishOffline(
-      Disk disk, List<String> members, long randomBits, int generation) {
+      Disk disk, List<String> members, long randomBits, int generation, int usedGeneration) {
     checkNoMemberIsRevoked(disk, members);
     PendingRestore restore =
         createPendingRestore(
-            StoredPosition.read(disk).toPosition(), members, randomBits, generation);
+            StoredPosition.read(disk).toPosition(),
+            members,
+            randomBits,
+            generation,
+            usedGeneration);
     restore.write(disk);
     markRestoreComplete(disk);
     return restore;
@@ -329,9 +333,13 @@ public final class Backups {
   }
 
   private static PendingRestore createPendingRestore(
-      Position position, List<String> members, long randomBits, int generation) {
+      Position position,
+      List<String> members,
+      long randomBits,
+      int generation,
+      int usedGeneration) {
     long historyId = Histories.deriveHistoryId(position.getHistoryId(), randomBits);
-    int minGeneration = Histories.getGeneration(position.getCsn()) + 1;
+    int minGeneration = Math.max(usedGeneration, Histories.getGeneration(position.getCsn())) + 1;
     if (historyId == position.getHistoryId()) {
       throw new UnusableDirectoryException("a restore needs a new history id");
     }
@@ -341,7 +349,7 @@ public final class Backups {
           "this backup needs a generation from %d to %d"
               .formatted(minGeneration, Histories.MAX_GENERATION));
     }
-    return new PendingRestore(historyId, position.getCsn(), generation, members);
+    return new PendingRestore(historyId, position.getCsn(), generation, members, usedGeneration);
   }
 
   /** Links the table files of {@code source}, which never change, and copies the others. */

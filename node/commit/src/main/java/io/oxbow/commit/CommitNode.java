@@ -35,6 +35,7 @@ import io.oxbow.consensus.RaftGroup;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.consensus.WitnessTopology;
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.ExceptionScan;
@@ -74,6 +75,7 @@ import io.oxbow.storage.Disk;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -166,7 +168,8 @@ public final class CommitNode implements NodeService {
                 disk, state, feedLog, this::getPipeline, transfers, environment.getClock()),
             new MemberProtection(witnesses, state));
     readiness = new MemberReadiness(log, state);
-    generations = new GenerationStarter(executorLoop, log, state, readiness);
+    generations =
+        new GenerationStarter(executorLoop, log, state, readiness, this::recordGeneration);
     feed =
         new FeedServer(
             environment,
@@ -325,6 +328,10 @@ public final class CommitNode implements NodeService {
   /** Has this member write the scheduled backups while it leads and {@code directory} is set. */
   public void startBackupSchedule(Supplier<@Nullable Path> directory) {
     backups.scheduleTick(directory);
+  }
+
+  private CompletableFuture<Boolean> recordGeneration(RestoreRecord override) {
+    return backups.recordGeneration(override);
   }
 
   /** Runs {@code backup}, {@code replace-member} or {@code override-restart-rule}. */

@@ -115,10 +115,12 @@ public final class GenerationClaimant implements MessageLink.Handler {
     if (restore.generation() != 0) {
       return CompletableFuture.completedFuture(restore);
     }
+    int knownGeneration =
+        Math.max(restore.usedGeneration(), Histories.getGeneration(restore.forkCsn()));
     return claimGeneration(
             environment,
             restore.historyId(),
-            Math.max(usedGeneration, Histories.getGeneration(restore.forkCsn())) + 1,
+            Math.max(usedGeneration, knownGeneration) + 1,
             topologySets.isEmpty() ? readReplicaSets(disk) : topologySets,
             Long.MAX_VALUE)
         .thenApply(

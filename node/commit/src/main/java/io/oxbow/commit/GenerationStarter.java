@@ -7,9 +7,13 @@ import io.oxbow.commit.state.MemberReadiness;
 import io.oxbow.consensus.CommittedEntry;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.catalog.Histories;
+import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.engine.catalog.StartRecord;
 import io.oxbow.runtime.EventLoop;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +21,9 @@ import org.slf4j.LoggerFactory;
  * Has a leader start a generation before it admits any write, if the restart rule was overridden.
  * The override may have lost commits, whose CSNs must not name other writes. Owned by the executor
  * loop, so that admission starts after the record's result is reported.
+ *
+ * <p>A restore must not use that generation again. So the leader also waits until two witnesses
+ * have the record, or the backup directory has the generation.
  *
  * <p>It also delays a leader that is at CSN 0 only because it has yet to execute its log. Admission
  * would take its group for a new one.
@@ -29,12 +36,22 @@ final class GenerationStarter {
   private final ReplicatedLog log;
   private final CommitState state;
   private final MemberReadiness readiness;
+  private final Function<RestoreRecord, CompletableFuture<Boolean>> recordGeneration;
+
+  /** The last call of {@link #recordGeneration} in this term. */
+  private @Nullable CompletableFuture<Boolean> recordAttempt;
+
   private long leaderTerm;
   private long proposedTerm;
   private long lastCommandIndex;
 
   GenerationStarter(
-      EventLoop loop, ReplicatedLog log, CommitState state, MemberReadiness readiness) {
+      EventLoop loop,
+      ReplicatedLog log,
+      CommitState state,
+      MemberReadiness readiness,
+      Function<RestoreRecord, CompletableFuture<Boolean>> recordGeneration) {
+    this.recordGeneration = recordGeneration;
     this.loop = loop;
     this.log = log;
     this.state = state;
@@ -48,6 +65,7 @@ final class GenerationStarter {
    */
   void beginTerm(long term, long deliveredIndex, Runnable onStarted) {
     leaderTerm = term;
+    recordAttempt = null;
     advance(term, deliveredIndex, onStarted);
   }
 
@@ -69,7 +87,9 @@ final class GenerationStarter {
     }
     AppliedState applied = state.getApplied();
     long historyId = readiness.findUnstartedHistoryId(applied);
-    if (historyId == 0 && (applied.csn() > 0 || applied.index() >= lastCommandIndex)) {
+    if (historyId == 0
+        && (applied.csn() > 0 || applied.index() >= lastCommandIndex)
+        && checkGenerationIsRecorded(applied)) {
       onStarted.run();
       return;
     }
@@ -89,5 +109,20 @@ final class GenerationStarter {
       log.propose(term, List.of(Command.createStart(record).encode()));
     }
     loop.schedule(POLL_MILLIS, () -> advance(term, deliveredIndex, onStarted));
+  }
+
+  /** Returns false while only the members know of a generation that an override has started. */
+  private boolean checkGenerationIsRecorded(AppliedState applied) {
+    RestoreRecord latest = applied.catalog().getRestores().findLatest();
+    if (latest == null
+        || !latest.isOverride()
+        || applied.csn() > latest.getStartCsn()
+        || log.getProtection().witnessedIndex() >= applied.index()) {
+      return true;
+    }
+    if (recordAttempt == null || !recordAttempt.getNow(true)) {
+      recordAttempt = recordGeneration.apply(latest);
+    }
+    return recordAttempt.getNow(false);
   }
 }

@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * generation. Every call blocks on the disk.
  *
  * @param generation 0 until it is chosen
+ * @param usedGeneration the highest that a witness, a backup or the archive knew
  */
-public record PendingRestore(long historyId, long forkCsn, int generation, List<String> members) {
+public record PendingRestore(
+    long historyId, long forkCsn, int generation, List<String> members, int usedGeneration) {
   private static final String FILE = "pending-restore";
   private static final int FORMAT_VERSION = 1;
 
@@ -41,10 +43,12 @@ public record PendingRestore(long historyId, long forkCsn, int generation, List<
     long forkCsn = input.readVarint();
     int generation = input.readByte();
     List<String> members = new ArrayList<>();
-    while (input.hasRemaining()) {
-      members.add(input.readString());
+    for (String name; input.hasRemaining() && !(name = input.readString()).isEmpty(); ) {
+      members.add(name);
     }
-    return new PendingRestore(historyId, forkCsn, generation, members);
+    // The file of release 0.7.0 ends with the members.
+    int usedGeneration = input.hasRemaining() ? input.readByte() : 0;
+    return new PendingRestore(historyId, forkCsn, generation, members, usedGeneration);
   }
 
   void write(Disk disk) {
@@ -53,11 +57,14 @@ public record PendingRestore(long historyId, long forkCsn, int generation, List<
     output.writeVarint(forkCsn);
     output.writeByte(generation);
     members.forEach(output::writeString);
+    output.writeString("");
+    output.writeByte(usedGeneration);
     disk.replaceSmallFile(FILE, FORMAT_VERSION, output.toByteArray());
   }
 
   PendingRestore recordGeneration(Disk disk, int chosenGeneration) {
-    PendingRestore chosen = new PendingRestore(historyId, forkCsn, chosenGeneration, members);
+    PendingRestore chosen =
+        new PendingRestore(historyId, forkCsn, chosenGeneration, members, usedGeneration);
     chosen.write(disk);
     return chosen;
   }

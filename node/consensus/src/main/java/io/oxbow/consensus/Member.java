@@ -82,7 +82,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
             Math.max(appliedIndex, group.getBaseIndex()));
     this.messenger = new Messenger(links, restartRule, group.getHistoryId());
     this.receiver = new LogReceiver(log, messenger);
-    this.gate = new WitnessGate(context, metadata, log.findPolicy(log.getLastIndex()) != null);
+    this.gate = new WitnessGate(context, metadata, PolicyMaintainer.hasLoggedWitnesses(log));
     this.handover = new WitnessHandover(context, log, gate, peerReports);
     this.delivery = new Delivery(context, log, gate, appliedIndex);
     this.readIndexRequests =

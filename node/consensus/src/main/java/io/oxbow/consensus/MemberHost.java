@@ -51,7 +51,7 @@ final class MemberHost implements ReplicatedLog {
     this.discovery = new GroupDiscovery(context.name(), metadata, links, appliedIndex > 0);
     this.status = createDiscoveryStatus();
     this.protection =
-        new WitnessGate(context, metadata, /* hasLoggedPolicy= */ false).describeProtection();
+        new WitnessGate(context, metadata, /* hasLoggedWitnesses= */ false).describeProtection();
     this.pauses = new PauseDetector(context.environment().getClock(), context.getHeartbeatMillis());
     this.lastTickMillis = context.getMonotonicMillis();
   }

@@ -56,6 +56,12 @@ final class PolicyMaintainer {
         WitnessPolicy.newBuilder().setMode(hasWitnesses ? Mode.REQUIRED : Mode.NONE).build();
   }
 
+  /** Returns false for a log whose only policy records a backup. */
+  static boolean hasLoggedWitnesses(EntryLog log) {
+    WitnessPolicy policy = log.findPolicy(log.getLastIndex());
+    return policy != null && !policy.equals(WitnessPolicy.newBuilder().setHasBackup(true).build());
+  }
+
   boolean hasWitnesses() {
     return getLatest().getMode() != Mode.NONE || getCommitted().getMode() != Mode.NONE;
   }
@@ -83,6 +89,11 @@ final class PolicyMaintainer {
     return listWitnesses().stream().filter(topology.names()::contains).toList();
   }
 
+  /** Returns whether the group has recorded a backup while it had no witnesses. */
+  boolean hasBackup() {
+    return getLatest().getHasBackup();
+  }
+
   void reloadTopology() {
     topology = context.witnesses().getTopology();
   }
@@ -101,16 +112,18 @@ final class PolicyMaintainer {
    * Changes the policy if a request, the topology or the witnesses' progress calls for that.
    *
    * @param haveWitnessesCaughtUp ends a suspension
+   * @param hasBackup whether this member has seen a scheduled backup
    * @return whether it has changed the policy, or applied a request
    */
-  boolean advance(boolean haveWitnessesCaughtUp) {
+  boolean advance(boolean haveWitnessesCaughtUp, boolean hasBackup) {
     if (!isSuspensionRequested && core.getCommitIndex() >= changeIndex) {
       suspensionResults.forEach(result -> result.complete(isLogged()));
       suspensionResults.clear();
     }
-    WitnessPolicy next = computeNextPolicy(haveWitnessesCaughtUp);
+    WitnessPolicy next = computeNextPolicy(haveWitnessesCaughtUp, hasBackup);
     boolean canAppend = isLogged() || isNewGroup || context.witnesses().permitsPolicyEntries();
-    boolean isFirstEntry = canAppend && !isLogged() && next.getWitnessesCount() > 0;
+    boolean isFirstEntry =
+        canAppend && !isLogged() && (next.getWitnessesCount() > 0 || next.getHasBackup());
     if (next.equals(getLatest()) && !isFirstEntry && !isSuspensionRequested) {
       return false;
     }
@@ -133,7 +146,7 @@ final class PolicyMaintainer {
     suspensionResults.clear();
   }
 
-  private WitnessPolicy computeNextPolicy(boolean haveWitnessesCaughtUp) {
+  private WitnessPolicy computeNextPolicy(boolean haveWitnessesCaughtUp, boolean hasBackup) {
     WitnessPolicy latest = getLatest();
     WitnessPolicy.Builder next = latest.toBuilder();
     if (replacesWitnesses(latest)) {
@@ -154,7 +167,8 @@ final class PolicyMaintainer {
         next.clear().setTopologyRevision(topology.revision());
       }
     }
-    return next.build();
+    return next.setHasBackup(latest.getHasBackup() || (hasBackup && next.getMode() == Mode.NONE))
+        .build();
   }
 
   private boolean replacesWitnesses(WitnessPolicy policy) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isLeader whether this member leads in Raft, which it also does behind a closed gate
  * @param witnessedIndex the last entry that two witnesses are known to have synced
+ * @param hasBackup at the leader: a witness or the log shows that the fleet has had a backup
  * @param needsBackup at the leader: a witness lacks entries that follow the newest backup, or is
  *     nearly full
  * @param isCatchingUp at the leader: the witnesses have just begun to catch up with an unprotected
@@ -20,6 +21,7 @@ public record Protection(
     State state,
     boolean isLeader,
     long witnessedIndex,
+    boolean hasBackup,
     boolean needsBackup,
     boolean isCatchingUp,
     List<WitnessProgress> witnesses,

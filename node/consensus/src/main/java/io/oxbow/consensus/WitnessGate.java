@@ -31,11 +31,11 @@ final class WitnessGate {
   private long witnessedIndex;
   private long announcedIndex = UNANNOUNCED;
 
-  WitnessGate(MemberContext context, MetadataFile metadata, boolean hasLoggedPolicy) {
+  WitnessGate(MemberContext context, MetadataFile metadata, boolean hasLoggedWitnesses) {
     this.context = context;
     this.metadata = metadata;
     this.hasWitnesses =
-        hasLoggedPolicy || isFounded() || !context.witnesses().getTopology().names().isEmpty();
+        hasLoggedWitnesses || isFounded() || !context.witnesses().getTopology().names().isEmpty();
   }
 
   /** Returns whether the latest leader has said that the group has no witnesses. */
@@ -159,11 +159,12 @@ final class WitnessGate {
 
   /** Returns the view of a member that does not lead. */
   Protection describeProtection() {
-    return describeProtection(false, false, false, List.of());
+    return describeProtection(false, false, false, false, List.of());
   }
 
   Protection describeProtection(
       boolean isLeader,
+      boolean hasBackup,
       boolean needsBackup,
       boolean isCatchingUp,
       List<WitnessProgress> witnesses) {
@@ -181,7 +182,14 @@ final class WitnessGate {
               : Protection.State.PROTECTED;
     }
     return new Protection(
-        state, isLeader, witnessedIndex, needsBackup, isCatchingUp, witnesses, getFenceReason());
+        state,
+        isLeader,
+        witnessedIndex,
+        hasBackup,
+        needsBackup,
+        isCatchingUp,
+        witnesses,
+        getFenceReason());
   }
 
   private void announceProtection(long index) {

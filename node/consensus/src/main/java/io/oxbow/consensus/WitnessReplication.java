@@ -133,7 +133,7 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
    * @return what to tell the followers; null without witnesses
    */
   @Nullable Gate advance(boolean hasState) {
-    if (policy.advance(haveWitnessesCaughtUp())) {
+    if (policy.advance(haveWitnessesCaughtUp(), !backups.equals(Backups.NONE))) {
       policyRound = queryRound + 1;
     }
     if (!policy.hasWitnesses()) {
@@ -184,8 +184,10 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
             .anyMatch(
                 witness ->
                     witness.firstIndex() > backups.newestIndex() + 1 || witness.isNearlyFull());
+    boolean hasBackup =
+        policy.hasBackup() || witnesses.stream().anyMatch(WitnessProgress::hasBackup);
     return gate.describeProtection(
-        /* isLeader= */ true, needsBackup, isCatchingUp(), List.copyOf(witnesses));
+        /* isLeader= */ true, hasBackup, needsBackup, isCatchingUp(), List.copyOf(witnesses));
   }
 
   void close() {

@@ -7,12 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oxbow.commit.BackupDirectory;
 import io.oxbow.commit.BackupDirectory.StoredBackup;
+import io.oxbow.commit.CommitNode;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.settings.BackupSettings;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.site.SiteSettings;
-import io.oxbow.testkit.ExpectedFailure;
 import io.oxbow.witness.WitnessSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -104,15 +104,7 @@ final class BackupScheduleTest {
 
   @Test
   void emptyMountPointGetsNoBackupInAFleetWithoutWitnesses() throws IOException {
-    backups = Files.createDirectory(directory.resolve("scheduled"));
-    CommitSettings settings =
-        SettingsRecords.replaceComponents(
-            SettingsRecords.SMALL_CACHE, Map.of("backup", new BackupSettings(INTERVAL_MILLIS, 2)));
-    fleet = new RecoveryCluster(1, SiteSettings.DEFAULTS, settings, "site-001");
-    fleet.cluster.setBackupDirectory(backups);
-    fleet.killNodes(COMMIT_NODES);
-    fleet.startNodes(COMMIT_NODES);
-    fleet.waitUntil(() -> BackupDirectory.listBackups(backups).size() == 2);
+    startFleetWithoutWitnesses();
     fleet.killNodes(COMMIT_NODES);
     Files.move(backups, directory.resolve("unmounted"));
     Files.createDirectory(backups);
@@ -120,8 +112,26 @@ final class BackupScheduleTest {
 
     fleet.simulation.runFor(3 * INTERVAL_MILLIS);
 
-    ExpectedFailure.expectFailure(
-        "schedule-destroys-good-backups", () -> assertThat(backups).isEmptyDirectory());
+    assertThat(backups).isEmptyDirectory();
+    assertThat(sumGauge("commit_backup_failing")).isEqualTo(1);
+    Files.createFile(backups.resolve("accept-empty-directory"));
+    fleet.waitUntil(() -> BackupDirectory.listBackups(backups).size() == 2);
+  }
+
+  @Test
+  void emptyMountPointGetsNoBackupAfterARestoreWithoutWitnesses() throws IOException {
+    startFleetWithoutWitnesses();
+    COMMIT_NODES.forEach(fleet::wipeNode);
+    Path mounted = Files.move(backups, directory.resolve("mounted-elsewhere"));
+    Files.createDirectory(backups);
+    Path backup = BackupDirectory.listBackups(mounted).getLast().path();
+    var _ = CommitNode.restoreGroup(fleet.getDisk("hq-1"), backup, COMMIT_NODES, 7, 1);
+    fleet.startNodes(COMMIT_NODES);
+
+    fleet.simulation.runFor(3 * INTERVAL_MILLIS);
+
+    assertThat(backups).isEmptyDirectory();
+    assertThat(sumGauge("commit_backup_failing")).isEqualTo(1);
   }
 
   @Test
@@ -187,6 +197,18 @@ final class BackupScheduleTest {
 
     assertThat(backups).isEmptyDirectory();
     assertThat(sumGauge("commit_backup_overdue")).isZero();
+  }
+
+  private void startFleetWithoutWitnesses() throws IOException {
+    backups = Files.createDirectory(directory.resolve("scheduled"));
+    CommitSettings settings =
+        SettingsRecords.replaceComponents(
+            SettingsRecords.SMALL_CACHE, Map.of("backup", new BackupSettings(INTERVAL_MILLIS, 2)));
+    fleet = new RecoveryCluster(1, SiteSettings.DEFAULTS, settings, "site-001");
+    fleet.cluster.setBackupDirectory(backups);
+    fleet.killNodes(COMMIT_NODES);
+    fleet.startNodes(COMMIT_NODES);
+    fleet.waitUntil(() -> BackupDirectory.listBackups(backups).size() == 2);
   }
 
   private void startFleet(long intervalMillis, WitnessSettings witnessSettings) throws IOException {

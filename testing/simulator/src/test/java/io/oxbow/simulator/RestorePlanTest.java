@@ -393,6 +393,47 @@ final class RestorePlanTest {
     assertThat(readStock()).isEqualTo(130);
   }
 
+  /** Without two witnesses, the member chooses its generation when it starts. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void generationOfAnOverrideWithoutWitnessesIsNotUsedAgain(boolean losesWitnesses)
+      throws IOException {
+    Path backups = startFleetWithSchedule();
+    overrideWithoutWitnesses();
+    long lostCsn = steps.addStock("hq-2", 30).csn();
+    steps.destroyGroup();
+    assertThat(BackupDirectory.listBackups(backups))
+        .allMatch(stored -> Histories.getGeneration(stored.csn()) == 0);
+    if (losesWitnesses) {
+      WITNESSES.forEach(fleet::wipeNode);
+    }
+    WITNESSES.forEach(fleet.cluster::startNode);
+    fleet.simulation.getNetwork().healAll();
+
+    assertThat(steps.runRestore(backup, null, losesWitnesses).hasGap()).isTrue();
+    steps.startMembers();
+
+    assertThat(Histories.getGeneration(lostCsn)).isEqualTo(1);
+    assertThat(Histories.getGeneration(fleet.getStatus("hq-1").csn())).isEqualTo(2);
+  }
+
+  @Test
+  void overrideWithoutWitnessesAdmitsNoWriteUntilTheBackupDirectoryHasItsGeneration()
+      throws IOException {
+    Path backups = startFleetWithSchedule();
+    Path unmounted = Files.move(backups, directory.resolve("unmounted"));
+    overrideWithoutWitnesses();
+    fleet.simulation.getNetwork().healAll();
+    fleet.submitWrite(NODE_A, RecoveryCluster.createReceipt("waiting", 1, 30), 0);
+
+    fleet.simulation.runFor(20_000);
+    assertThat(fleet.getStatus("hq-1").csn()).isEqualTo(Histories.getStartCsn(1));
+
+    Files.move(unmounted, backups);
+    fleet.waitUntil(() -> fleet.getStatus(NODE_A).tentativeCount() == 0);
+    assertThat(readStock()).isEqualTo(130);
+  }
+
   @Test
   void generationOfAnOverrideThatLeftNoEvidenceIsNotUsedAgain() {
     startFleet();
@@ -561,7 +602,22 @@ final class RestorePlanTest {
     }
   }
 
+  /** Leaves the sites cut off and the witnesses down. */
+  private void overrideWithoutWitnesses() {
+    SimulatedCluster.SITES.forEach(fleet::cutSite);
+    fleet.killNodes(COMMIT_NODES);
+    fleet.killNodes(WITNESSES);
+    sendOverrides();
+    steps.suspendProtection();
+    fleet.waitUntil(() -> SURVIVORS.stream().allMatch(fleet.cluster::isReady));
+  }
+
   private void overrideSurvivors() {
+    sendOverrides();
+    fleet.waitUntil(() -> SURVIVORS.stream().allMatch(fleet.cluster::isReady));
+  }
+
+  private void sendOverrides() {
     SURVIVORS.forEach(fleet.cluster::startNode);
     fleet.simulation.runFor(3000);
     for (String name : SURVIVORS) {
@@ -570,7 +626,6 @@ final class RestorePlanTest {
           (service, responder) ->
               ((CommitNode) service).runAdminCommand("override-restart-rule", Map.of(), responder));
     }
-    fleet.waitUntil(() -> SURVIVORS.stream().allMatch(fleet.cluster::isReady));
   }
 
   private void commitWrites(int count) {

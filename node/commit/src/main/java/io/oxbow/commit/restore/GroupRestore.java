@@ -119,7 +119,7 @@ public final class GroupRestore {
     }
     StoredPosition end = stored.replayArchive(disk, List.of());
     return RestoreReport.createUnwitnessed(
-        Backups.finishOffline(disk, members, randomBits, generation),
+        Backups.finishOffline(disk, members, randomBits, generation, stored.getLastGeneration()),
         new ReplaySummary(0, 0, 0, 0),
         new SourceSummary(List.of(), stored.describeOmissions(end), stored.listUnreadSources()),
         "the fleet has no witnesses");
@@ -127,13 +127,13 @@ public final class GroupRestore {
 
   /** Without a quorum, {@link GapStart} does the rest. */
   private CompletableFuture<RestoreReport> executePlan(RestorePlan.Result planned) {
+    int known = Math.max(planned.log().getPromisedGeneration(), planned.usedGeneration());
     if (planned.log().hasQuorum()) {
-      int known = Math.max(planned.log().getPromisedGeneration(), planned.usedGeneration());
       return claimGeneration(Math.max(known + 1, request.generation()));
     }
     return CompletableFuture.completedFuture(
         RestoreReport.createUnwitnessed(
-            Backups.finishOffline(disk, fleet.members(), historyId, request.generation()),
+            Backups.finishOffline(disk, fleet.members(), historyId, request.generation(), known),
             plan.getReplaySummary(),
             planned.sources(),
             "fewer than two witnesses have the log"));

@@ -241,6 +241,11 @@ final class RestorePlan {
         || stored.hasArchiveAfter(end, selection.replacedHistoryIds())) {
       gapReasons.add("the backup or the archive shows that the group ran without its witnesses");
     }
+    if (stored.getOverrideGeneration() > end.getGeneration()) {
+      gapReasons.add(
+          "an override started generation %d without the witnesses"
+              .formatted(stored.getOverrideGeneration()));
+    }
     if (end.catalog().getRestores().awaitsAuthorization()
         || !selection.setAside().stream().allMatch(StartRecord::isExact)) {
       gapReasons.add("the gap of the previous restore is still open");

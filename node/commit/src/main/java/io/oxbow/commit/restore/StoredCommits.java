@@ -29,6 +29,7 @@ final class StoredCommits {
   private final List<String> unreadSources = new ArrayList<>();
   private final @Nullable ArchiveReplay archiveRequest;
   private @Nullable ArchiveSurvey archive;
+  private int overrideGeneration;
 
   /** Reads what {@code sources} hold of the fleet of {@code historyId}. */
   StoredCommits(RestoreSources sources, long historyId) {
@@ -63,14 +64,21 @@ final class StoredCommits {
     return archive == null ? null : Objects.requireNonNull(archiveRequest).directory();
   }
 
-  /** Returns the highest generation in which a backup or the archive has a CSN. */
+  /** Returns the highest generation in which a backup, the archive or an override has a CSN. */
   int getLastGeneration() {
-    return Histories.getGeneration(
-        LongStream.concat(
-                backups.stream().mapToLong(StoredBackup::csn),
-                listArchiveEnds(List.of()).stream().mapToLong(ArchiveSurvey.HistoryEnd::csn))
-            .max()
-            .orElse(0));
+    int storedGeneration =
+        Histories.getGeneration(
+            LongStream.concat(
+                    backups.stream().mapToLong(StoredBackup::csn),
+                    listArchiveEnds(List.of()).stream().mapToLong(ArchiveSurvey.HistoryEnd::csn))
+                .max()
+                .orElse(0));
+    return Math.max(storedGeneration, overrideGeneration);
+  }
+
+  /** Returns the last generation that an override has started without the witnesses, or 0. */
+  int getOverrideGeneration() {
+    return overrideGeneration;
   }
 
   /**
@@ -210,6 +218,8 @@ final class StoredCommits {
   }
 
   private void addBackups(Path directory, long historyId) {
+    overrideGeneration =
+        Math.max(overrideGeneration, BackupDirectory.readLastGeneration(directory, historyId));
     List<StoredBackup> found =
         BackupDirectory.listBackups(directory).stream()
             .filter(backup -> Histories.haveCommonAncestor(backup.historyId(), historyId))

@@ -5,5 +5,5 @@
 - **Fix.** The repeated reason says that a restore lost the details, and the report lists the write as `details_lost`. A later resubmission that has the details stores them in its own set's run, at the history's CSN, and deletes the listing. Look-ups already prefer the complete copy of a verdict.
 - **Found later, by the simulator.** The repeated rejection compared only the resubmitted copy's prediction, so `changed` could turn false until the first site returned. It now keeps the change of the verdict that it repeats.
 - **What is inherent.** A site must not store what it may not read, so until a site with the details resubmits, no disk that the group can reach has them. Running the write again would give the details of another state, or commit a write whose client has redone the work.
-- **A narrower case.** If a lagging node of the first site uploads its copy before that site resubmits, the set already has a run with the repeated reason. The details then stay lost, and listed.
+- **A narrower case, fixed in 0.8.0.** If a lagging node of the first site uploaded its copy before that site resubmitted, the set already had a run with the repeated reason, and the details stayed lost. The resubmission now writes that run again under its key. That needs command version 5.
 - **Test.** `WithheldRejectionRecoveryTest`.

@@ -14,6 +14,7 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 | Wrong records | [hints](bug-wrong-value-spreads-through-hints.md), [repairs](bug-repair-copies-diverged-peer.md) | **The members' store reads doubled** in `bench commit --workload cold`. Its heal took 9% longer, in three noisy pairs on three shared cores |
 | Witnesses | [commits without them](bug-commits-without-witnesses.md), [outdated files](bug-outdated-topology-drops-witnesses.md), [a restore's wait for sites](bug-restore-misses-site-positions.md) | No verdict and no `latest` read while two are down, until an admin suspends the protection |
 | Restores | [repeated restores](bug-repeated-restore-loses-commits.md), [the drill](bug-drill-passes-where-restore-refuses.md), [the schedule](bug-schedule-destroys-good-backups.md), [branches](bug-restore-confuses-override-branches.md) | An empty backup or archive directory needs an admin's file |
+| Gaps | [replaced disks](bug-gap-loses-write-of-replaced-disks.md), [revocations](bug-gap-omits-unseen-revocation.md), [deletions](bug-gap-omits-deleted-lifting.md), [causes](bug-gap-drops-cause-of-rejection.md), [details](bug-gap-loses-rejection-details.md), [an override's generation](bug-unseen-override-generation-is-reused.md) | A new site disk copies up to 2 GiB from its peers. After an override, no write until two witnesses or the backup directory answer |
 | Conflicts | [a refused scan](bug-refused-scan-commits-later.md), [a mistyped one](bug-refused-call-stops-reads.md), [a lagging node](bug-conflict-binds-after-read.md), [a resend's choice](bug-resend-names-another-choice.md), [its observations](bug-resend-observes-again.md) | Write format 6. A client that sends no `attempt` can get `deferred` at a cut site |
 | Freight | [recalls](bug-recalled-pallet-leaves-unlisted.md), [their audit](bug-recall-audit-is-incomplete.md), [titles](bug-pallet-has-two-titles.md), [reverts](bug-revert-ignores-later-writes.md), [attributes](bug-late-attributes-overwrite.md) | Program format 7, one more record for each pallet, and ids that are unique in the fleet. The speed is not measured |
 | Procedures | [a revert's race](bug-revert-misses-concurrent-writes.md), [deferred picks](bug-deferred-write-takes-later-holding.md), [computed keys](bug-inferred-choice-is-missed.md), [rankings](bug-ranking-call-is-rejected.md), [returns](bug-return-replaces-corrected-receipt.md), [early receipts](bug-shipment-within-partition.md), [expiry at a new owner](bug-expiry-needs-right-of-site.md), [index names](bug-computed-index-name-is-unchecked.md), [unlisted partitions](bug-import-denies-unlisted-partition.md), [hot records](bug-explanation-omits-sites-of-hot-record.md), [dock days](bug-full-dock-day-import.md), [titles in transit](bug-audit-misses-titles-in-transit.md), [imported receipts](bug-import-drops-needed-receipt.md) | Reverts take a final pass, and keep one more record for each that they change. An expiry waits for a new owner's seal. The speed is not measured |
@@ -34,8 +35,6 @@ No storm has been measured with these fixes, and no upgrade from 0.6.0 under loa
 
 ### Open without a test
 
-- After a gap: headquarters' lost writes are named only by a range; a rejection's details can be lost; a late site's writes can run out of order; a lifted recall can return; a repeated recall lists lawful claims; writes that 0.6.0 undid can return from an older backup; and one cursor expired across a restore.
-- After a gap, the dry run of an import at a site can be listed as `verdict_changed`.
 - An excluded site that is upgraded after its link has returned acknowledges writes on one disk, as `single_disk`. [The only fix is a feature](limits.md#the-only-fix-is-a-feature).
 - The dashboard offers Retry for a call with invalid arguments, which the node then refuses. Its "Drains in" was once empty halfway through a drain, for an unknown cause.
 

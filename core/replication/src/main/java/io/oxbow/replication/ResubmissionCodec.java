@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.oxbow.engine.catalog.Restores;
 import io.oxbow.engine.write.VersionVector;
 import io.oxbow.engine.write.Write;
 import io.oxbow.replication.wire.ResubmissionChunk;
@@ -69,6 +70,20 @@ public final class ResubmissionCodec {
 
   public static VersionVector decodeVector(ByteString encoded) {
     return Vectors.readVector(new ByteReader(encoded.toByteArray()));
+  }
+
+  public static List<ByteString> encodeRestores(Restores restores) {
+    return restores.listRecords().stream()
+        .map(restore -> ByteString.copyFrom(restore.encode()))
+        .toList();
+  }
+
+  public static Restores decodeRestores(List<ByteString> records) {
+    Restores restores = Restores.NONE;
+    for (ByteString record : records) {
+      restores = restores.withRecord(record.toByteArray());
+    }
+    return restores;
   }
 
   private static void checkWrite(ResubmittedWrite resubmitted) {

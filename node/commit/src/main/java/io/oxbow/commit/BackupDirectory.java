@@ -1,6 +1,5 @@
 package io.oxbow.commit;
 
-import java.io.UncheckedIOException;
 import io.oxbow.engine.catalog.Histories;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
@@ -10,6 +9,7 @@ import io.oxbow.storage.Disk;
 import io.oxbow.storage.LocalDisk;
 import io.oxbow.storage.UnusableDirectoryException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -23,7 +23,6 @@ import io.oxbow.service.SessionToken;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
-import io.oxbow.testkit.ExpectedFailure;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -292,8 +291,12 @@ final class ExceptionIdentityTest {
     assertThat(listStates()).containsExactly("open");
     ExceptionRecord restored = listEntries().getFirst().decodeRecord();
     assertThat(restored.verdict().outcome()).isEqualTo(Outcome.CONFLICT);
-    ExpectedFailure.expectFailure(
-        "gap-drops-cause-of-rejection", () -> assertThat(restored.causes()).hasSize(1));
+    assertThat(RecoveredState.listCauseCodes(restored)).containsExactly("conflict_outdated");
+
+    recoverGroup(600);
+
+    assertThat(listStates()).containsExactly("open");
+    assertThat(listEntries().getFirst().decodeRecord().causes()).hasSize(1);
   }
 
   @Test

@@ -22,7 +22,7 @@ final class WithheldRejectionRecoveryTest extends RecoveryTestBase {
   private byte[] completeReason;
 
   @BeforeEach
-  void rejectAtBothSites(@TempDir Path laterBackup) {
+  void registerProcedure(@TempDir Path laterBackup) {
     startFleet(SETTINGS);
     Map<String, Object> definition =
         Map.of(
@@ -34,6 +34,9 @@ final class WithheldRejectionRecoveryTest extends RecoveryTestBase {
     commitCall("hq-1", "register_procedure", Map.of("definition", definition));
     runbook.waitForCommonStock();
     runbook = RestoreRunbook.takeBackup(fleet, laterBackup);
+  }
+
+  private void rejectAtBothSites() {
     fleet.cutSite(RecoveryCluster.OTHER_SITE);
     commitCall(NODE_A, "receive_stock", Map.of("partition", "global", "sku", "nut", "quantity", 1));
     completeReason = fleet.submitWrite(NODE_A, INSPECTION, 20_000).detail();
@@ -44,6 +47,7 @@ final class WithheldRejectionRecoveryTest extends RecoveryTestBase {
 
   @Test
   void firstSiteKeepsTheDetails() {
+    rejectAtBothSites();
     recoverGroup(600);
 
     assertThat(getVerdict(INSPECTION).detail()).isEqualTo(completeReason);
@@ -52,6 +56,7 @@ final class WithheldRejectionRecoveryTest extends RecoveryTestBase {
 
   @Test
   void lostDetailsAreListedUntilTheFirstSiteReturns() {
+    rejectAtBothSites();
     fleet.killNodes(FIRST_NODES);
     recoverGroup(3);
 
@@ -74,5 +79,43 @@ final class WithheldRejectionRecoveryTest extends RecoveryTestBase {
 
     assertThat(getVerdict(INSPECTION).detail()).isEqualTo(completeReason);
     assertThat(listWrites()).isEmpty();
+  }
+
+  /** Node c has the writes and no verdict, so it uploads them while its peers are down. */
+  @Test
+  void firstSiteReplacesTheVerdictThatItsLaggingNodeGot() {
+    WriteRequest receipt = RecoveryCluster.createReceipt("roaming", 2, 5);
+    fleet.cutSite(RecoveryCluster.OTHER_SITE);
+    fleet.cutSite(SITE);
+    fleet.submitWrite(
+        NODE_A,
+        WriteRequest.createCall(
+            "nuts", 1, "receive_stock", Map.of("partition", "global", "sku", "nut", "quantity", 1)),
+        0);
+    fleet.submitWrite(NODE_A, INSPECTION, 0);
+    fleet.submitWrite(NODE_A, receipt, 0);
+    fleet.simulation.runFor(3000);
+    fleet.killNodes(List.of(RecoveryCluster.NODE_C));
+    network.healAll();
+    fleet.cutSite(RecoveryCluster.OTHER_SITE);
+    completeReason = fleet.submitWrite(NODE_A, INSPECTION, 20_000).detail();
+    fleet.submitWrite(OTHER_NODE, INSPECTION, 0);
+    network.healAll();
+    fleet.simulation.runFor(15_000);
+    fleet.killNodes(FIRST_NODES);
+    recoverGroup(3);
+    fleet.startNodes(List.of(RecoveryCluster.NODE_C));
+    fleet.waitUntil(() -> fleet.getStatus(RecoveryCluster.NODE_C).tentativeCount() == 0);
+    assertThat(listWrites()).containsExactly("details_lost roaming 1");
+
+    fleet.startNodes(List.of(NODE_A, RecoveryCluster.NODE_B));
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(105);
+    assertThat(getVerdict(INSPECTION).detail()).isEqualTo(completeReason);
+    assertThat(listWrites()).isEmpty();
+    for (String node : FIRST_NODES) {
+      assertThat(fleet.submitWrite(node, INSPECTION, 5000).detail()).isEqualTo(completeReason);
+      assertThat(fleet.submitWrite(node, receipt, 5000).csn()).isEqualTo(getVerdict(receipt).csn());
+    }
   }
 }

@@ -18,9 +18,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The fleet's keys. The operator keeps {@code ca.key}, {@code token.key} and {@code inventory/}. A
- * machine needs only {@code ca.crt}, {@code token.jwks} and the files of its own nodes in {@code
- * nodes/}.
+ * The fleet's keys. The operator keeps {@code ca.key}, {@code token.key}, {@code inventory/} and
+ * {@code revocations/}. A machine needs only {@code ca.crt}, {@code token.jwks} and the files of
+ * its own nodes in {@code nodes/}.
  */
 public record KeyDirectory(Path path) {
   public Path getCaCertificateFile() {
@@ -117,6 +117,10 @@ public record KeyDirectory(Path path) {
     }
     getInventory().addEntries(readCertificates(files));
     return credentialIds;
+  }
+
+  public RevocationLog getRevocationLog() {
+    return new RevocationLog(path.resolve("revocations"));
   }
 
   private CredentialInventory getInventory() {

@@ -3,6 +3,7 @@ package io.oxbow.engine.catalog;
 import io.oxbow.engine.record.ByteHashing;
 import io.oxbow.engine.value.MapValues;
 import io.oxbow.engine.value.Values;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,6 +14,16 @@ import org.jspecify.annotations.Nullable;
 public final class LostCatalogChanges {
   private static final String REVOKED_NODE_PREFIX =
       Catalog.REVOKED_PRINCIPAL_PREFIX + Catalog.NODE_PRINCIPAL_PREFIX;
+
+  /** The digest of a {@link Change} that has deleted its record. */
+  public static final long DELETION_DIGEST = -1;
+
+  /** The prefixes of the records that an admin's command deletes. */
+  public static final List<String> DELETABLE_PREFIXES =
+      List.of(
+          Catalog.REVOKED_CREDENTIAL_PREFIX,
+          Catalog.REVOKED_PRINCIPAL_PREFIX,
+          IndexRecord.KEY_PREFIX);
 
   /** What an admin has yet to do about a lost change. */
   public enum Status {
@@ -35,34 +46,58 @@ public final class LostCatalogChanges {
   private LostCatalogChanges() {}
 
   /**
-   * Returns the lost liftings whose records a later change of the restrictions has deleted. Their
-   * evidence is a restriction that is in force in {@code catalog}, and that a forked node lacks.
-   * Each gets the CSN of the node's first lost record of a restriction.
+   * The catalog of a forked node.
    *
-   * @param restores those that relate the node's CSNs to the history
-   * @param csnsByName the CSN of each record of the node's catalog
+   * @param restores the restores that led to the node's history
+   * @param csnsByName the CSN of each record that has a {@link #computeDigest digest}
    */
-  public static List<Change> listDeletedLiftings(
-      Catalog catalog, Restores restores, Map<String, Long> csnsByName) {
-    long firstLostCsn =
-        csnsByName.entrySet().stream()
-            .filter(record -> Restrictions.isRecordName(record.getKey()))
-            .mapToLong(Map.Entry::getValue)
-            .filter(csn -> !restores.containsCsn(csn))
-            .min()
-            .orElse(0);
-    RestoreRecord fork = restores.findFork(firstLostCsn);
-    // A generation that the history lacks may have started before a restriction was placed.
-    if (fork == null
-        || Histories.getGeneration(fork.forkCsn()) != Histories.getGeneration(firstLostCsn)) {
-      return List.of();
+  public record NodeCatalog(long csn, Restores restores, Map<String, Long> csnsByName) {
+    /** A node of release 0.7.0 names no restores, so only its own generation is known. */
+    private boolean sharesCsn(long sharedCsn, RestoreRecord fork) {
+      return sharedCsn <= fork.forkCsn()
+          && (restores.findLatest() == null
+              ? Histories.getGeneration(fork.forkCsn()) == Histories.getGeneration(csn)
+              : restores.containsCsn(sharedCsn));
     }
-    long digest = computeHash(Restrictions.encodeLifting()).orElseThrow();
-    return catalog.getRestrictions().listActive().stream()
-        .filter(each -> each.placedCsn() <= fork.forkCsn())
-        .filter(each -> !csnsByName.containsKey(Restrictions.PLACED_PREFIX + each.id()))
-        .map(each -> new Change(Restrictions.LIFTED_PREFIX + each.id(), firstLostCsn, digest))
-        .toList();
+  }
+
+  /**
+   * Returns the lost changes that have left no record: liftings, reinstatements and dropped
+   * indexes. Their evidence is a record that {@code node} has had, and lacks. Their CSNs are
+   * unknown, so each gets the node's.
+   *
+   * @param fork the restore that has lost the node's CSN
+   * @param versionsByName the history's records with one of {@link #DELETABLE_PREFIXES}
+   */
+  public static List<Change> listDeletions(
+      Catalog catalog, RestoreRecord fork, Map<String, Long> versionsByName, NodeCatalog node) {
+    List<Change> changes = new ArrayList<>();
+    long liftingDigest = computeHash(Restrictions.encodeLifting()).orElseThrow();
+    for (Restriction active : catalog.getRestrictions().listActive()) {
+      if (node.sharesCsn(active.placedCsn(), fork)
+          && !node.csnsByName().containsKey(Restrictions.PLACED_PREFIX + active.id())) {
+        changes.add(
+            new Change(Restrictions.LIFTED_PREFIX + active.id(), node.csn(), liftingDigest));
+      }
+    }
+    versionsByName.forEach(
+        (name, version) -> {
+          IndexRecord index = findIndex(catalog, name);
+          // The build of an index rewrites its record.
+          if (node.sharesCsn(index == null ? version : index.id(), fork)
+              && (index == null || index.state() != IndexRecord.State.DROPPING)
+              && !node.csnsByName().containsKey(name)) {
+            changes.add(new Change(name, node.csn(), DELETION_DIGEST));
+          }
+        });
+    return changes;
+  }
+
+  private static @Nullable IndexRecord findIndex(Catalog catalog, String recordName) {
+    return catalog.getIndexes().stream()
+        .filter(index -> recordName.equals(IndexRecord.KEY_PREFIX + index.name()))
+        .findFirst()
+        .orElse(null);
   }
 
   /**
@@ -94,13 +129,18 @@ public final class LostCatalogChanges {
   }
 
   /**
-   * Compares the lost record {@code name} with the restored history's.
+   * Compares the record of {@code change} with the restored history's.
    *
    * @param value the history's value, or null
    * @param isRewritten whether the history wrote that value after the restore that lost the change
    */
   public static Status getStatus(
-      Catalog catalog, String name, long digest, byte @Nullable [] value, boolean isRewritten) {
+      Catalog catalog, Change change, byte @Nullable [] value, boolean isRewritten) {
+    String name = change.name();
+    long digest = change.digest();
+    if (digest == DELETION_DIGEST) {
+      return getDeletionStatus(catalog, change, value == null || isRewritten);
+    }
     if (value != null && computeDigest(name, value).equals(OptionalLong.of(digest))) {
       return Status.REPEATED;
     }
@@ -119,6 +159,29 @@ public final class LostCatalogChanges {
       return Status.REPEATED;
     }
     return getOpenStatus(catalog, name);
+  }
+
+  /** The sites' pending writes may need a reinstatement, and may still read an index. */
+  private static Status getDeletionStatus(Catalog catalog, Change change, boolean isReplaced) {
+    IndexRecord index = findIndex(catalog, change.name());
+    if (index == null) {
+      return isReplaced ? Status.REPEATED : Status.MISSING;
+    }
+    return index.id() > change.csn() || index.state() == IndexRecord.State.DROPPING
+        ? Status.REPEATED
+        : Status.REPEAT_AFTERWARDS;
+  }
+
+  /**
+   * Compares a lost revocation, of which only an admin's machine knows, with {@code catalog}.
+   *
+   * @param firstRejectedMillis the accept time from which it rejected pending writes
+   */
+  public static Status getRevocationStatus(Catalog catalog, String name, long firstRejectedMillis) {
+    Revocation current = catalog.findRevocation(name);
+    return current != null && getFirstRejectedMillis(current) <= firstRejectedMillis
+        ? Status.REPEATED
+        : getOpenStatus(catalog, name);
   }
 
   private static Status getOpenStatus(Catalog catalog, String name) {
@@ -144,7 +207,10 @@ public final class LostCatalogChanges {
 
   /** Returns the accept time from which a revocation rejects pending writes. */
   private static long getFirstRejectedMillis(byte[] value) {
-    Revocation revocation = Revocation.decode(value, /* version= */ 1);
+    return getFirstRejectedMillis(Revocation.decode(value, /* version= */ 1));
+  }
+
+  private static long getFirstRejectedMillis(Revocation revocation) {
     return revocation.cutoffCsn() == 0 ? 0 : revocation.sinceMillis();
   }
 

@@ -33,6 +33,9 @@ final class LostCatalogChangesTest {
   private static Status getStatus(String name, byte[] lost, byte[] current) {
     long digest = LostCatalogChanges.computeDigest(name, lost).orElseThrow();
     return LostCatalogChanges.getStatus(
-        Catalog.EMPTY, name, digest, current, /* isRewritten= */ current != null);
+        Catalog.EMPTY,
+        new LostCatalogChanges.Change(name, 1, digest),
+        current,
+        /* isRewritten= */ current != null);
   }
 }

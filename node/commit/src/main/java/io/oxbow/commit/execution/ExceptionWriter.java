@@ -194,7 +194,9 @@ final class ExceptionWriter {
           Values.fromJava(id));
     }
     Listing listing = readListing(id);
-    if (listing.csnsBySet().containsKey(replicaSet)) {
+    Long listedCsn = listing.csnsBySet().get(replicaSet);
+    if (listedCsn != null) {
+      amendRejection(new ExceptionLocation(replicaSet, listedCsn), record, csn);
       return;
     }
     long entryCsn = record.verdict().csn();
@@ -205,6 +207,37 @@ final class ExceptionWriter {
     boolean isMispredicted = listing.isMispredicted() || record.causes().isEmpty();
     indexEntries(
         id, List.of(replicaSet), record.verdict().outcome(), isMispredicted, entryCsn, csn);
+  }
+
+  /**
+   * A rejection is repeated without an execution, so its entry lacks what only {@code lost} has.
+   */
+  private void amendRejection(ExceptionLocation location, ExceptionRecord lost, long csn) {
+    if (!CommandFeature.AMENDED_REJECTIONS.isEnabledIn(commandVersion)
+        || lost.verdict().outcome() != Outcome.CONFLICT) {
+      return;
+    }
+    byte[] value = readRecord(location.createExceptionKey());
+    if (value == null) {
+      return;
+    }
+    ExceptionRecord stored = ExceptionRecord.decode(value);
+    List<String> storedCodes = stored.causes().stream().map(ExceptionWriter::decodeCode).toList();
+    List<byte[]> causes = new ArrayList<>(stored.causes());
+    lost.causes().stream()
+        .filter(cause -> !storedCodes.contains(decodeCode(cause)))
+        .forEach(causes::add);
+    boolean gainsDetails =
+        stored.verdict().isLostFormOf(lost.verdict())
+            && !Verdict.isWithheld(Outcome.CONFLICT, lost.verdict().detail());
+    if (gainsDetails || causes.size() > storedCodes.size()) {
+      Verdict shown = gainsDetails ? lost.verdict() : stored.verdict();
+      writeEntry(location, csn, new ExceptionRecord(stored.write(), shown, causes));
+    }
+  }
+
+  private static String decodeCode(byte[] cause) {
+    return String.valueOf(Values.toJavaMap(cause).get("code"));
   }
 
   /** Returns the sets in which a command of version 2 may have listed a duplicate under its CSN. */

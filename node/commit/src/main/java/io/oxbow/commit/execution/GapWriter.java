@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import io.oxbow.commit.execution.Resubmission.Item;
 import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.commit.state.SessionRecord;
+import io.oxbow.engine.builtin.ImportLedger;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.exception.ExceptionLocation;
 import io.oxbow.engine.record.ExceptionCause;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.value.Values;
 import io.oxbow.replication.ExceptionRecord;
 import io.oxbow.replication.GapListings;
 import io.oxbow.replication.Verdict;
@@ -92,7 +94,7 @@ final class GapWriter {
       listUnknown(replicaSet, pending, null, csn);
       return;
     }
-    if (isNodeWrite(pending) || readListing(replicaSet, pending) != null) {
+    if (isExemptFromListing(pending) || readListing(replicaSet, pending) != null) {
       return;
     }
     // An open sequence sends every later copy of the write through findLostWrites.
@@ -185,7 +187,7 @@ final class GapWriter {
     if (!Verdict.isWithheld(previous.outcome(), previous.detail())
         && verdicts.tryAddDetails(replicaSet, pending, record, complete, csn)) {
       listingSets.forEach(set -> write(createListingKey(set, pending), csn, null));
-    } else if (listingSets.isEmpty() && !isNodeWrite(pending)) {
+    } else if (listingSets.isEmpty() && !isExemptFromListing(pending)) {
       writeListing(replicaSet, pending, createListing(Kind.DETAILS_LOST, previous, first), csn);
     }
   }
@@ -198,7 +200,7 @@ final class GapWriter {
       @Nullable Verdict current,
       long csn) {
     GapListing listing = readListing(replicaSet, pending);
-    if (isNodeWrite(pending) || (listing != null && listing.getKind() != Kind.UNKNOWN)) {
+    if (isExemptFromListing(pending) || (listing != null && listing.getKind() != Kind.UNKNOWN)) {
       return;
     }
 
@@ -218,7 +220,7 @@ final class GapWriter {
 
   private void listUnknown(
       String replicaSet, PendingWrite pending, @Nullable Verdict current, long csn) {
-    if (!isNodeWrite(pending) && readListing(replicaSet, pending) == null) {
+    if (!isExemptFromListing(pending) && readListing(replicaSet, pending) == null) {
       writeListing(
           replicaSet, pending, createListing(Kind.UNKNOWN, pending.previousVerdict, current), csn);
     }
@@ -282,9 +284,14 @@ final class GapWriter {
         verdict.partitions());
   }
 
-  /** No client was told the verdict of a seal marker or of a scheduled run. */
-  private static boolean isNodeWrite(PendingWrite pending) {
-    return pending.session.key.getPrincipal().startsWith(Catalog.NODE_PRINCIPAL_PREFIX);
+  /**
+   * No client was told the verdict of a seal marker or of a scheduled run, and that of an import's
+   * dry run describes no effect.
+   */
+  private static boolean isExemptFromListing(PendingWrite pending) {
+    return pending.session.key.getPrincipal().startsWith(Catalog.NODE_PRINCIPAL_PREFIX)
+        || (pending.write.getProcedure().equals(ImportLedger.NAME)
+            && ImportLedger.CHECK.equals(Values.toJavaMap(pending.write.getArgs()).get("action")));
   }
 
   private void writeException(String replicaSet, ExceptionRecord record, long csn) {

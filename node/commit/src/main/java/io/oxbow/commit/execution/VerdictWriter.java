@@ -57,7 +57,7 @@ final class VerdictWriter {
   static final class OpenRun {
     private final Source source;
     private final SessionProgress session;
-    private final VerdictRun.Builder builder;
+    private VerdictRun.Builder builder;
     private final long firstSequence;
     private final boolean expired;
     private long lastSequence;
@@ -69,6 +69,9 @@ final class VerdictWriter {
 
     /** Whether it has a verdict that is no duplicate's, so that the session names its set. */
     private boolean hasFirstVerdict;
+
+    /** Whether it replaces a stored run, whose key it must keep. */
+    private boolean isReplacement;
 
     private OpenRun(
         Source source, SessionProgress session, long sequence, boolean expired, long timeMillis) {
@@ -258,19 +261,54 @@ final class VerdictWriter {
 
   /**
    * Stores {@code complete}, which has the details that the history's verdict at its CSN has lost.
-   * Returns false if {@code replicaSet} already has a copy of that verdict.
+   * Returns false if {@code replicaSet} has a copy of that verdict which it cannot replace.
    */
   boolean tryAddDetails(
       String replicaSet, PendingWrite pending, SessionRecord record, Verdict complete, long csn) {
-    if (findRun(replicaSet, pending) != null) {
+    Source source = new Source(replicaSet, new SetRecords(replicaSet), 0);
+    VerdictRun stored = findRun(replicaSet, pending);
+    if (stored == null) {
+      OpenRun run = extendRun(source, pending.session, pending.sequence, complete, csn);
+      run.isExplicit = true;
+      run.builder.addVerdict(complete);
+    } else if (!CommandFeature.AMENDED_REJECTIONS.isEnabledIn(commandVersion)
+        || !tryReplaceVerdict(source, pending.session, stored, complete, csn)) {
       return false;
     }
-    Source source = new Source(replicaSet, new SetRecords(replicaSet), 0);
-    OpenRun run = extendRun(source, pending.session, pending.sequence, complete, csn);
-    run.isExplicit = true;
-    run.builder.addVerdict(complete);
     record.addReplicaSet(replicaSet);
     pending.session.lastCsn = csn;
+    return true;
+  }
+
+  /** Writes {@code stored} again, with {@code complete} in place of its form without details. */
+  private boolean tryReplaceVerdict(
+      Source source, SessionProgress session, VerdictRun stored, Verdict complete, long csn) {
+    Verdict replaced = stored.findVerdict(complete.sequence());
+    if (replaced == null || !replaced.isLostFormOf(complete)) {
+      return false;
+    }
+    OpenRun run = findOpenRun(source.replicaSet(), session, complete.sequence());
+    if (run == null) {
+      run = new OpenRun(source, session, stored.firstSequence(), false, timeMillis);
+      run.lastSequence = stored.lastSequence();
+      run.isReplacement = true;
+      session.runs.addFirst(run);
+    } else {
+      derivableRuns.remove(run.version);
+    }
+    run.builder = new VerdictRun.Builder(stored.firstSequence(), stored.commitTimeMillis());
+    for (Verdict verdict : stored.verdicts()) {
+      run.builder.addVerdict(
+          verdict.sequence() == complete.sequence()
+              ? complete.withChange(verdict.change())
+              : verdict);
+    }
+    run.isExplicit = true;
+    run.version = csn;
+    if (!runs.contains(run)) {
+      runs.add(run);
+    }
+    session.storedRun = null;
     return true;
   }
 
@@ -387,6 +425,7 @@ final class VerdictWriter {
     List<OpenRun> sessionRuns = session.runs;
     OpenRun run = sessionRuns.isEmpty() ? null : sessionRuns.getLast();
     if (run == null
+        || run.isReplacement
         || run.lastSequence + 1 != sequence
         || run.expired != expired
         || (verdict != null && !run.builder.canAddVerdict(verdict))
@@ -413,22 +452,28 @@ final class VerdictWriter {
         && sequence <= known.lastSequence()) {
       return known;
     }
-    VerdictRun found = null;
-    for (OpenRun run : session.runs) {
-      if (run.firstSequence <= sequence
-          && sequence <= run.lastSequence
-          && run.source.replicaSet().equals(replicaSet)) {
-        found = VerdictRun.decode(run.lastSequence, run.builder.build());
-      }
-    }
-    if (found == null) {
-      found = storedRuns.findRun(replicaSet, session.key, sequence);
-    }
+    OpenRun open = findOpenRun(replicaSet, session, sequence);
+    VerdictRun found =
+        open == null
+            ? storedRuns.findRun(replicaSet, session.key, sequence)
+            : VerdictRun.decode(open.lastSequence, open.builder.build());
     if (found != null) {
       session.storedRun = found;
       session.storedRunSet = replicaSet;
     }
     return found;
+  }
+
+  private static @Nullable OpenRun findOpenRun(
+      String replicaSet, SessionProgress session, long sequence) {
+    for (OpenRun run : session.runs.reversed()) {
+      if (run.firstSequence <= sequence
+          && sequence <= run.lastSequence
+          && run.source.replicaSet().equals(replicaSet)) {
+        return run;
+      }
+    }
+    return null;
   }
 
   private Slot writeRecord(RecordKey key, long version, byte[] value) {

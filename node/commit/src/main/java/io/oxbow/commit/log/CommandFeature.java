@@ -31,7 +31,9 @@ public enum CommandFeature {
   /** A block's last entry may be partial, so that the leader can split a costly block anywhere. */
   PARTIAL_ENTRIES(5),
   /** Duplicates, range reads and accesses to records count in the step budget. */
-  SERIAL_WORK_STEPS(5);
+  SERIAL_WORK_STEPS(5),
+  /** A resubmitted rejection adds its lost causes and details to what a later copy has stored. */
+  AMENDED_REJECTIONS(5);
 
   private final int firstVersion;
 

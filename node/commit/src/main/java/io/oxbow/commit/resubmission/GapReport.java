@@ -7,6 +7,7 @@ import io.oxbow.commit.admission.SiteReports;
 import io.oxbow.commit.requests.CommitReads;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.GapRecords;
+import io.oxbow.engine.catalog.LostCatalogChanges;
 import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.engine.catalog.Restores;
 import io.oxbow.engine.catalog.SiteRecord;
@@ -173,10 +174,16 @@ public final class GapReport {
             .map(
                 lost ->
                     Map.of(
-                        "key", lost.change().getKey(),
-                        "csn", lost.change().getCsn(),
-                        "status", formatName(lost.status()),
-                        "blocking", lost.isBlocking()))
+                        "key",
+                        lost.change().getKey(),
+                        "csn",
+                        lost.change().getCsn(),
+                        "is_deletion",
+                        lost.change().getDigest() == LostCatalogChanges.DELETION_DIGEST,
+                        "status",
+                        formatName(lost.status()),
+                        "blocking",
+                        lost.isBlocking()))
             .toList());
     return status;
   }

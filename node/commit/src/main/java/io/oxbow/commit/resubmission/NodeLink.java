@@ -1,10 +1,9 @@
 package io.oxbow.commit.resubmission;
 
-import com.google.protobuf.ByteString;
 import io.oxbow.commit.admission.Admission;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.Histories;
-import io.oxbow.engine.catalog.RestoreRecord;
+import io.oxbow.engine.catalog.LostCatalogChanges;
 import io.oxbow.engine.catalog.Restores;
 import io.oxbow.engine.schedule.ScheduledCalls;
 import io.oxbow.engine.write.Write;
@@ -20,6 +19,8 @@ import io.oxbow.replication.wire.ResubmissionRequest;
 import io.oxbow.replication.wire.ResubmittedWrite;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ final class NodeLink {
   private final Queue<Chunk> chunks = new ArrayDeque<>();
   private State state = State.OPENED;
   private RecoveryMessage offer = RecoveryMessage.getDefaultInstance();
+  private Restores nodeRestores = Restores.NONE;
   private int unexecutedChunkCount;
   private long silentMillis;
 
@@ -105,6 +107,14 @@ final class NodeLink {
         : restores;
   }
 
+  LostCatalogChanges.NodeCatalog getNodeCatalog() {
+    Map<String, Long> csnsByName = new HashMap<>();
+    for (CatalogDigest digest : getOffer().getCatalogDigestsList()) {
+      csnsByName.put(digest.getKey(), digest.getCsn());
+    }
+    return new LostCatalogChanges.NodeCatalog(getOfferedCsn(), nodeRestores, csnsByName);
+  }
+
   NodeProgress.Builder createProgress(NodeProgress.State progress) {
     return NodeProgress.newBuilder()
         .setNodeName(getNodeName())
@@ -116,6 +126,7 @@ final class NodeLink {
     silentMillis = 0;
     if (message.hasOfferedCsn() && state == State.OPENED) {
       checkOffer(message);
+      nodeRestores = ResubmissionCodec.decodeRestores(message.getOffer().getRestoreRecordsList());
       offer = message;
       state = State.OFFERED;
     } else if (message.hasChunk()
@@ -134,10 +145,10 @@ final class NodeLink {
   }
 
   void sendRequest(ResubmissionRequest setState, Restores restores) {
-    ResubmissionRequest.Builder request = setState.toBuilder();
-    for (RestoreRecord restore : Objects.requireNonNull(selectRestores(restores)).listRecords()) {
-      request.addRestoreRecords(ByteString.copyFrom(restore.encode()));
-    }
+    ResubmissionRequest.Builder request =
+        setState.toBuilder()
+            .addAllRestoreRecords(
+                ResubmissionCodec.encodeRestores(Objects.requireNonNull(selectRestores(restores))));
     state = State.STREAMING;
     sendMessage(RecoveryMessage.newBuilder().setRequest(request));
   }

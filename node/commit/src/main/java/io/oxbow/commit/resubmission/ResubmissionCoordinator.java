@@ -241,20 +241,30 @@ final class ResubmissionCoordinator {
     link.getOffer().getCatalogDigestsList().stream()
         .filter(digest -> !catalog.getRestores().containsCsn(digest.getCsn()))
         .forEach(step.getMessage()::addLostCatalogChanges);
-    step.getMessage().addAllLostCatalogChanges(listDeletedLiftings(link, catalog));
-    submitProgress(step);
+    // No node may begin before the step has run, since it may bring a blocking change.
+    progressStepsInFlight++;
+    readers.execute(
+        () -> {
+          Map<String, Long> versionsByName = state.readView(GapRecords::readDeletableVersions);
+          loop.execute(
+              () -> {
+                progressStepsInFlight--;
+                step.getMessage()
+                    .addAllLostCatalogChanges(listDeletions(link, catalog, versionsByName));
+                submitProgress(step);
+              });
+        });
   }
 
-  private static List<CatalogDigest> listDeletedLiftings(NodeLink link, Catalog catalog) {
+  private static List<CatalogDigest> listDeletions(
+      NodeLink link, Catalog catalog, Map<String, Long> versionsByName) {
     Restores restores = link.selectRestores(catalog.getRestores());
-    if (restores == null) {
+    RestoreRecord fork = restores == null ? null : restores.findFork(link.getOfferedCsn());
+    if (fork == null || !link.canResubmit()) {
       return List.of();
     }
-    Map<String, Long> csnsByName = new HashMap<>();
-    for (CatalogDigest digest : link.getOffer().getCatalogDigestsList()) {
-      csnsByName.put(digest.getKey(), digest.getCsn());
-    }
-    return LostCatalogChanges.listDeletedLiftings(catalog, restores, csnsByName).stream()
+    return LostCatalogChanges.listDeletions(catalog, fork, versionsByName, link.getNodeCatalog())
+        .stream()
         .map(
             change ->
                 CatalogDigest.newBuilder()

@@ -62,6 +62,18 @@ public record GapRecords(
     return state.readView(view -> readRecords(view, state.getApplied().catalog()));
   }
 
+  /** Returns the version of each catalog record that an admin's command may delete. */
+  public static Map<String, Long> readDeletableVersions(StateView view) {
+    Map<String, Long> versionsByName = new TreeMap<>();
+    for (String prefix : LostCatalogChanges.DELETABLE_PREFIXES) {
+      for (Effect record :
+          view.scan(RecordKey.of(Catalog.SYSTEM_PARTITION, prefix), null, Integer.MAX_VALUE)) {
+        versionsByName.put(record.key().getKey(), record.version());
+      }
+    }
+    return versionsByName;
+  }
+
   /** Returns the CSN at which the last resubmission began, or 0. */
   public static long readResubmissionCsn(StateView view) {
     Effect checked = view.get(CHECKED_KEY);
@@ -143,8 +155,7 @@ public record GapRecords(
     Effect current = view.get(RecordKey.of(Catalog.SYSTEM_PARTITION, change.getKey()));
     return LostCatalogChanges.getStatus(
         catalog,
-        change.getKey(),
-        change.getDigest(),
+        new LostCatalogChanges.Change(change.getKey(), change.getCsn(), change.getDigest()),
         current == null ? null : current.value(),
         current != null && current.version() > change.getCsn());
   }

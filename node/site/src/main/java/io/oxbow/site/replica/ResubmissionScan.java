@@ -115,11 +115,7 @@ final class ResubmissionScan implements AutoCloseable {
 
   ResubmissionScan(Disk disk, SiteStorage storage, ResubmissionRequest request, StoreBatch output) {
     this.output = output;
-    Restores requested = Restores.NONE;
-    for (ByteString record : request.getRestoreRecordsList()) {
-      requested = requested.withRecord(record.toByteArray());
-    }
-    restores = requested;
+    restores = ResubmissionCodec.decodeRestores(request.getRestoreRecordsList());
     groupVector = ResubmissionCodec.decodeVector(request.getCommittedVector());
     openStamps = OpenStamps.decode(request.getOpenStamps().toByteArray());
     prefix = CommittedPrefix.load(storage.getStore().openView());

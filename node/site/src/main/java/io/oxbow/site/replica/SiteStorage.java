@@ -175,6 +175,8 @@ public final class SiteStorage implements AutoCloseable {
                   ResubmissionCodec.encodeVector(prefix.getSetReader().readCommittedVector()));
       RestoreRecord latest = prefix.getCatalog().getRestores().findLatest();
       offer.setGenerationHistoryId(latest == null ? 0 : latest.historyId());
+      offer.addAllRestoreRecords(
+          ResubmissionCodec.encodeRestores(prefix.getCatalog().getRestores()));
       for (Effect record :
           prefix
               .getState()

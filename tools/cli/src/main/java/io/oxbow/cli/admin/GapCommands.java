@@ -8,15 +8,20 @@ import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.OxbowException;
+import io.oxbow.client.View;
 import io.oxbow.engine.builtin.GapConfirmation;
 import io.oxbow.engine.catalog.FeatureVersion;
 import io.oxbow.fleet.CatalogAdmin;
+import io.oxbow.fleet.KeyDirectory;
+import io.oxbow.fleet.RevocationLog;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -52,12 +57,21 @@ final class GapCommands {
             "Goes on although lost catalog changes, such as revocations, are not repeated.")
     private boolean ignoresCatalogChanges;
 
+    @Mixin private KeysOption keysOption;
     @Mixin private Connection connection;
     @Mixin private Output output;
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws InterruptedException, IOException {
       OxbowClient client = connection.createClient();
+      KeyDirectory keys = keysOption.findKeys(connection);
+      // The commit group knows only the changes that the sites have seen.
+      if (keys != null && !ignoresCatalogChanges) {
+        JsonNode status = readStatus(client, keys);
+        if (!listBlockingChanges(status).isEmpty()) {
+          throw createBlockedException(status);
+        }
+      }
       confirmGap(client);
       String printedLine = "";
       long startNanos = System.nanoTime();
@@ -78,7 +92,7 @@ final class GapCommands {
           } else if (status.path("serves_sites").asBoolean()
               && (isSettled(status)
                   || elapsedSeconds >= Math.max(waitSeconds, MIN_PROGRESS_SECONDS))) {
-            printReport(client, output);
+            printReport(client, keys, output);
             return ExitCode.OK;
           }
           line = describeProgress(status);
@@ -101,10 +115,7 @@ final class GapCommands {
     /** A confirmation ignores only the changes that the nodes had reported before it. */
     private void handleBlockingChanges(OxbowClient client, JsonNode status) {
       if (!ignoresCatalogChanges) {
-        throw new CommandException(
-            "the sites resubmit only once these lost catalog changes are repeated, or with"
-                + " --ignore-catalog-changes:\n  "
-                + String.join("\n  ", listBlockingChanges(status)));
+        throw createBlockedException(status);
       }
       confirmGap(client);
     }
@@ -125,14 +136,38 @@ final class GapCommands {
   @Command(
       name = "gap-report",
       description = "Lists what restores have lost: catalog changes, writes and verdicts.")
-  static final class Report implements Runnable {
+  static final class Report implements Callable<Integer> {
+    @Mixin private KeysOption keysOption;
     @Mixin private Connection connection;
     @Mixin private Output output;
 
     @Override
-    public void run() {
-      printReport(connection.createClient(), output);
+    public Integer call() throws IOException {
+      printReport(connection.createClient(), keysOption.findKeys(connection), output);
+      return ExitCode.OK;
     }
+  }
+
+  /** Returns the group's status, with the lost revocations that only {@code keys} knows. */
+  private static ObjectNode readStatus(OxbowClient client, @Nullable KeyDirectory keys)
+      throws IOException {
+    ObjectNode status = (ObjectNode) client.runAdminCommand("gap-status", Map.of());
+    List<RevocationLog.Entry> entries =
+        keys == null ? List.of() : keys.getRevocationLog().readEntries();
+    if (!entries.isEmpty()) {
+      LoggedRevocations.addLostChanges(
+          status.withArrayProperty("catalog_changes"),
+          entries,
+          new CatalogAdmin(client).readCatalog(View.LATEST));
+    }
+    return status;
+  }
+
+  private static CommandException createBlockedException(JsonNode status) {
+    return new CommandException(
+        "the sites resubmit only once these lost catalog changes are repeated, or with"
+            + " --ignore-catalog-changes:\n  "
+            + String.join("\n  ", listBlockingChanges(status)));
   }
 
   private static List<String> listBlockingChanges(JsonNode status) {
@@ -155,7 +190,9 @@ final class GapCommands {
                   ? "has not been repeated; run `oxbow admin upgrade finalize` before the others"
                   : "has not been repeated";
         };
-    return "catalog change _system/%s of CSN %d %s"
+    return (change.path("is_deletion").asBoolean()
+            ? "the deletion of _system/%s by CSN %d %s"
+            : "catalog change _system/%s of CSN %d %s")
         .formatted(change.path("key").asText(), change.path("csn").asLong(), advice);
   }
 
@@ -180,8 +217,9 @@ final class GapCommands {
             write.path("current").path("outcome").asText("without a verdict"));
   }
 
-  private static void printReport(OxbowClient client, Output output) {
-    ObjectNode report = (ObjectNode) client.runAdminCommand("gap-status", Map.of());
+  private static void printReport(OxbowClient client, @Nullable KeyDirectory keys, Output output)
+      throws IOException {
+    ObjectNode report = readStatus(client, keys);
     ArrayNode writes = report.putArray("writes");
     String after = "";
     do {
@@ -209,7 +247,9 @@ final class GapCommands {
     }
     if (!report.path("lost_csns").isEmpty()) {
       lines.add(
-          "A lost catalog change is listed only if a site had seen it. Check your revocations with `oxbow admin list-credentials`.");
+          keys == null
+              ? "A lost catalog change is listed only if a site had seen it. Pass --keys to check your revocations too."
+              : "A lost catalog change is listed only if a site had seen it, or if it is a revocation that was made with this key directory.");
     }
     lines.add(describeProgress(report) + ".");
     lines.add(

@@ -11,9 +11,11 @@ import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.client.View;
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.Revocation;
 import io.oxbow.fleet.CatalogAdmin;
 import io.oxbow.fleet.CredentialInventory;
 import io.oxbow.fleet.KeyDirectory;
+import io.oxbow.fleet.RevocationLog;
 import java.io.IOException;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
@@ -63,11 +65,17 @@ final class RevocationCommands {
       return credential.isPrincipal() ? entry.principal() : entry.credentialId();
     }
 
-    /** Calls {@code procedure} for each of {@code names}, and prints the last verdict. */
+    /**
+     * Calls {@code procedure} for each of {@code names}, records that in the key directory, and
+     * prints the last verdict.
+     *
+     * @param firstRejectedMillis as in {@link RevocationLog.Entry}
+     */
     void commitChange(
         String procedure,
         List<String> names,
         Map<String, Object> options,
+        @Nullable Long firstRejectedMillis,
         String summary,
         String consequence) {
       OxbowClient client = connection.createClient();
@@ -79,10 +87,33 @@ final class RevocationCommands {
                       .map(name -> call.withArgument(credential.getField(), name))
                       .toList())
               .getLast();
+      recordChange(names, verdict.csn(), firstRejectedMillis);
       output.printResult(
           "%s %s at CSN %d. A site learns of it when its link is up.%s"
               .formatted(summary, credential, verdict.csn(), consequence),
           ApiJson.MAPPER.valueToTree(verdict));
+    }
+
+    private void recordChange(List<String> names, long csn, @Nullable Long firstRejectedMillis) {
+      KeyDirectory keys = keysOption.findKeys(connection);
+      if (keys == null) {
+        return;
+      }
+      String prefix =
+          credential.isPrincipal()
+              ? Catalog.REVOKED_PRINCIPAL_PREFIX
+              : Catalog.REVOKED_CREDENTIAL_PREFIX;
+      try {
+        keys.getRevocationLog()
+            .addEntries(
+                names.stream()
+                    .map(name -> new RevocationLog.Entry(prefix + name, csn, firstRejectedMillis))
+                    .toList());
+      } catch (IOException e) {
+        output.printProgress(
+            "The change has committed, but a gap report may omit it: cannot write to %s: %s"
+                .formatted(keys.getRevocationLog().directory(), e));
+      }
     }
   }
 
@@ -145,9 +176,17 @@ final class RevocationCommands {
           "revoke",
           names,
           options,
+          getFirstRejectedMillis(),
           isRepeated ? "Repeated the revocation of" : "Revoked",
           consequence);
       return ExitCode.OK;
+    }
+
+    private long getFirstRejectedMillis() {
+      if (rejectsAllPendingWrites) {
+        return 0;
+      }
+      return since == null ? Revocation.NO_TIME : since.toInstant().toEpochMilli();
     }
 
     private void checkPendingWritesChoice() {
@@ -224,7 +263,7 @@ final class RevocationCommands {
         throw new CommandException(
             "no revocation names " + subject.credential + "." + remainingRevocations);
       }
-      subject.commitChange("reinstate", names, Map.of(), "Reinstated", remainingRevocations);
+      subject.commitChange("reinstate", names, Map.of(), null, "Reinstated", remainingRevocations);
       return ExitCode.OK;
     }
   }

@@ -43,7 +43,11 @@ public record PendingRestore(
     long forkCsn = input.readVarint();
     int generation = input.readByte();
     List<String> members = new ArrayList<>();
-    for (String name; input.hasRemaining() && !(name = input.readString()).isEmpty(); ) {
+    while (input.hasRemaining()) {
+      String name = input.readString();
+      if (name.isEmpty()) {
+        break;
+      }
       members.add(name);
     }
     // The file of release 0.7.0 ends with the members.

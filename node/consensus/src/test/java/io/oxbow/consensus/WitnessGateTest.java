@@ -161,6 +161,20 @@ class WitnessGateTest {
     waitUntilState(State.PROTECTED);
   }
 
+  /** The new disk counts only once both other witnesses have vouched for it. */
+  @Test
+  void leaderThatReachesOneIntactAndOneNewWitnessHandsOver() {
+    startGroup(GateSettings.DEFAULTS);
+    String leader = group.awaitLeader().getName();
+    group.simulation.getNetwork().cut(leader, "witness-1");
+    replaceDisk("witness-2");
+
+    waitUntil(
+        () -> group.founders.stream().anyMatch(name -> !name.equals(leader) && isLeader(name)));
+    group.commitEverywhere(5);
+    waitUntilWitnessesCatchUp();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void outdatedTopologyLowersNoProtection(boolean isFinalized) {

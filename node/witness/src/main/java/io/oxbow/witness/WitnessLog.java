@@ -112,6 +112,25 @@ final class WitnessLog {
     return entries;
   }
 
+  /**
+   * Reads about {@code maxBytes} of synced records after {@code bookmark}, which checks their
+   * checksums. Returns false at the end of the log.
+   */
+  synchronized boolean verifyRecords(int maxBytes, Bookmark bookmark) {
+    long position =
+        bookmark.truncationCount == truncationCount
+            ? bookmark.position
+            : findPosition(bookmark.nextIndex);
+    long endPosition = segments.getDurablePosition();
+    SegmentLog.Cursor cursor = segments.scan(position);
+    while (cursor.getPosition() < Math.min(endPosition, position + maxBytes)) {
+      bookmark.nextIndex = decodeIndex(cursor.readNext()) + 1;
+    }
+    bookmark.position = cursor.getPosition();
+    bookmark.truncationCount = truncationCount;
+    return bookmark.position < endPosition;
+  }
+
   /** Durably appends entries {@code startIndex} to {@code endIndex} of {@code source}. */
   void copyEntries(WitnessLog source, long startIndex, long endIndex) {
     Bookmark bookmark = new Bookmark();

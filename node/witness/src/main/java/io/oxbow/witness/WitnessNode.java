@@ -47,6 +47,14 @@ public final class WitnessNode implements LinkListener {
   private static final int MAX_READ_BYTES = 8 << 20;
   private static final int MAX_PENDING_READ_COUNT = 8;
 
+  /**
+   * The log is read again at 8 MiB/s, from ten minutes after a start and an hour after each end.
+   */
+  private static final int SCRUB_BYTES_PER_TICK = 4 << 20;
+
+  private static final long FIRST_SCRUB_DELAY_MILLIS = 600_000;
+  private static final long SCRUB_DELAY_MILLIS = 3_600_000;
+
   /** Above this, a link whose peer does not read is closed. It exceeds every reader's window. */
   private static final long MAX_QUEUED_BYTES = 4L * Link.MAX_MESSAGE_BYTES;
 
@@ -120,6 +128,7 @@ public final class WitnessNode implements LinkListener {
     refusals = metrics.getCounter("witness_refusals", "Joins of a fenced or foreign group");
     registerGauges(metrics);
     runTick();
+    scheduleScrub(FIRST_SCRUB_DELAY_MILLIS, new WitnessLog.Bookmark());
     environment.getNetwork().listen(Channel.WITNESS, loop, this);
   }
 
@@ -444,6 +453,19 @@ public final class WitnessNode implements LinkListener {
     wasFull = isFull();
     truncateBehindBackup();
     loop.schedule(TICK_MILLIS, this::runTick);
+  }
+
+  /** Finds damage while the other witnesses can still replace the entries, not at a restore. */
+  private void scheduleScrub(long delayMillis, WitnessLog.Bookmark bookmark) {
+    loop.schedule(delayMillis, () -> runOnReadLoop(() -> scrubLog(bookmark)));
+  }
+
+  private void scrubLog(WitnessLog.Bookmark bookmark) {
+    if (log.verifyRecords(SCRUB_BYTES_PER_TICK, bookmark)) {
+      loop.execute(() -> scheduleScrub(TICK_MILLIS, bookmark));
+    } else {
+      loop.execute(() -> scheduleScrub(SCRUB_DELAY_MILLIS, new WitnessLog.Bookmark()));
+    }
   }
 
   /** Half of the space stays in use, so that an operator's older backups can be restored too. */

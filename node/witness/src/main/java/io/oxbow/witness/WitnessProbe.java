@@ -5,10 +5,14 @@ import io.oxbow.runtime.EventLoop;
 import io.oxbow.witness.wire.Query;
 import io.oxbow.witness.wire.Reply;
 import io.oxbow.witness.wire.Request;
+import io.oxbow.witness.wire.Status;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds whether a commit node reaches two witnesses, and changes none. Owned by its loop. */
 public final class WitnessProbe {
@@ -28,8 +32,19 @@ public final class WitnessProbe {
   }
 
   public boolean reachesQuorum() {
-    return targets.values().stream().filter(target -> target.hasAnswered).count()
-        >= WitnessShipper.QUORUM_SIZE;
+    return isQuorum(targets.values().stream().map(target -> target.status));
+  }
+
+  /**
+   * Returns whether a leader with these answers, null for none, has no reason to hand over. One of
+   * two witnesses that cannot acknowledge is a reason, since another member may reach the third.
+   */
+  static boolean isQuorum(Stream<@Nullable Status> statuses) {
+    List<Status> answers = statuses.filter(Objects::nonNull).toList();
+    long usableCount =
+        answers.stream().filter(status -> status.getIsIntact() && !status.getIsFull()).count();
+    return answers.size() > WitnessShipper.QUORUM_SIZE
+        || (answers.size() == WitnessShipper.QUORUM_SIZE && usableCount != 1);
   }
 
   public void close() {
@@ -58,7 +73,7 @@ public final class WitnessProbe {
 
   private final class Target implements WitnessLink.Handler {
     final WitnessLink link;
-    boolean hasAnswered;
+    @Nullable Status status;
 
     Target(String name) {
       link = new WitnessLink(environment, loop, name, this);
@@ -71,12 +86,12 @@ public final class WitnessProbe {
 
     @Override
     public void onReply(Reply reply) {
-      hasAnswered = true;
+      status = reply.hasStatus() ? reply.getStatus() : status;
     }
 
     @Override
     public void onClose() {
-      hasAnswered = false;
+      status = null;
     }
   }
 }

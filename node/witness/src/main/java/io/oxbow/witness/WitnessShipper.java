@@ -134,10 +134,10 @@ public final class WitnessShipper {
     return getQuorumValue(WitnessStream::getAnsweredRound);
   }
 
-  /** Returns whether two witnesses have answered on their current links, in whatever state. */
+  /** Applies {@link WitnessProbe#isQuorum} to the answers on the current links. */
   public boolean reachesQuorum() {
-    return witnesses.values().stream().filter(witness -> witness.stream.hasStatus()).count()
-        >= QUORUM_SIZE;
+    return WitnessProbe.isQuorum(
+        witnesses.values().stream().map(witness -> witness.stream.findStatus()));
   }
 
   /** Returns the witnesses in the order of their names. */

@@ -84,8 +84,8 @@ final class WitnessStream implements WitnessLink.Handler {
     return statusRequestId >= requestId;
   }
 
-  boolean hasStatus() {
-    return status != null;
+  @Nullable Status findStatus() {
+    return status;
   }
 
   /** Returns the last round whose query the latest status answers, or 0. */

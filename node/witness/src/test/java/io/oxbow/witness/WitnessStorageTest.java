@@ -8,6 +8,7 @@ import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.testkit.SimulatedDisk;
 import io.oxbow.witness.WitnessProgress.State;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -89,6 +90,22 @@ class WitnessStorageTest {
       fleet.getNode(2).kill();
       assertThat(fleet.verifyLog(0).getLastIndex()).isEqualTo(100);
     }
+  }
+
+  /** Otherwise damage could reach a second witness before a restore reads the first. */
+  @Test
+  void witnessFindsDamageToOldEntriesWithoutARead() {
+    TestWitnesses fleet = new TestWitnesses(1, 1 << 20);
+    fleet.foundGroup(300);
+    SimulatedDisk disk = fleet.getNode(0).getDisk();
+    List<String> segments = disk.listFiles(WitnessLog.DIRECTORY);
+    fleet.simulation.runFor(700_000);
+    assertThat(fleet.getNode(0).isRunning()).isTrue();
+
+    disk.flipBit(WitnessLog.DIRECTORY + "/" + segments.get(segments.size() / 2), 8 * 500);
+
+    assertThatThrownBy(() -> fleet.simulation.runFor(3_700_000))
+        .hasRootCauseInstanceOf(DamagedDataException.class);
   }
 
   @Test

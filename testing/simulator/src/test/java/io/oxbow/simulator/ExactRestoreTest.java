@@ -8,6 +8,7 @@ import static io.oxbow.simulator.SimulatedCluster.WITNESSES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.api.LogFilter;
 import io.oxbow.commit.Backups;
 import io.oxbow.commit.restore.BackupDrill;
@@ -25,6 +26,8 @@ import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.runtime.TransferControl;
 import io.oxbow.service.ChangePage;
+import io.oxbow.service.FleetChangePage;
+import io.oxbow.service.FleetChangeRequest;
 import io.oxbow.service.ForkCheck;
 import io.oxbow.service.LogPage;
 import io.oxbow.service.LogRequest;
@@ -102,6 +105,22 @@ final class ExactRestoreTest {
       assertThat(page.isReset()).isFalse();
       assertThat(page.records()).hasSize(1);
     }
+  }
+
+  /** A backup holds no feed, and the other members start from the founder's checkpoint. */
+  @Test
+  void founderContinuesEachFleetCursorFromTheBackupOn() {
+    startFleet(Map.of());
+    long earlierCsn = fleet.getStatus("hq-1").csn();
+    steps.addStock("hq-2", 1);
+    Path backup = steps.takeBackup();
+    long laterCsn = steps.addStock("hq-2", 2).csn();
+    steps.addStock("hq-2", 3);
+
+    steps.destroyAndRestoreGroup(backup);
+
+    assertThat(readFleetChanges(laterCsn).value().page().changes()).isNotEmpty();
+    assertThat(readFleetChanges(earlierCsn).refusal().code()).isEqualTo(ErrorCode.EXPIRED);
   }
 
   @Test
@@ -416,6 +435,23 @@ final class ExactRestoreTest {
 
     assertThat(Histories.getGeneration(report.forkCsn())).isEqualTo(2);
     assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(107);
+  }
+
+  private SimulatedCluster.Answer<FleetChangePage> readFleetChanges(long afterCsn) {
+    List<SimulatedCluster.Answer<FleetChangePage>> answers = new ArrayList<>();
+    fleet.cluster.<FleetChangePage>sendRequest(
+        "hq-1",
+        5000,
+        (service, responder) ->
+            service
+                .getFleetReads()
+                .listChanges(
+                    RestoreOperator.CONTEXT,
+                    new FleetChangeRequest(afterCsn, null, 100, 0),
+                    responder),
+        answers::add);
+    fleet.waitUntil(() -> !answers.isEmpty());
+    return answers.getFirst();
   }
 
   private void startFleet(Map<String, Object> settings) {

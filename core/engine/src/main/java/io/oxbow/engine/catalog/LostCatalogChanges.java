@@ -64,7 +64,8 @@ public final class LostCatalogChanges {
   /**
    * Returns the lost changes that have left no record: liftings, reinstatements and dropped
    * indexes. Their evidence is a record that {@code node} has had, and lacks. Their CSNs are
-   * unknown, so each gets the node's.
+   * unknown, so each gets the node's, and a lifting that of the node's first lost record of a
+   * restriction, which it must precede.
    *
    * @param fork the restore that has lost the node's CSN
    * @param versionsByName the history's records with one of {@link #DELETABLE_PREFIXES}
@@ -73,11 +74,18 @@ public final class LostCatalogChanges {
       Catalog catalog, RestoreRecord fork, Map<String, Long> versionsByName, NodeCatalog node) {
     List<Change> changes = new ArrayList<>();
     long liftingDigest = computeHash(Restrictions.encodeLifting()).orElseThrow();
+    long liftingCsn =
+        node.csnsByName().entrySet().stream()
+            .filter(record -> Restrictions.isRecordName(record.getKey()))
+            .mapToLong(Map.Entry::getValue)
+            .filter(csn -> csn > fork.forkCsn())
+            .min()
+            .orElse(node.csn());
     for (Restriction active : catalog.getRestrictions().listActive()) {
       if (node.sharesCsn(active.placedCsn(), fork)
           && !node.csnsByName().containsKey(Restrictions.PLACED_PREFIX + active.id())) {
         changes.add(
-            new Change(Restrictions.LIFTED_PREFIX + active.id(), node.csn(), liftingDigest));
+            new Change(Restrictions.LIFTED_PREFIX + active.id(), liftingCsn, liftingDigest));
       }
     }
     versionsByName.forEach(

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +88,7 @@ final class RevocationCommands {
                       .map(name -> call.withArgument(credential.getField(), name))
                       .toList())
               .getLast();
-      recordChange(names, verdict.csn(), firstRejectedMillis);
+      recordChange(names, Objects.requireNonNull(verdict.csn()), firstRejectedMillis);
       output.printResult(
           "%s %s at CSN %d. A site learns of it when its link is up.%s"
               .formatted(summary, credential, verdict.csn(), consequence),

@@ -11,6 +11,7 @@
 | `ExpiryRightsTest.expiryDoesNotWriteAPartitionThatAnotherSiteNowOwns` | It required the expiry's rejection. It now requires unchanged stock, a mark and a wait for the owner's seal, and then the returned units. It absorbs the expected failure of the same case | [The rejection was the bug](bug-expiry-needs-right-of-site.md). `ExpiryAtNewOwnerTest` checks that the owner's prediction stands |
 | `ArgumentTest.headquartersCannotNameAnUnknownDestination` | Its case of `put_records` is now a test that requires a rejection with the same field | [The check reads records](bug-import-denies-unlisted-partition.md), so it is a verdict and not a refusal |
 | `HandoverTest`, and the checker's `HandoverModel` | A shipment within a partition also leaves `received_pallet/P`. The test of a returning pallet no longer scans both receipts again. The model has `replaced_ids`, and the new rules for repeated and correcting receipts | The [two](bug-shipment-within-partition.md) [fixes](bug-return-replaces-corrected-receipt.md) change those rules |
+| The tester's script of the reused generation | It runs `confirm-gap` if the restore reports a gap. Its check of the CSNs is unchanged | The restore now detects that gap, and headquarters refuses writes until it is confirmed |
 | `GapLossTest` | Its two expected failures moved. That of the replaced disks is in `ReplacedDiskGapTest`, which waits for `has_uncopied_writes` in place of 3 s. That of the revocation is `RevocationInGapTest`, which runs the admin's commands on real processes | It asked the commit group, which cannot know that revocation. The evidence is in the key directory |
 | `WitnessedVerdictTest.backlogDrainsAtPaceOfSlowWitnessesWithoutTimeout` | Its text is unchanged, but `commit_witness_timeouts` now counts a second without progress, and not a lag of a second. That is weaker: the drain's lag had reached 1,002 ms | A lag no longer costs protection, and [`waiting` was false](bug-commits-without-witnesses.md) while verdicts flowed |
 | The testers' scripts that commit without witnesses | They run `admin suspend-protection` after the cut. The script of the silent loss now requires that the default gives no verdict. Those of the outdated topology and of the reinstated leader let that leader resign, and keep their final assertions | [The group waits by default](bug-commits-without-witnesses.md) |

@@ -35,7 +35,6 @@ No storm has been measured with these fixes, and no upgrade from 0.6.0 under loa
 
 ### Open without a test
 
-- An excluded site that is upgraded after its link has returned acknowledges writes on one disk, as `single_disk`. [The only fix is a feature](limits.md#the-only-fix-is-a-feature).
 - The dashboard offers Retry for a call with invalid arguments, which the node then refuses. Its "Drains in" was once empty halfway through a drain, for an unknown cause.
 
 ### Leads

@@ -16,7 +16,6 @@ Most arguments have one form: two runs that a node cannot tell apart need differ
 | After a gap, a late site's writes run after newer ones, as can writes whose verdicts have expired | A late site and a destroyed one look alike, so keeping the order means refusing all writes for an unbounded time. The admin chooses that wait. An expired verdict was the only record of its position | Each changed verdict is listed |
 | A repeated recall lists the gap's earlier claims of its pallets | They run after it in the new history, so its `recall place` could not count them. Without the exception, nothing in that history would show that a recalled pallet has left | The exception says truly that the write's node did not know of the recall |
 | A backup from before an undo of release 0.6.0 brings the undone writes back | A backup holds the state at its CSN, and the admin may name one to return to that branch. Only a witness or a retained backup can show, before the group starts, that a later branch exists | With either, the restore refuses |
-| An excluded site that is upgraded while connected acknowledges on one disk meanwhile | Its first upgraded node has a finalized catalog, which the old nodes cannot read, and a lone node must stay writable. Two disks would need a second exchange that translates every new format | The reply says `single_disk`, and `min_copies: 2` refuses |
 | After a restore, a change feed's cursor from before the backup gets `expired`, and a later one continues only at the restored member | A backup holds a state, and no surviving commit disk has the earlier changes. The other members start from that member's checkpoint, like any new disk. Keeping more means putting the feed into backups and checkpoints, which is a feature | `expired`, as beyond any retention. The clients ask every member, and the mirror copies again |
 | Three old commit directories can form a second group | Until a message from the new history arrives, they are in the state of a group after a power loss, which must resume | Sites do not follow a history that they have left |
 | A restarted member needs four of five | Its disk may be an old copy, whose forgotten vote only the other four can rule out. [empty-disk-admission.md](empty-disk-admission.md) has the model, and the weaker rules that it refutes | The status names the wait |

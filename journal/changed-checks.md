@@ -10,6 +10,7 @@
 | `VerdictStreamTest.largeListOfVerdictsIsEncodedOnAWorker` | It took the caller of `isUnprotected` for the encoding thread. It now records the thread that iterates over the page last, and also requires that only the main loop calls `isUnprotected` | The fix separates the two |
 | `ExpiryRightsTest.expiryDoesNotWriteAPartitionThatAnotherSiteNowOwns` | It required the expiry's rejection. It now requires unchanged stock, a mark and a wait for the owner's seal, and then the returned units. It absorbs the expected failure of the same case | [The rejection was the bug](bug-expiry-needs-right-of-site.md). `ExpiryAtNewOwnerTest` checks that the owner's prediction stands |
 | `ArgumentTest.headquartersCannotNameAnUnknownDestination` | Its case of `put_records` is now a test that requires a rejection with the same field | [The check reads records](bug-import-denies-unlisted-partition.md), so it is a verdict and not a refusal |
+| `PhysicalGoodsTest` | **Stricter.** It no longer excuses a title that stays in transit after a replaced correction, and its workers also correct a receipt after the pallet has returned | [That bug](bug-return-replaces-corrected-receipt.md) is fixed |
 | `HandoverTest`, and the checker's `HandoverModel` | A shipment within a partition also leaves `received_pallet/P`. The test of a returning pallet no longer scans both receipts again. The model has `replaced_ids`, and the new rules for repeated and correcting receipts | The [two](bug-shipment-within-partition.md) [fixes](bug-return-replaces-corrected-receipt.md) change those rules |
 | The tester's script of the reused generation | It runs `confirm-gap` if the restore reports a gap. Its check of the CSNs is unchanged | The restore now detects that gap, and headquarters refuses writes until it is confirmed |
 | `GapLossTest` | Its two expected failures moved. That of the replaced disks is in `ReplacedDiskGapTest`, which waits for `has_uncopied_writes` in place of 3 s. That of the revocation is `RevocationInGapTest`, which runs the admin's commands on real processes | It asked the commit group, which cannot know that revocation. The evidence is in the key directory |

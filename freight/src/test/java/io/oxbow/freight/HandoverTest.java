@@ -238,6 +238,24 @@ class HandoverTest {
   }
 
   @Test
+  void correctionBetweenAReturnAndTheTitleKeepsTheReceiptOfTheReturn() throws Exception {
+    List<String> verdicts =
+        List.of(
+            receivePallet("b", "mistyped"),
+            shipPallet("b", "s2", "c"),
+            receivePallet("c", "s2"),
+            shipPallet("c", "s3", "b"),
+            receivePallet("b", "s3"),
+            receivePallet("b", "s1"));
+    assertThat(verdicts).containsOnly("APPLIED");
+
+    assertThat(shipPallet("a", "s1", "b")).isEqualTo("APPLIED receipt_corrected@b");
+
+    assertThat(claimPallet("b")).isEqualTo("APPLIED");
+    assertThat(listKeys("transit")).isEmpty();
+  }
+
+  @Test
   void replacedReceiptTakesNoTitleFromAShipmentWhoseOwnReceiptIsRight() throws Exception {
     List<String> verdicts =
         List.of(

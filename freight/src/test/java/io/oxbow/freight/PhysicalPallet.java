@@ -47,7 +47,6 @@ final class PhysicalPallet {
   private int shipmentCount;
   private boolean isHeld;
   private boolean hasMistake;
-  private boolean mayHaveLostCorrection;
 
   /** Whether a write that its worker was promised has been rejected, which lists it. */
   private boolean hasRejection;
@@ -123,7 +122,7 @@ final class PhysicalPallet {
     if (hasRejection) {
       return false;
     }
-    if (mistypedNote != null || (mayHaveLostCorrection && titles.contains(TRANSIT))) {
+    if (mistypedNote != null) {
       assertThat(titles).as("titles after %s", log).containsExactly(TRANSIT);
       return false;
     }
@@ -165,9 +164,6 @@ final class PhysicalPallet {
     if (mistake == 0 && submitCall(site, "create_pallet", Map.of("location", "bay"), _ -> {})) {
       return;
     }
-    // A new receipt replaces a correction whose title has not arrived.
-    mayHaveLostCorrection |=
-        fleet.readAtSite(site, "pallet/" + id).containsKey("provisional_receipt");
     boolean isReceived = scanNote(mistake == 1 ? "mistyped" : currentNote.shipmentId(), site);
     hasRejection |= !isReceived;
     if (mistake == 1) {
@@ -180,9 +176,7 @@ final class PhysicalPallet {
   /** Corrects the mistyped receipt, or else repeats one whose pallet has left. */
   private void scanOldNote() {
     if (mistypedNote != null) {
-      boolean hasReturned =
-          mistypedNote.destination().equals(site) && !mistypedNote.equals(currentNote);
-      if (!hasReturned && scanNote(mistypedNote.shipmentId(), mistypedNote.destination())) {
+      if (scanNote(mistypedNote.shipmentId(), mistypedNote.destination())) {
         mistypedNote = null;
       }
     } else if (!scannedNotes.isEmpty()) {

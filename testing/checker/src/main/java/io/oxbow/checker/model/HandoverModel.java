@@ -391,8 +391,8 @@ final class HandoverModel {
         Map<String, Object> receipt =
             createEntry(shipment.getText("to_partition"), shipment.getText("shipment_id"));
         if (each.get("pallet") != null
-            && (receipts.remove(receipt) || hasReplacedReceipt(shipment))) {
-          passTitle(shipment);
+            && (receipts.contains(receipt) || hasReplacedReceipt(shipment))) {
+          passTitle(shipment, receipts.remove(receipt));
           shipments.remove(each);
           return settle();
         }
@@ -416,10 +416,13 @@ final class HandoverModel {
       return createRejection(code, partition, getKey());
     }
 
-    private void passTitle(Fields shipment) {
+    private void passTitle(Fields shipment, boolean hadReceipt) {
       String destination = shipment.getText("to_partition");
       Map<?, ?> pallet = shipment.getObject("pallet").map();
       for (Map<String, Object> onward : shipments) {
+        if (onward.containsKey(REPLACED_FIELD) && hasMistypedParent(onward, destination)) {
+          break;
+        }
         if (destination.equals(onward.get("partition"))
             && shipment.getText("shipment_id").equals(onward.get("parent_id"))) {
           onward.remove(REPLACED_FIELD);
@@ -430,6 +433,15 @@ final class HandoverModel {
       for (Map<String, Object> onward : shipments) {
         if (hasMistypedParent(onward, destination)) {
           receipts.remove(createEntry(destination, new Fields(onward).getText("parent_id")));
+          List<Object> displacedIds = new ArrayList<>(new Fields(onward).getList(REPLACED_FIELD));
+          displacedIds.remove(shipment.getText("shipment_id"));
+          if (hadReceipt && !displacedIds.isEmpty()) {
+            Map<String, Object> restored =
+                createEntry(destination, (String) displacedIds.getLast());
+            if (!receipts.contains(restored)) {
+              receipts.add(restored);
+            }
+          }
           onward.remove(REPLACED_FIELD);
           onward.putAll(createMap("parent_id", null, "pallet", pallet));
           return;

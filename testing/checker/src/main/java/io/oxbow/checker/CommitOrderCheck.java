@@ -2,6 +2,7 @@ package io.oxbow.checker;
 
 import io.oxbow.checker.CheckResult.Counter;
 import io.oxbow.checker.history.HistoryEvent.ExactDigest;
+import io.oxbow.checker.history.HistoryEvent.ForbiddenAttempt;
 import io.oxbow.checker.history.HistoryEvent.Read;
 import io.oxbow.checker.history.HistoryEvent.ReadRecord;
 import io.oxbow.checker.history.HistoryEvent.ReplicaDigest;
@@ -44,6 +45,7 @@ final class CommitOrderCheck implements AutoCloseable {
   private final Map<String, SessionSite> sessionSites = new HashMap<>();
   private final Map<String, ExactDigest> lastDigestsByPartition = new HashMap<>();
   private final Set<WriteId> idsResentAfterConflict = new HashSet<>();
+  private final Set<WriteId> idsWithForbiddenAttempt = new HashSet<>();
   private final ModelState state;
   private final FreightModel model;
   private final Map<WriteId, Long> submissionCsns = new HashMap<>();
@@ -89,6 +91,10 @@ final class CommitOrderCheck implements AutoCloseable {
     if (resend.followsConflict()) {
       idsResentAfterConflict.add(new WriteId(resend.session(), resend.sequence()));
     }
+  }
+
+  void addForbiddenAttempt(ForbiddenAttempt attempt) {
+    idsWithForbiddenAttempt.add(new WriteId(attempt.session(), attempt.sequence()));
   }
 
   void addSubmissionCsn(SubmissionCsn event) {
@@ -149,7 +155,13 @@ final class CommitOrderCheck implements AutoCloseable {
     if (verdict.outcome() == RecordedOutcome.MERGED) {
       result.incrementCount(Counter.MERGED_WRITES);
     }
-    ModelResult rejection = linkCheck.findRejection(write, verdict, isDependencyRejected);
+    boolean isForbidden =
+        idsWithForbiddenAttempt.contains(new WriteId(write.session(), write.sequence()))
+            && ModelResult.FORBIDDEN.matchesVerdict(verdict);
+    ModelResult rejection =
+        isForbidden
+            ? ModelResult.FORBIDDEN
+            : linkCheck.findRejection(write, verdict, isDependencyRejected);
     linkCheck.visitVerdict(verdict);
     ModelResult expected =
         rejection != null

@@ -138,6 +138,7 @@ public final class HistoryChecker implements Consumer<HistoryEvent>, AutoCloseab
         commitOrderCheck.addResend(resend);
       }
       case HistoryEvent.SubmissionCsn event -> commitOrderCheck.addSubmissionCsn(event);
+      case HistoryEvent.ForbiddenAttempt attempt -> commitOrderCheck.addForbiddenAttempt(attempt);
       case HistoryEvent.Skip skip -> linkCheck.addSkip(skip);
       case HistoryEvent.SessionSite site -> commitOrderCheck.addSessionSite(site);
       case HistoryEvent.Submission submission -> {

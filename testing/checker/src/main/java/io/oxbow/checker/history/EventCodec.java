@@ -62,6 +62,7 @@ public final class EventCodec {
   private static final int EXACT_DIGEST = 22;
   private static final int RESEND = 23;
   private static final int SUBMISSION_CSN = 24;
+  private static final int FORBIDDEN_ATTEMPT = 25;
   private static final int PREDICTION = 30;
   private static final int VERDICT_WITH_CHANGE = 31;
   private static final int RESTORE = 40;
@@ -97,6 +98,8 @@ public final class EventCodec {
         output.writeString(requirement.requiredSession());
         output.writeVarint(requirement.requiredSequence());
       }
+      case HistoryEvent.ForbiddenAttempt(String session, long sequence) ->
+          writeHeader(output, FORBIDDEN_ATTEMPT, session, sequence);
       case Skip(String session, long sequence) -> writeHeader(output, SKIP, session, sequence);
       case Acknowledgement(String session, long sequence) ->
           writeHeader(output, ACKNOWLEDGEMENT, session, sequence);
@@ -226,6 +229,7 @@ public final class EventCodec {
       case RESEND ->
           new HistoryEvent.Resend(name, input.readVarint(), readFlag(input), readFlag(input));
       case LISTED_WRITE -> new HistoryEvent.ListedWrite(name, input.readVarint());
+      case FORBIDDEN_ATTEMPT -> new HistoryEvent.ForbiddenAttempt(name, input.readVarint());
       case SKIP -> new Skip(name, input.readVarint());
       case ACKNOWLEDGEMENT -> new Acknowledgement(name, input.readVarint());
       case PREDICTION ->

@@ -38,6 +38,12 @@ public sealed interface HistoryEvent {
   record Requirement(String session, long sequence, String requiredSession, long requiredSequence)
       implements HistoryEvent {}
 
+  /**
+   * A client made the first attempt of a write at a site that may not write its partition. Only
+   * such a write may be rejected as {@code forbidden}.
+   */
+  record ForbiddenAttempt(String session, long sequence) implements HistoryEvent {}
+
   /** A client skipped this write. It needs no verdict, and a copy of it may still run, late. */
   record Skip(String session, long sequence) implements HistoryEvent {}
 

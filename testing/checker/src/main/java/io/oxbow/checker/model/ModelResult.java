@@ -16,6 +16,9 @@ public record ModelResult(RecordedOutcome outcome, Map<String, Object> detail) {
   /** Replaces the reason of a binding conflict in a copy that was sent after it was reported. */
   public static final ModelResult CONFLICT_REPORTED = createRejection("conflict_reported");
 
+  /** The reason of a write whose site may not write its partition. */
+  public static final ModelResult FORBIDDEN = createRejection("forbidden");
+
   static ModelResult createApplied(Map<String, Object> result) {
     return new ModelResult(RecordedOutcome.APPLIED, result);
   }

@@ -13,11 +13,13 @@ import io.oxbow.bench.workload.WorkloadShape;
 import io.oxbow.bench.workload.WorkloadWrite;
 import io.oxbow.checker.history.HistoryEvent;
 import io.oxbow.checker.history.Operation;
+import io.oxbow.client.core.BindingConflicts;
 import io.oxbow.client.core.BlockedDependencyException;
 import io.oxbow.client.core.CopyRecord;
 import io.oxbow.client.core.Failure;
 import io.oxbow.client.core.MemoryLog;
 import io.oxbow.client.core.MemoryOutbox;
+import io.oxbow.client.core.OutgoingWrite;
 import io.oxbow.client.core.Request;
 import io.oxbow.client.core.SessionCore;
 import io.oxbow.client.core.SessionObserver;
@@ -158,6 +160,14 @@ final class FaultyDevice implements SessionObserver, ScannerTransport.Recorder {
     recordLink(write);
     openWrites.addWrite(write.toReference(), site);
     site.worker().incrementCount(LoadCounter.DEVICE_WRITES);
+  }
+
+  @Override
+  public void recordSubmission(OutgoingWrite outgoing) {
+    StoredWrite write = outgoing.write();
+    if (BindingConflicts.FIRST_ATTEMPT.equals(outgoing.attempt()) && !isWritable(write)) {
+      site.recordEvent(new HistoryEvent.ForbiddenAttempt(write.session(), write.sequence()));
+    }
   }
 
   @Override

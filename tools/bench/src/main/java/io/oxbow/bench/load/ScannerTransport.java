@@ -54,7 +54,7 @@ final class ScannerTransport implements Transport {
 
   /** Sees what the nodes say about one scanner's writes, before its core does. */
   interface Recorder {
-    default void recordSubmission(StoredWrite write) {}
+    default void recordSubmission(OutgoingWrite outgoing) {}
 
     default void recordAcceptance(StoredWrite write, WriteReply reply) {}
 
@@ -120,7 +120,7 @@ final class ScannerTransport implements Transport {
     OpenAttempt<T> attempt = new OpenAttempt<>(mapNodeIndex(coreIndex), request, onResponse);
     HttpEndpoint endpoint = site.endpoints().get(attempt.nodeIndex);
     if (request instanceof Request.SubmitWrites submit) {
-      submit.writes().forEach(outgoing -> recorder.recordSubmission(outgoing.write()));
+      submit.writes().forEach(recorder::recordSubmission);
     }
     if (request instanceof RawRequest raw) {
       attempt.connection =

@@ -9,6 +9,7 @@ import io.oxbow.bench.measure.LoadCounter;
 import io.oxbow.bench.measure.WallClock;
 import io.oxbow.bench.workload.WorkloadWrite;
 import io.oxbow.checker.history.HistoryEvent;
+import io.oxbow.client.core.OutgoingWrite;
 import io.oxbow.client.core.Request;
 import io.oxbow.client.core.StoredWrite;
 import io.oxbow.client.http.HttpCodec;
@@ -170,7 +171,8 @@ final class SessionRecorder implements ScannerTransport.Recorder {
   }
 
   @Override
-  public void recordSubmission(StoredWrite write) {
+  public void recordSubmission(OutgoingWrite outgoing) {
+    StoredWrite write = outgoing.write();
     if (write.sequence() <= acknowledgedSequence) {
       site.worker().incrementCount(LoadCounter.RESENT_WRITES);
       startWaiting();

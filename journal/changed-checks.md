@@ -14,6 +14,7 @@
 | `HandoverTest`, and the checker's `HandoverModel` | A shipment within a partition also leaves `received_pallet/P`. The test of a returning pallet no longer scans both receipts again. The model has `replaced_ids`, and the new rules for repeated and correcting receipts | The [two](bug-shipment-within-partition.md) [fixes](bug-return-replaces-corrected-receipt.md) change those rules |
 | The tester's script of the reused generation | It runs `confirm-gap` if the restore reports a gap. Its check of the CSNs is unchanged | The restore now detects that gap, and headquarters refuses writes until it is confirmed |
 | `GapLossTest` | Its two expected failures moved. That of the replaced disks is in `ReplacedDiskGapTest`, which waits for `has_uncopied_writes` in place of 3 s. That of the revocation is `RevocationInGapTest`, which runs the admin's commands on real processes | It asked the commit group, which cannot know that revocation. The evidence is in the key directory |
+| The history checker's `SerialExecution` | It accepts the rejection `forbidden` of a write whose first attempt the driver sent to a site that may not write its partition, and does not run that write. Any other `forbidden` is still a violation (`ForbiddenAttemptTest`) | Such a scan [now gets a verdict](bug-refused-scan-is-not-listed.md), and the model has no rights. `torture` failed whenever a carried outbox had unsent scans |
 | `WitnessedVerdictTest.backlogDrainsAtPaceOfSlowWitnessesWithoutTimeout` | Its text is unchanged, but `commit_witness_timeouts` now counts a second without progress, and not a lag of a second. That is weaker: the drain's lag had reached 1,002 ms | A lag no longer costs protection, and [`waiting` was false](bug-commits-without-witnesses.md) while verdicts flowed |
 | The testers' scripts that commit without witnesses | They run `admin suspend-protection` after the cut. The script of the silent loss now requires that the default gives no verdict. Those of the outdated topology and of the reinstated leader let that leader resign, and keep their final assertions | [The group waits by default](bug-commits-without-witnesses.md) |
 | `WitnessGateTest`, `WitnessedVerdictTest`, `UnwitnessedCommitTest`, `ExactRestoreTest`, `RestartRuleOverrideTest`, `WitnessDeploymentTest` | A test that commits without witnesses first runs `suspend-protection`. Where one expected a verdict after 1 s, it now requires that there is none. `pauseOfLeaderIsNoTimeout` pauses all members for 1.4 s, since the limit is now fixed at 1 s | [The group waits by default](bug-commits-without-witnesses.md) |

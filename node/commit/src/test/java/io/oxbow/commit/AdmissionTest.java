@@ -212,6 +212,26 @@ final class AdmissionTest {
   }
 
   @Test
+  void leaderThatItsHostStopsOftenHandsOverInAStorm() {
+    group = new TestGroup(7, settings);
+    String leader = group.getLeader();
+    for (int index = 0; index < 15; index++) {
+      backlogSites.add(group.addSite("site-" + index));
+    }
+    TestGroup.MEMBERS.forEach(name -> group.simulation.getNode(name).setBackgroundDelayMillis(1));
+    backlogSites.forEach(site -> site.addBacklog(2 * BACKLOG_WRITE_COUNT));
+    for (int startMillis = 0; startMillis < 4_000; startMillis += 20) {
+      group.simulation.schedule(startMillis, group.simulation.getNode(leader)::pause);
+      group.simulation.schedule(startMillis + 10, group.simulation.getNode(leader)::resume);
+    }
+    group.simulation.runFor(4_000);
+
+    assertThat(group.getLeader()).isNotEqualTo(leader);
+    backlogSites.forEach(ScriptedSite::waitUntilDrained);
+    assertThat(group.simulation.getCounterTotal("consensus_elections_won")).isEqualTo(2);
+  }
+
+  @Test
   void uploadsLeaveAMemberWhosePreparersAreSlow() {
     settings.maxPreparedBlockBytes = 1;
     startStorm(5 * BACKLOG_WRITE_COUNT, 5 * BACKLOG_WRITE_COUNT);

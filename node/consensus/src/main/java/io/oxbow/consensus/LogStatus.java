@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param historyId the id that the group was created with; 0 until this member has joined it
  * @param leader null while no leader is known
  * @param learners members that receive the log and do not vote yet
+ * @param silentMembers those from which a quorum has received nothing for half a leader timeout
+ * @param laggingPeers the members whose execution is a few heartbeats behind this one's, or unknown
  * @param firstIndex the first entry that is retained on disk
  * @param retainedBytes the size of the log on disk
  */
@@ -19,6 +21,8 @@ public record LogStatus(
     @Nullable String leader,
     List<String> voters,
     List<String> learners,
+    List<String> silentMembers,
+    List<String> laggingPeers,
     long firstIndex,
     long lastIndex,
     long commitIndex,

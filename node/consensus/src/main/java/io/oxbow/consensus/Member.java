@@ -126,9 +126,9 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     stateDurableIndex = Math.max(stateDurableIndex, index);
   }
 
-  void resignLeadership(long term, String reason) {
+  void resignLeadership(long term, String successor, String reason) {
     if (term == core.getTerm()) {
-      supervisor.resignLeadership(core, reason);
+      supervisor.resignLeadership(core, successor, reason);
       sendReports();
     }
   }
@@ -501,6 +501,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
         Report.newBuilder()
             .setGroup(group)
             .setTerm(core.getTerm())
+            .setLeader(Objects.requireNonNullElse(core.getLeader(), ""))
             .setLastTerm(last.term())
             .setLastIndex(last.index())
             .setLatestMembership(log.getLatestMembership())
@@ -579,6 +580,8 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
         core.getLeader(),
         membership.getVotersList(),
         membership.getLearnersList(),
+        supervisor.getSilentMembers(),
+        supervisor.getLaggingPeers(),
         log.getBaseIndex() + 1,
         log.getLastIndex(),
         core.getCommitIndex(),

@@ -92,8 +92,8 @@ final class MemberHost implements ReplicatedLog {
   }
 
   @Override
-  public void resignLeadership(long term, String reason) {
-    submitEvent(current -> current.resignLeadership(term, reason));
+  public void resignLeadership(long term, String successor, String reason) {
+    submitEvent(current -> current.resignLeadership(term, successor, reason));
   }
 
   @Override
@@ -200,7 +200,20 @@ final class MemberHost implements ReplicatedLog {
   }
 
   private LogStatus createDiscoveryStatus() {
-    return new LogStatus(discovery.getPhase(), 0, 0, null, List.of(), List.of(), 1, 0, 0, 0, 0);
+    return new LogStatus(
+        discovery.getPhase(),
+        0,
+        0,
+        null,
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        1,
+        0,
+        0,
+        0,
+        0);
   }
 
   private Member createMember() {

@@ -7,17 +7,25 @@ import io.oxbow.consensus.wire.Report;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Compares this member's progress with the reports of the others, and deposes a slow leader. A
- * leader deposes itself when it lags, and a follower deposes one whose links are slow. Reports
- * spread the deposed term, every member treats that term's leader as dead, and an ordinary election
- * follows, so a wrong decision costs only time. Owned by the Raft loop.
+ * leader deposes itself when it lags, and a follower deposes one whose links are slow or silent.
+ * Reports spread the deposed term, every member treats that term's leader as dead, and an ordinary
+ * election follows, so a wrong decision costs only time. Owned by the Raft loop.
  */
 final class ProgressSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(ProgressSupervisor.class);
+
+  /** Only a named successor stands for election in this time, which covers its first attempt. */
+  private static final int SUCCESSOR_TICKS = 3;
+
+  /** Bounds the elections that pauses shorter than the leader timeout can cause. */
+  private static final int EARLY_ELECTION_INTERVAL_TICKS =
+      30 * MemberContext.HEARTBEATS_PER_LEADER_TIMEOUT;
 
   private final MemberContext context;
   private final EntryLog log;
@@ -25,9 +33,16 @@ final class ProgressSupervisor {
   private final HealthMonitor monitor = new HealthMonitor();
   private final SlowLeaderDetector slowLeader;
   private final ForwardingDelayCheck forwarding;
+  private final SilenceDetector silence;
+  private final LaggingPeers laggingPeers;
+  private final UnreachableLeaderDetector unreachableLeader;
+  private long nextEarlyElectionTick;
   private List<String> slowVoters = List.of();
   private boolean canLead;
   private int deposedTerm;
+  private int reportedDeposedTerm;
+  private String successor = "";
+  private long successorEndTick;
   private long lastTimelyTick;
 
   ProgressSupervisor(
@@ -37,6 +52,17 @@ final class ProgressSupervisor {
     this.reports = reports;
     this.slowLeader = new SlowLeaderDetector(context, messenger, reports);
     this.forwarding = new ForwardingDelayCheck(context, messenger, reports);
+    this.silence = new SilenceDetector(context.name(), messenger.links(), reports);
+    this.laggingPeers = new LaggingPeers(reports);
+    this.unreachableLeader = new UnreachableLeaderDetector(context.name(), reports, silence);
+  }
+
+  List<String> getLaggingPeers() {
+    return laggingPeers.getNames();
+  }
+
+  List<String> getSilentMembers() {
+    return silence.getSilentMembers();
   }
 
   long getOwnStalledTicks() {
@@ -65,7 +91,9 @@ final class ProgressSupervisor {
   }
 
   boolean permitsCandidacy() {
-    return monitor.permitsCandidacy();
+    return reports.getTickCount() < successorEndTick
+        ? successor.equals(context.name())
+        : monitor.permitsCandidacy();
   }
 
   boolean isDeposed(int term) {
@@ -100,17 +128,38 @@ final class ProgressSupervisor {
     if (leader != null && slowVoters.contains(leader)) {
       deposeLeader(core, core.getTerm(), "it did not answer a probe that its followers answered");
     }
+    checkPeers(core, leader);
     if (core.isLeader() && isLagging && !monitor.hasJustResumed()) {
-      resignLeadership(core, "it lags behind its followers, with " + monitor.describeLag());
+      resignLeadership(
+          core, /* successor= */ "", "it lags behind its followers, with " + monitor.describeLag());
+    }
+  }
+
+  /** {@code leader} is null unless this member follows a leader and could succeed it. */
+  private void checkPeers(RaftCore core, @Nullable String leader) {
+    Membership membership = reports.findLatestMembership(log.getLatestMembership());
+    List<String> peers =
+        RaftModels.listMembers(membership).stream()
+            .filter(member -> !member.equals(context.name()))
+            .toList();
+    silence.runTick(membership, peers);
+    laggingPeers.runTick(context.listener().getAppliedIndex(), peers);
+    if (leader != null
+        && getSilentMembers().contains(leader)
+        && reports.getTickCount() >= nextEarlyElectionTick) {
+      deposeLeader(core, core.getTerm(), "a quorum receives nothing from it");
+    }
+    if (unreachableLeader.runTick(core.getTerm(), core.getLeader() != null, membership)) {
+      deposeLeader(core, core.getTerm(), "this member reaches a quorum, but not the leader");
     }
   }
 
   /** Deposes this member if it leads, and a quorum of the others can succeed it. */
-  void resignLeadership(RaftCore core, String reason) {
+  void resignLeadership(RaftCore core, String successor, String reason) {
     if (core.isLeader()
         && Quorums.isQuorum(
             log.getLatestMembership(), peer -> reports.hasRecentReport(peer, Report::getCanLead))) {
-      deposeLeader(core, core.getTerm(), reason);
+      deposeLeader(core, core.getTerm(), successor, reason);
     }
   }
 
@@ -123,12 +172,16 @@ final class ProgressSupervisor {
         .setDelayedTerm(slowLeader.getDelayedTerm())
         .setIsForwardingDelayed(forwarding.isOwnForwardingDelayed())
         .addAllSlowVoters(slowVoters)
+        .addAllUnheardPeers(silence.getUnheardPeers())
+        .setSuccessor(successor)
         .setDeposedTerm(deposedTerm);
   }
 
   void handleReport(RaftCore core, String sender, Report report) {
+    postponeEarlyElection(report.getDeposedTerm());
     if (report.getDeposedTerm() > deposedTerm) {
-      deposeLeader(core, report.getDeposedTerm(), sender + " reports it as slow");
+      deposeLeader(
+          core, report.getDeposedTerm(), report.getSuccessor(), sender + " reports it as slow");
     }
     if (report.getSlowVotersList().contains(context.name())) {
       monitor.recordSlowness();
@@ -143,16 +196,31 @@ final class ProgressSupervisor {
 
   /** Ends {@code term}, if that is the current one. */
   void deposeLeader(RaftCore core, int term, String reason) {
+    deposeLeader(core, term, /* namedSuccessor= */ "", reason);
+  }
+
+  private void deposeLeader(RaftCore core, int term, String namedSuccessor, String reason) {
     if (term <= deposedTerm || term != core.getTerm()) {
       return;
     }
     LOG.warn("{} deposes the leader of term {}: {}", context.name(), term, reason);
     context.incrementCounter("consensus_deposed_leaders", "Terms that ended for a slow leader");
     deposedTerm = term;
+    successor = namedSuccessor;
+    successorEndTick = successor.isEmpty() ? 0 : reports.getTickCount() + SUCCESSOR_TICKS;
+    postponeEarlyElection(term);
     if (core.isLeader()) {
       monitor.recordSlowness();
     }
     core.abandonLeader();
+  }
+
+  /** A paused leader learns that it was deposed only once it is in a later term. */
+  private void postponeEarlyElection(int reportedTerm) {
+    if (reportedTerm > reportedDeposedTerm) {
+      reportedDeposedTerm = reportedTerm;
+      nextEarlyElectionTick = reports.getTickCount() + EARLY_ELECTION_INTERVAL_TICKS;
+    }
   }
 
   private boolean hasSteadyQuorum(Membership membership) {

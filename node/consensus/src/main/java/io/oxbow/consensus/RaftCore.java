@@ -79,6 +79,9 @@ final class RaftCore {
   /** Granting a vote restarts the election timeout in Raft, but not in MicroRaft. */
   private long nextPreVoteMillis = Long.MIN_VALUE;
 
+  /** Of two simultaneous pre-candidates, the later by name ignores its pre-votes until then. */
+  private long nextCandidacyMillis = Long.MIN_VALUE;
+
   RaftCore(MemberContext context, MetadataFile metadata, EntryLog log, Listener listener) {
     LibraryFailures.installHandler();
     this.context = context;
@@ -252,6 +255,9 @@ final class RaftCore {
   }
 
   void handleVoteResponse(String sender, VoteResponse response) {
+    if (response.getIsPreVote() && context.getMonotonicMillis() < nextCandidacyMillis) {
+      return;
+    }
     node.handle(RaftModels.convertVoteResponse(sender, response));
     finishCall();
   }
@@ -400,9 +406,24 @@ final class RaftCore {
       }
     }
 
+    /**
+     * A candidate syncs its term first, and a rival that started meanwhile would split the vote.
+     */
+    private void postponeCandidacy(String candidate, boolean isPreVote) {
+      long endMillis =
+          context.getMonotonicMillis()
+              + (isPreVote
+                  ? context.getHeartbeatMillis()
+                  : context.settings().leaderTimeoutMillis());
+      nextPreVoteMillis = Math.max(nextPreVoteMillis, endMillis);
+      if (isPreVote && candidate.compareTo(context.name()) < 0) {
+        nextCandidacyMillis = endMillis;
+      }
+    }
+
     private void sendVoteResponse(String peer, int term, boolean granted, boolean isPreVote) {
-      if (granted && !isPreVote) {
-        nextPreVoteMillis = context.getMonotonicMillis() + context.settings().leaderTimeoutMillis();
+      if (granted) {
+        postponeCandidacy(peer, isPreVote);
       }
       listener.sendVoteResponse(
           peer,

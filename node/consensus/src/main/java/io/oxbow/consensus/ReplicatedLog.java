@@ -45,8 +45,10 @@ public interface ReplicatedLog {
   /**
    * Ends {@code term} if this member leads it and a quorum of the others can succeed it. The member
    * then counts as lagging for a while, so that another wins the election.
+   *
+   * @param successor the member that may stand for election first; empty for any
    */
-  void resignLeadership(long term, String reason);
+  void resignLeadership(long term, String successor, String reason);
 
   /**
    * Returns an index that is at least that of every entry committed before this call. A read is

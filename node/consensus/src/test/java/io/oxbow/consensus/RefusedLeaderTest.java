@@ -2,7 +2,6 @@ package io.oxbow.consensus;
 
 import static io.oxbow.consensus.TestGroup.SMALL_LIMITS;
 import static io.oxbow.consensus.TestGroup.TIMEOUT_MILLIS;
-import static io.oxbow.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -21,8 +20,27 @@ class RefusedLeaderTest {
 
     group.simulation.runFor(TIMEOUT_MILLIS);
 
-    expectFailure(
-        "member-refuses-reinstated-leader",
-        () -> assertThat(outdated.getAppliedIndex()).isGreaterThanOrEqualTo(reinstatementIndex));
+    assertThat(outdated.getAppliedIndex()).isGreaterThanOrEqualTo(reinstatementIndex);
+    assertThat(group.simulation.getCounterTotal("consensus_elections_won")).isEqualTo(2);
+  }
+
+  @Test
+  void electionsBackOffIfNoMemberReachesAllOthers() {
+    TestGroup group = TestGroup.startFive(1, SMALL_LIMITS);
+    for (int index = 0; index < group.founders.size(); index++) {
+      group
+          .simulation
+          .getNetwork()
+          .cut(group.founders.get(index), group.founders.get((index + 1) % group.founders.size()));
+    }
+    group.simulation.runFor(600_000);
+    long electionCount = group.simulation.getCounterTotal("consensus_elections_won");
+
+    group.simulation.runFor(600_000);
+
+    assertThat(electionCount).isLessThanOrEqualTo(12);
+    assertThat(group.simulation.getCounterTotal("consensus_elections_won"))
+        .isLessThanOrEqualTo(electionCount + 3);
+    group.commitCommands(1);
   }
 }

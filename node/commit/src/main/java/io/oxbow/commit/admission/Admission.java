@@ -30,6 +30,9 @@ public final class Admission {
   /** The largest section that a member may submit. */
   public static final int MAX_SECTION_BYTES = 8 << 20;
 
+  /** A leader's stalls cause no third election within this time, as its role may cause them. */
+  private static final long HANDOVER_WINDOW_MILLIS = 60_000;
+
   /** What admission works with. */
   public record Components(
       String nodeName,
@@ -56,6 +59,11 @@ public final class Admission {
 
   private @Nullable AdmissionTerm leadership;
   private long leaderTerm;
+
+  /** When {@link #HANDOVER_WINDOW_MILLIS} ends for the last election, and for the one before. */
+  private long electionWindowEndMillis = Long.MIN_VALUE;
+
+  private long minHandoverMillis = Long.MIN_VALUE;
 
   public Admission(
       Environment environment,
@@ -136,11 +144,17 @@ public final class Admission {
       sessionsByLink.keySet().forEach(MessageLink::close);
       sessionsByLink.clear();
     }
+    if (leader != null) {
+      minHandoverMillis = electionWindowEndMillis;
+      electionWindowEndMillis =
+          environment.getClock().getMonotonicMillis() + HANDOVER_WINDOW_MILLIS;
+    }
     leaderLink.onLeaderChanged(leader);
   }
 
   public void onLeaderReady(long term) {
-    AdmissionTerm started = new AdmissionTerm(environment, term, settings, components, reports);
+    AdmissionTerm started =
+        new AdmissionTerm(environment, term, minHandoverMillis, settings, components, reports);
     leadership = started;
     leaderTerm = term;
     if (components.state().getApplied().csn() == 0) {

@@ -64,6 +64,11 @@ final class AdmissionTerm {
   private final UploadBalancer balancer;
   private final SiteBalancer siteBalancer;
   private final SlowMembers slowMembers;
+  private final LeaderSelector leaderSelector = new LeaderSelector();
+
+  /** The monotonic time before which stalls alone cause no election. */
+  private final long minHandoverMillis;
+
   private final Metrics.Counter storms;
   private final List<MemberSession> sessions = new ArrayList<>();
   private final SubmissionQueue memberQueue = new SubmissionQueue(_ -> {});
@@ -90,11 +95,13 @@ final class AdmissionTerm {
   AdmissionTerm(
       Environment environment,
       long term,
+      long minHandoverMillis,
       AdmissionSettings settings,
       Admission.Components components,
       SiteReports reports) {
     this.environment = environment;
     this.term = term;
+    this.minHandoverMillis = minHandoverMillis;
     this.log = components.log();
     this.nodeName = components.nodeName();
     this.settings = settings;
@@ -293,6 +300,27 @@ final class AdmissionTerm {
     storms.add(isStorm && !wasStorm ? 1 : 0);
   }
 
+  private void resignIfSlow(List<MemberSession> readySessions) {
+    LeaderSelector.Candidate leader = null;
+    List<LeaderSelector.Candidate> fastFollowers = new ArrayList<>();
+    for (MemberSession session : readySessions) {
+      if (session.getMemberName().equals(nodeName)) {
+        leader = isStorm ? session.describeCandidate() : null;
+      } else if (!slowMembers.getNames().contains(session.getMemberName())) {
+        fastFollowers.add(session.describeCandidate());
+      }
+    }
+    leaderSelector.handleTick(leader, fastFollowers);
+    String successorName = leaderSelector.getSuccessorName();
+    if (slowMembers.shouldReplaceLeader(nodeName)) {
+      log.resignLeadership(
+          term, successorName, "it is far slower than its followers even without sites");
+    } else if (leaderSelector.isLeaderStalled()
+        && environment.getClock().getMonotonicMillis() >= minHandoverMillis) {
+      log.resignLeadership(term, successorName, "it stalls far more than " + successorName);
+    }
+  }
+
   private void runTick() {
     if (!hasEnded) {
       proposer.setFleetRoundIntervalMillis(
@@ -315,9 +343,7 @@ final class AdmissionTerm {
       proposer
           .getBudget()
           .setFastMemberDelayMicros(slowMembers.findFastMemberDelayMicros(readySessions));
-      if (slowMembers.shouldReplaceLeader(nodeName)) {
-        log.resignLeadership(term, "it is far slower than its followers even without sites");
-      }
+      resignIfSlow(readySessions);
       environment.getMainLoop().schedule(TICK_MILLIS, this::runTick);
     }
   }

@@ -53,6 +53,7 @@ final class MemberSession implements SlowMembers.Member, SiteBalancer.Member {
   private int feedCount;
   private int executionDelayMicros;
   private int preparationMicros;
+  private int stallPercent;
   private boolean isFlushLagging;
   private boolean isReplyScheduled;
   private boolean isClosed;
@@ -266,6 +267,10 @@ final class MemberSession implements SlowMembers.Member, SiteBalancer.Member {
     scheduleReply();
   }
 
+  LeaderSelector.Candidate describeCandidate() {
+    return new LeaderSelector.Candidate(memberName, stallPercent, getExecutionDelayMicros());
+  }
+
   /** Returns the time that the member takes to prepare 1 MiB, or 0 if that is unknown. */
   int getPreparationMicros() {
     return preparationMicros;
@@ -330,6 +335,7 @@ final class MemberSession implements SlowMembers.Member, SiteBalancer.Member {
     executionDelayMicros = batch.getExecutionDelayMicros();
     isFlushLagging = batch.getIsFlushLagging();
     preparationMicros = batch.getPreparationMicros();
+    stallPercent = batch.hasStallPercent() ? batch.getStallPercent() : 100;
     feedCount = batch.getFeedCount();
     if (batch.hasCsn()) {
       memberCsn = batch.getCsn();

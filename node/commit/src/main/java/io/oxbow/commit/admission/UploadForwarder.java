@@ -56,6 +56,7 @@ final class UploadForwarder implements LeaderLink.Listener {
   private final AdmissionSettings settings;
   private final Admission.Components components;
   private final LeaderLink leader;
+  private final StallMeter stalls;
   private final Metrics.Counter resentBlocks;
   private final Map<Long, UploadLink> uploadsById = new LinkedHashMap<>();
 
@@ -84,6 +85,7 @@ final class UploadForwarder implements LeaderLink.Listener {
     this.settings = settings;
     this.components = components;
     this.leader = leader;
+    stalls = new StallMeter(environment);
     resentBlocks =
         environment
             .getMetrics()
@@ -112,6 +114,7 @@ final class UploadForwarder implements LeaderLink.Listener {
 
   /** Any thread may call this. It wakes the main loop only for the first command of a report. */
   void scheduleProgressReport() {
+    stalls.requestSample();
     if (!isReportScheduled.getAndSet(true)) {
       Runnable report =
           () -> {
@@ -259,6 +262,7 @@ final class UploadForwarder implements LeaderLink.Listener {
     if (components.readiness().isReady()) {
       batch.setCsn(components.state().getApplied().csn());
     }
+    batch.setStallPercent(stalls.getStallPercent());
     batch.setFeedCount(components.feeds().getFeedCount());
     batch.setIsFlushLagging(components.isFlushLagging().getAsBoolean());
     batch.setExecutionDelayMicros(components.executionDelayMicros().getAsInt());

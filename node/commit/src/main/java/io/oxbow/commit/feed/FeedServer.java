@@ -8,6 +8,7 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.FeedPlacement;
 import io.oxbow.commit.state.MemberLinks;
 import io.oxbow.commit.state.MemberReadiness;
+import io.oxbow.consensus.LogStatus;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.RestoreRecord;
@@ -93,6 +94,7 @@ public final class FeedServer implements FeedPlacement {
   /** The links with verdicts in an epoch that {@link #sendVerdicts} has yet to follow. */
   private final Set<FeedLink> linksWithVerdicts = new LinkedHashSet<>();
 
+  private LeaderAnnouncement announcement = LeaderAnnouncement.getDefaultInstance();
   private boolean suspended;
   private volatile Map<String, SiteFeed> siteFeeds = Map.of();
 
@@ -264,10 +266,16 @@ public final class FeedServer implements FeedPlacement {
       // Each site then tries the next member.
       links.forEach(FeedLink::close);
     }
-    String leader = components.log().getStatus().leader();
+    LogStatus status = components.log().getStatus();
+    String leader = status.leader();
+    announcement =
+        LeaderAnnouncement.newBuilder()
+            .setLeaderName(leader == null ? announcement.getLeaderName() : leader)
+            .addAllSilentMemberNames(status.silentMembers())
+            .build();
     Map<String, SiteFeed> feeds = new HashMap<>();
     for (FeedLink link : links) {
-      link.announceLeader(leader);
+      link.announceLeader();
       if (link.snapshotCsn > 0) {
         retention.holdTransfer(link.site, link.snapshotCsn);
       }
@@ -298,7 +306,7 @@ public final class FeedServer implements FeedPlacement {
 
     private long offerMillis = Long.MIN_VALUE;
     private boolean watchesLeader;
-    private @Nullable String announcedLeader;
+    private LeaderAnnouncement sentAnnouncement = LeaderAnnouncement.getDefaultInstance();
 
     @Override
     public void onOpen(MessageLink opened) {
@@ -393,12 +401,10 @@ public final class FeedServer implements FeedPlacement {
       }
     }
 
-    void announceLeader(@Nullable String leader) {
-      if (watchesLeader && link != null && leader != null && !leader.equals(announcedLeader)) {
-        link.send(
-            Envelope.newBuilder()
-                .setLeaderAnnouncement(LeaderAnnouncement.newBuilder().setLeaderName(leader)));
-        announcedLeader = leader;
+    void announceLeader() {
+      if (watchesLeader && link != null && !announcement.equals(sentAnnouncement)) {
+        link.send(Envelope.newBuilder().setLeaderAnnouncement(announcement));
+        sentAnnouncement = announcement;
       }
     }
 

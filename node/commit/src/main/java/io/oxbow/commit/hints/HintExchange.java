@@ -165,9 +165,13 @@ public final class HintExchange {
         });
   }
 
-  private static @Nullable MessageLink selectVerifier(
-      MemberLinks links, long maxQueuedBytes, int number) {
-    List<MessageLink> candidates = links.listLinks(LinkProtocol.RELEASE_0_8, maxQueuedBytes);
+  /** A paused or lagging verifier would leave every member to read the records itself. */
+  private @Nullable MessageLink selectVerifier(MemberLinks links, long maxQueuedBytes, int number) {
+    List<MessageLink> openLinks = links.listLinks(LinkProtocol.RELEASE_0_8, maxQueuedBytes);
+    List<String> laggingNames = log.getStatus().laggingPeers();
+    List<MessageLink> currentLinks =
+        openLinks.stream().filter(link -> !laggingNames.contains(link.getPeerName())).toList();
+    List<MessageLink> candidates = currentLinks.isEmpty() ? openLinks : currentLinks;
     return candidates.isEmpty() ? null : candidates.get(Math.floorMod(number, candidates.size()));
   }
 

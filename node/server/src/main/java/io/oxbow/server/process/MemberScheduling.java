@@ -16,7 +16,14 @@ public final class MemberScheduling {
   private static final long RELAY_SLICE_NANOS = 500_000;
 
   private static final List<String> RELAY_PREFIXES =
-      List.of("main-loop", "links", "raft", "commit-executor", "commit-feed", "commit-hints");
+      List.of(
+          "main-loop",
+          "links",
+          "raft",
+          "commit-executor",
+          "commit-feed",
+          "commit-hints",
+          "commit-stall");
 
   /** Shorter than the default, so that ordered commands preempt the background pools. */
   private static final long WORKER_SLICE_NANOS = 1_500_000;

@@ -245,6 +245,16 @@ public final class ReconnectingLink implements MessageLink.Handler {
     }
   }
 
+  /** Moves the link to {@code nextName} if it goes to {@code failedName}, which does not answer. */
+  public void leaveNode(String failedName, String nextName) {
+    if (successor != null && successor.attempt.getPeerName().equals(failedName)) {
+      successor.isRequired = false;
+      successor.attempt.close();
+    } else if (hasTarget(failedName)) {
+      prepareSwitch(nextName, /* isRequired= */ true);
+    }
+  }
+
   /** Returns whether the link has replaced an open one, so that it never was without either. */
   public boolean hasReplacedLink() {
     return link != null && link.equals(replacement);

@@ -2,6 +2,7 @@ package io.oxbow.site.uplink;
 
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.LeaderAnnouncement;
 import io.oxbow.replication.wire.WatchLeader;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
@@ -9,18 +10,21 @@ import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.peer.ReconnectingLink;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
- * Learns of each new commit leader from a follower, so that a site need not wait for its links to a
- * paused leader to time out. It has a link of its own, because the feed may come from that leader.
- * Owned by the main loop.
+ * Learns of new commit leaders and of silent members, so that a site need not wait for its links to
+ * a paused member to time out. Its own link goes to a member that has neither the feed nor the
+ * upload, so no single failure affects both. Owned by the main loop.
  */
 public final class LeaderWatch implements MessageLink.Handler {
   private final SiteIdentity identity;
   private final ReconnectingLink connection;
-  private final ReconnectingLink feedConnection;
-  private final ReconnectingLink uploadConnection;
-  private String leaderName = "";
+  private final List<ReconnectingLink> siteConnections;
+  private LeaderAnnouncement announcement = LeaderAnnouncement.getDefaultInstance();
+
+  /** Whether the open link has brought {@link #announcement}, which is outdated otherwise. */
+  private boolean isAnnouncementCurrent;
 
   public LeaderWatch(
       Environment environment,
@@ -28,19 +32,27 @@ public final class LeaderWatch implements MessageLink.Handler {
       ReconnectingLink feedConnection,
       ReconnectingLink uploadConnection) {
     this.identity = identity;
-    this.feedConnection = feedConnection;
-    this.uploadConnection = uploadConnection;
+    siteConnections = List.of(feedConnection, uploadConnection);
     connection =
         new ReconnectingLink(
             environment,
             Channel.FEED,
-            identity.commitNodeNames(),
+            this::listCandidateNames,
             identity.siteName().hashCode() + 1,
             this);
   }
 
-  public void setEnabled(boolean enabled) {
-    connection.setEnabled(enabled && identity.commitNodeNames().get().size() > 1);
+  /** Opens or closes the watch, and checks the links that have moved since the last tick. */
+  public void handleTick(boolean isEnabled) {
+    connection.setEnabled(isEnabled && identity.commitNodeNames().get().size() > 1);
+    MessageLink link = connection.getOpenLink();
+    if (link == null || !isAnnouncementCurrent) {
+      return;
+    }
+    leaveSilentMembers(link);
+    if (!listCandidateNames().contains(link.getPeerName())) {
+      connection.redirect("");
+    }
   }
 
   @Override
@@ -53,18 +65,43 @@ public final class LeaderWatch implements MessageLink.Handler {
     if (!message.hasLeaderAnnouncement()) {
       throw new MalformedDataException(message.getBodyCase() + " on a leader watch link");
     }
-    String previousLeaderName = leaderName;
-    leaderName = message.getLeaderAnnouncement().getLeaderName();
-    for (ReconnectingLink siteLink : List.of(feedConnection, uploadConnection)) {
-      if (!leaderName.equals(previousLeaderName) && siteLink.hasTarget(previousLeaderName)) {
-        siteLink.switchTarget(link.getPeerName());
-      }
+    String previousLeaderName = announcement.getLeaderName();
+    announcement = message.getLeaderAnnouncement();
+    isAnnouncementCurrent = true;
+    if (!announcement.getLeaderName().equals(previousLeaderName)) {
+      leaveMember(previousLeaderName, link);
     }
-    if (leaderName.equals(link.getPeerName())) {
-      connection.redirect("");
-    }
+    leaveSilentMembers(link);
   }
 
   @Override
-  public void onClose(MessageLink link) {}
+  public void onClose(MessageLink link) {
+    isAnnouncementCurrent = false;
+  }
+
+  private void leaveSilentMembers(MessageLink link) {
+    announcement.getSilentMemberNamesList().forEach(name -> leaveMember(name, link));
+  }
+
+  /** The member of the watch's {@code link} is known to be ready and in reach. */
+  private void leaveMember(String memberName, MessageLink link) {
+    siteConnections.forEach(each -> each.leaveNode(memberName, link.getPeerName()));
+  }
+
+  private List<String> listCandidateNames() {
+    List<String> names = identity.commitNodeNames().get();
+    names = excludeUnlessAll(names, this::hasOpenSiteLink);
+    names = excludeUnlessAll(names, announcement.getSilentMemberNamesList()::contains);
+    return excludeUnlessAll(names, announcement.getLeaderName()::equals);
+  }
+
+  private boolean hasOpenSiteLink(String memberName) {
+    return siteConnections.stream()
+        .anyMatch(each -> each.getOpenLink() != null && each.hasTarget(memberName));
+  }
+
+  private static List<String> excludeUnlessAll(List<String> names, Predicate<String> isExcluded) {
+    List<String> remainingNames = names.stream().filter(isExcluded.negate()).toList();
+    return remainingNames.isEmpty() ? names : remainingNames;
+  }
 }

@@ -315,7 +315,7 @@ public final class Uplink {
     leaveRedundantSnapshot();
     feed.handleTick(elapsedMillis);
     slowUploadDetector.handleTick(elapsedMillis);
-    leaderWatch.setEnabled((feed.isConnected() || uploader.isConnected()) && !hasSlowTransfer());
+    leaderWatch.handleTick((feed.isConnected() || uploader.isConnected()) && !hasSlowTransfer());
     resubmitter.handleTick();
     uploader.measureDelay(feed.getConnection().getOpenLink());
     tracer.setUploadDelayMillis(getSiteUploadDelayMillis());

@@ -57,6 +57,7 @@ final class StandInSite implements MessageLink.Handler, SnapshotReceiver.Listene
   private Position position = Position.getDefaultInstance();
   private long unacknowledgedBytes;
   private long tickCount;
+  private boolean isConnected;
   private final AtomicInteger snapshotCount = new AtomicInteger();
   private volatile @Nullable StandInSnapshots snapshots;
 
@@ -154,7 +155,7 @@ final class StandInSite implements MessageLink.Handler, SnapshotReceiver.Listene
   void setConnected(boolean connected) {
     feed.setEnabled(connected);
     uploader.setEnabled(connected && tail.getHistoryId() != 0);
-    leaderWatch.setEnabled(connected);
+    isConnected = connected;
   }
 
   void addBlock(StampedBlock block) {
@@ -270,6 +271,7 @@ final class StandInSite implements MessageLink.Handler, SnapshotReceiver.Listene
 
   private void handleTick() {
     acknowledgeFrames();
+    leaderWatch.handleTick(isConnected);
     if (++tickCount % TICKS_PER_REPORT == 0) {
       uploader.sendReport();
     }

@@ -1,0 +1,130 @@
+package io.oxbow.simulator;
+
+import static io.oxbow.simulator.SimulatedCluster.COMMIT_NODES;
+import static io.oxbow.simulator.SimulatedCluster.SITES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oxbow.service.WriteResult;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.service.WriteSubmission;
+import io.oxbow.testkit.SimulatedNode;
+import io.oxbow.testkit.Simulation;
+import io.oxbow.witness.WitnessSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Three sites write steadily to a protected group, whose members fail. All times are simulated. */
+@ParameterizedClass
+@MethodSource("listSeeds")
+final class MemberFailureTest {
+  private static final long WRITE_INTERVAL_MILLIS = 50;
+
+  /** Leaves 0.5 s of the limit of 1.5 s for the execution of the writes that have accumulated. */
+  private static final long MAX_VERDICT_MILLIS = 1_000;
+
+  enum Fault {
+    KILLED,
+    POWER_LOSS,
+    PAUSED
+  }
+
+  private final RecoveryCluster fleet;
+  private final Simulation simulation;
+  private final List<Long> acceptTimesMillis = new ArrayList<>();
+
+  MemberFailureTest(long seed) {
+    fleet = new RecoveryCluster(seed, SITES.toArray(String[]::new));
+    simulation = fleet.simulation;
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("seeds", 1));
+  }
+
+  @BeforeEach
+  void startFleet() {
+    fleet.cluster.addWitnesses(WitnessSettings.DEFAULTS);
+    SITES.forEach(fleet::startSite);
+    fleet.waitUntil(() -> WitnessAudit.isProtected(fleet.getStatus(getLeader())));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void failedLeaderDelaysVerdictsBriefly(Fault fault) {
+    assertThat(measureFailure(fault, getLeader())).isLessThan(MAX_VERDICT_MILLIS);
+  }
+
+  /** Each failure moves links, so the later ones meet feeds and uploads at any members. */
+  @ParameterizedTest
+  @EnumSource
+  void failedFollowersDelayVerdictsBriefly(Fault fault) {
+    String leader = getLeader();
+    for (String member : COMMIT_NODES) {
+      if (!member.equals(leader)) {
+        assertThat(measureFailure(fault, member)).as(member).isLessThan(MAX_VERDICT_MILLIS);
+      }
+    }
+    assertThat(simulation.getCounterTotal("consensus_elections_won")).isOne();
+  }
+
+  /** Returns the longest verdict from the failure of {@code member} until after its return. */
+  private long measureFailure(Fault fault, String member) {
+    measureVerdictMillis(500 + simulation.getRandom().nextInt(500));
+    SimulatedNode node = simulation.getNode(member);
+    switch (fault) {
+      case KILLED -> node.kill();
+      case POWER_LOSS -> node.crash();
+      case PAUSED -> node.pause();
+    }
+    long failedMillis = measureVerdictMillis(4_000);
+    if (fault == Fault.PAUSED) {
+      node.resume();
+    } else {
+      fleet.cluster.startNode(member);
+    }
+    return Math.max(failedMillis, measureVerdictMillis(4_000));
+  }
+
+  /** Writes for {@code durationMillis}, and returns the highest age of a tentative write. */
+  private long measureVerdictMillis(long durationMillis) {
+    long maxAgeMillis = 0;
+    for (long elapsed = 0; elapsed < durationMillis; elapsed += WRITE_INTERVAL_MILLIS) {
+      acceptTimesMillis.add(simulation.getNowMillis());
+      SITES.forEach(this::submitWrite);
+      simulation.runFor(WRITE_INTERVAL_MILLIS);
+      for (String site : SITES) {
+        int pendingCount = (int) fleet.getStatus(site + "-a").tentativeCount();
+        if (pendingCount > 0) {
+          long acceptMillis =
+              acceptTimesMillis.get(Math.max(0, acceptTimesMillis.size() - pendingCount));
+          maxAgeMillis = Math.max(maxAgeMillis, simulation.getNowMillis() - acceptMillis);
+        }
+      }
+    }
+    return maxAgeMillis;
+  }
+
+  private void submitWrite(String site) {
+    List<WriteSubmission> submissions =
+        List.of(
+            new WriteSubmission(RecoveryCluster.createReceipt(site, acceptTimesMillis.size(), 1)));
+    fleet.cluster.<List<WriteResult>>sendRequest(
+        site + "-a",
+        RecoveryCluster.TIMEOUT_MILLIS,
+        (service, responder) -> service.submitWrites(NodePair.CONTEXT, submissions, 0, responder),
+        answer -> assertThat(answer.value()).hasOnlyElementsOfType(WriteStatus.class));
+  }
+
+  private String getLeader() {
+    return COMMIT_NODES.stream()
+        .filter(name -> fleet.getStatus(name).leader())
+        .findFirst()
+        .orElseThrow();
+  }
+}

@@ -13,6 +13,7 @@
 | `PhysicalGoodsTest` | **Stricter.** It no longer excuses a title that stays in transit after a replaced correction, and its workers also correct a receipt after the pallet has returned | [That bug](bug-return-replaces-corrected-receipt.md) is fixed |
 | `HandoverTest`, and the checker's `HandoverModel` | A shipment within a partition also leaves `received_pallet/P`. The test of a returning pallet no longer scans both receipts again. The model has `replaced_ids`, and the new rules for repeated and correcting receipts | The [two](bug-shipment-within-partition.md) [fixes](bug-return-replaces-corrected-receipt.md) change those rules |
 | The tester's script of the reused generation | It runs `confirm-gap` if the restore reports a gap. Its check of the CSNs is unchanged | The restore now detects that gap, and headquarters refuses writes until it is confirmed |
+| `OneWriteSessionGapTest.writeThatNoNodeHoldsIsListed` | It drops the messages that copy retained writes. Its assertions are unchanged | It lost its write by replacing the disks, which now keeps the write |
 | `GapLossTest` | Its two expected failures moved. That of the replaced disks is in `ReplacedDiskGapTest`, which waits for `has_uncopied_writes` in place of 3 s. That of the revocation is `RevocationInGapTest`, which runs the admin's commands on real processes | It asked the commit group, which cannot know that revocation. The evidence is in the key directory |
 | The history checker's `SerialExecution` | It accepts the rejection `forbidden` of a write whose first attempt the driver sent to a site that may not write its partition, and does not run that write. Any other `forbidden` is still a violation (`ForbiddenAttemptTest`) | Such a scan [now gets a verdict](bug-refused-scan-is-not-listed.md), and the model has no rights. `torture` failed whenever a carried outbox had unsent scans |
 | `WitnessedVerdictTest.backlogDrainsAtPaceOfSlowWitnessesWithoutTimeout` | Its text is unchanged, but `commit_witness_timeouts` now counts a second without progress, and not a lag of a second. That is weaker: the drain's lag had reached 1,002 ms | A lag no longer costs protection, and [`waiting` was false](bug-commits-without-witnesses.md) while verdicts flowed |

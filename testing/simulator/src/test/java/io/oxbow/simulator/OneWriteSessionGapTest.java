@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.replication.OneWriteSessions;
+import io.oxbow.runtime.Channel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ final class OneWriteSessionGapTest extends RecoveryTestBase {
 
   @Test
   void writeThatNoNodeHoldsIsListed() {
+    network.interceptMessages(Channel.RETAINED_WRITES, (_, _) -> {});
     for (String node : SimulatedCluster.getNodeNames(SITE)) {
       fleet.wipeNode(node);
       fleet.startNodes(List.of(node));

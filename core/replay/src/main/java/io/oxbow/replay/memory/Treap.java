@@ -9,9 +9,9 @@ import java.util.function.IntPredicate;
  * over each for searching. Owned by one thread.
  *
  * <p>The links live in the nodes and the header in an owner object, at offsets fixed per instance,
- * so a sequence allocates nothing. A zeroed header is an empty sequence. Search takes expected
- * logarithmic time and every other operation expected constant time. A node's priority is a hash of
- * its address, which keeps runs reproducible.
+ * so a sequence allocates nothing. A zeroed header is an empty sequence. Search and {@link
+ * #removePrefix} take expected logarithmic time and every other operation expected constant time. A
+ * node's priority is a hash of its address, which keeps runs reproducible.
  */
 public final class Treap {
   public static final int HEADER_BYTES = 12;
@@ -120,6 +120,26 @@ public final class Treap {
       }
       rotateUp(owner, getPriority(left) > getPriority(right) ? left : right, node);
     }
+  }
+
+  /**
+   * Removes the nodes through {@code last} in expected logarithmic time. Only their {@link
+   * #getNext} stays valid, and that of {@code last} becomes {@code nextRemoved}.
+   */
+  public void removePrefix(int owner, int last, int nextRemoved) {
+    linkNeighbors(owner, NULL, getNext(last));
+    heap.putInt(last, nextOffset, nextRemoved);
+    // The ancestors that follow last stay, and each takes the remaining subtree as its left child.
+    int subtree = heap.getInt(last, rightOffset);
+    for (int node = last, parent;
+        (parent = heap.getInt(node, parentOffset)) != NULL;
+        node = parent) {
+      if (heap.getInt(parent, leftOffset) == node) {
+        replaceChild(owner, parent, node, subtree);
+        subtree = parent;
+      }
+    }
+    replaceChild(owner, NULL, NULL, subtree);
   }
 
   private void linkNeighbors(int owner, int previous, int next) {

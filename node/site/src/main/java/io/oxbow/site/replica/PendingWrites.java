@@ -10,6 +10,7 @@ import io.oxbow.replay.memory.HashIndex;
 import io.oxbow.replay.memory.PageCache;
 import io.oxbow.replay.memory.PagedHeap;
 import io.oxbow.replay.memory.Treap;
+import io.oxbow.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class PendingWrites {
   // Offsets in a node, after the header of its rows.
   private static final int ROW_COUNT = Treap.HEADER_BYTES;
-  private static final int PREVIOUS_NODE = ROW_COUNT + 4;
+  private static final int DECIDED_ROW_COUNT = ROW_COUNT + 4;
+  private static final int PREVIOUS_NODE = DECIDED_ROW_COUNT + 4;
   private static final int NEXT_NODE = PREVIOUS_NODE + 4;
   private static final int SAVED_STATE = NEXT_NODE + 4;
   private static final int KEY_LENGTH = SAVED_STATE + SessionState.STATE_LONGS * Long.BYTES;
@@ -44,6 +46,9 @@ final class PendingWrites {
   private int firstNode;
   private int lastNode;
   private int cursorNode;
+
+  /** The list of the rows that {@link #removeDecidedRows} has yet to free. */
+  private int firstRemovedRow;
 
   PendingWrites(PageCache pages) {
     heap = new PagedHeap(pages);
@@ -183,12 +188,44 @@ final class PendingWrites {
     heap.putInt(node, ROW_COUNT, getRowCount(node) - 1);
   }
 
-  void removeRowsThrough(int node, long sequence) {
-    for (int row; (row = getFirstRow(node)) != NULL && getSequence(row) <= sequence; ) {
-      removeRow(node, row);
+  /** Counts {@code rowCount} more of the first rows for {@link #removeDecidedRows}. */
+  void addDecidedRows(int node, int rowCount) {
+    heap.putInt(node, DECIDED_ROW_COUNT, heap.getInt(node, DECIDED_ROW_COUNT) + rowCount);
+  }
+
+  /**
+   * Removes the rows through {@code sequence} in logarithmic time. {@link #addDecidedRows} must
+   * have counted exactly those, and {@link #freeRemovedRows} frees them later.
+   */
+  void removeDecidedRows(int node, long sequence) {
+    int last = findFloorRow(node, sequence);
+    if (last != NULL) {
+      int first = rows.getFirst(node);
+      rows.removePrefix(node, last, firstRemovedRow);
+      firstRemovedRow = first;
+      int rowCount = getRowCount(node) - heap.getInt(node, DECIDED_ROW_COUNT);
+      Invariants.check(
+          rowCount >= 0 && (rowCount == 0) == (rows.getFirst(node) == NULL),
+          "a row count of %s does not match the rows after sequence %s",
+          rowCount,
+          sequence);
+      heap.putInt(node, ROW_COUNT, rowCount);
+      heap.putInt(node, DECIDED_ROW_COUNT, 0);
     }
   }
 
+  /** Frees up to {@code maxRowCount} removed rows, and returns their number. */
+  int freeRemovedRows(int maxRowCount) {
+    int rowCount = 0;
+    for (; rowCount < maxRowCount && firstRemovedRow != NULL; rowCount++) {
+      int row = firstRemovedRow;
+      firstRemovedRow = rows.getNext(row);
+      heap.free(row);
+    }
+    return rowCount;
+  }
+
+  /** No decided or removed row may remain. */
   void transferState(Archive archive) {
     nodesByKey.transferState(archive);
     nodeAllocator.transferState(archive);

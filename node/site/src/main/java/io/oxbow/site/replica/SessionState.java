@@ -4,7 +4,6 @@ import static io.oxbow.replay.memory.PagedHeap.NULL;
 
 import io.oxbow.engine.write.SessionKey;
 import io.oxbow.engine.write.Stamp;
-import io.oxbow.engine.write.VersionVector;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -179,24 +178,14 @@ public final class SessionState {
   }
 
   /**
-   * Notes the verdicts of the running rebase. A write whose verdict came from another copy is not
-   * covered by {@code committed}, so its stamp is added to {@code supersededStamps}.
+   * Notes the verdicts of the running rebase. Returns the scan of the writes that they decide,
+   * which must end before the rebase is published, or null if there are none.
    */
-  void expectVerdicts(
-      long sequence,
-      VersionVector committed,
-      List<Stamp> supersededStamps,
-      OtherCopies otherCopies) {
+  @Nullable DecidedWriteScan expectVerdicts(long sequence) {
     nextVerdictSequence = sequence;
-    for (int row = pending.getFirstRow(node);
-        isRowThrough(row, sequence);
-        row = pending.getNextRow(row)) {
-      Stamp stamp = pending.getStamp(row);
-      if (!committed.covers(stamp)) {
-        supersededStamps.add(stamp);
-        otherCopies.addCopy(key, pending.getSequence(row), stamp);
-      }
-    }
+    return isRowThrough(pending.getFirstRow(node), sequence)
+        ? new DecidedWriteScan(key, pending, node, sequence)
+        : null;
   }
 
   /** Enters a later epoch, by which any rebase of the session's last epoch has been published. */
@@ -205,7 +194,7 @@ public final class SessionState {
     inserting = false;
     if (verdictSequence != nextVerdictSequence) {
       verdictSequence = nextVerdictSequence;
-      pending.removeRowsThrough(node, verdictSequence);
+      pending.removeDecidedRows(node, verdictSequence);
       if (node != NULL && getPendingCount() == 0) {
         pending.freeNode(node, key);
         node = NULL;

@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A rebase may concern millions of sessions, so its start and its publication each only begin a
  * new <em>epoch</em>. A session catches up with the epoch when it is next used, and scans in
- * bounded steps use those that nothing else does.
+ * bounded steps use those that nothing else does. Catching up takes logarithmic time, since the
+ * scans also do all the work for each committed write.
  */
 public final class SessionTable {
   /** The running rebase; see {@link #beginRebase}. */
@@ -33,10 +35,8 @@ public final class SessionTable {
       @Nullable Map<SessionKey, Long> verdictSequences,
       List<Stamp> supersededStamps) {}
 
-  /**
-   * A session's refresh visits each write that commits, and this many count as one more session.
-   */
-  private static final int WRITES_PER_SESSION = 64;
+  /** The scans visit each write that commits, and this many count as one more session. */
+  private static final int WRITES_PER_SESSION = 16;
 
   private final int maxCachedCount;
   private final PendingWrites pending;
@@ -46,6 +46,7 @@ public final class SessionTable {
   private final SequencedMap<SessionKey, SessionState> cachedSessions = new LinkedHashMap<>();
 
   private final ArrayDeque<Iterator<SessionKey>> keyScans = new ArrayDeque<>();
+  private final ArrayDeque<DecidedWriteScan> writeScans = new ArrayDeque<>();
   private CommittedPrefix published;
   private @Nullable Target target;
   private long epoch = 1;
@@ -112,22 +113,39 @@ public final class SessionTable {
    * none is left.
    */
   boolean stepScans(int sessionBudget) {
-    for (long count = 0; count < sessionBudget; count++) {
-      SessionKey key = readNextKey();
-      if (key == null) {
-        return true;
-      }
-      SessionState session = findSession(key);
-      if (session != null) {
-        long verdictSequence = session.getVerdictSequence();
-        int pendingCount = session.getPendingCount();
-        refreshSession(session);
-        count +=
-            Math.clamp(session.getNextVerdictSequence() - verdictSequence, 0, pendingCount)
-                / WRITES_PER_SESSION;
+    for (long budget = (long) sessionBudget * WRITES_PER_SESSION; budget > 0; ) {
+      int maxWriteCount = (int) Math.min(budget, Integer.MAX_VALUE);
+      int freedCount = pending.freeRemovedRows(maxWriteCount);
+      if (freedCount > 0) {
+        budget -= freedCount;
+      } else if (!writeScans.isEmpty()) {
+        budget -= stepWriteScan(maxWriteCount);
+      } else {
+        SessionKey key = readNextKey();
+        if (key == null) {
+          return true;
+        }
+        SessionState session = findSession(key);
+        if (session != null) {
+          refreshSession(session);
+        }
+        budget -= WRITES_PER_SESSION;
       }
     }
     return false;
+  }
+
+  private int stepWriteScan(int maxWriteCount) {
+    Target rebase = Objects.requireNonNull(target);
+    int writeCount =
+        writeScans
+            .getFirst()
+            .visitWrites(
+                maxWriteCount, rebase.prefix().getVector(), rebase.supersededStamps(), otherCopies);
+    if (writeCount < maxWriteCount) {
+      writeScans.removeFirst();
+    }
+    return writeCount;
   }
 
   void evictSessions() {
@@ -185,8 +203,10 @@ public final class SessionTable {
               : Math.max(
                   session.getVerdictSequence(),
                   verdictSequences.getOrDefault(session.getKey(), 0L));
-      session.expectVerdicts(
-          sequence, target.prefix().getVector(), target.supersededStamps(), otherCopies);
+      DecidedWriteScan scan = session.expectVerdicts(sequence);
+      if (scan != null) {
+        writeScans.add(scan);
+      }
     }
   }
 }

@@ -75,7 +75,7 @@ record Roles(
       node.startBackupSchedule(() -> topology.get().backupDirectory());
       return new NodeServer.RunningRole(node, node::runAdminCommand);
     }
-    HeapLimiter.start();
+    HeapLimiter heapLimiter = HeapLimiter.start();
     environment
         .getMainLoop()
         .execute(() -> TimeSlices.setForCurrentThread(TimeSlices.MAIN_LOOP_NANOS));
@@ -89,6 +89,7 @@ record Roles(
     SiteIdentity identity =
         new SiteIdentity(self.name(), self.site(), peers, commitNodeNames, credential);
     SiteNode node = new SiteNode(environment, disk, identity, siteSettings);
+    heapLimiter.watchDrains(environment.getMainLoop(), node::isDraining);
     ThreadPriority.lowerStoreThreads();
     return new NodeServer.RunningRole(
         node, (command, _, responder) -> node.runAdminCommand(command, responder));

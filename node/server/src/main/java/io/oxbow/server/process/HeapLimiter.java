@@ -1,5 +1,8 @@
 package io.oxbow.server.process;
 
+import io.oxbow.runtime.EventLoop;
+import java.util.function.BooleanSupplier;
+
 /**
  * Keeps a site node's heap near its live data. The serial collector of JDK 25 grows the old
  * generation up to the maximum heap size before it first collects it, and that maximum has to allow
@@ -20,10 +23,31 @@ public final class HeapLimiter {
   /** About what a connected node holds, so that its first minutes need no collection. */
   private static final long INITIAL_LIVE_BYTES = 12 << 20;
 
+  /** The further garbage that a drain may add. One of 400,000 writes promotes up to 10 MB. */
+  private static final long DRAIN_SLACK_BYTES = 32 << 20;
+
+  /** A drain's last verdicts and the clients' reactions to them fall into this time. */
+  private static final long DRAIN_END_MILLIS = 10_000;
+
+  private static final long DRAIN_POLL_MILLIS = 250;
+
+  private volatile boolean isDraining;
+
   private HeapLimiter() {}
 
-  public static void start() {
-    Thread.ofPlatform().name("heap-limiter").daemon().start(HeapLimiter::limitHeap);
+  public static HeapLimiter start() {
+    HeapLimiter limiter = new HeapLimiter();
+    Thread.ofPlatform().name("heap-limiter").daemon().start(limiter::limitHeap);
+    return limiter;
+  }
+
+  /**
+   * Postpones a collection while {@code isDraining} is true. Call it on {@code loop}. A pause takes
+   * 50 ms or more, and a drain leaves the requests no margin for one.
+   */
+  public void watchDrains(EventLoop loop, BooleanSupplier isDraining) {
+    this.isDraining = isDraining.getAsBoolean();
+    loop.schedule(DRAIN_POLL_MILLIS, () -> watchDrains(loop, isDraining));
   }
 
   /**
@@ -38,16 +62,24 @@ public final class HeapLimiter {
     return Math.max(lastingBytes + Math.max(lastingBytes, slackBytes), liveBytes + MIN_SLACK_BYTES);
   }
 
-  private static void limitHeap() {
+  /** Returns whether to collect with {@code excessBytes} above the limit, which may be negative. */
+  static boolean isCollectionDue(long excessBytes, long millisSinceDrain) {
+    return excessBytes > (millisSinceDrain < DRAIN_END_MILLIS ? DRAIN_SLACK_BYTES : 0);
+  }
+
+  private void limitHeap() {
     long previousLiveBytes = INITIAL_LIVE_BYTES;
     long liveBytes = INITIAL_LIVE_BYTES;
     long millisSinceCollection = 0;
+    long millisSinceDrain = DRAIN_END_MILLIS;
     try {
       while (true) {
         Thread.sleep(CHECK_INTERVAL_MILLIS);
         millisSinceCollection += CHECK_INTERVAL_MILLIS;
-        if (getUsedBytes()
-            > computeLimitBytes(previousLiveBytes, liveBytes, millisSinceCollection)) {
+        millisSinceDrain = isDraining ? 0 : millisSinceDrain + CHECK_INTERVAL_MILLIS;
+        long excessBytes =
+            getUsedBytes() - computeLimitBytes(previousLiveBytes, liveBytes, millisSinceCollection);
+        if (isCollectionDue(excessBytes, millisSinceDrain)) {
           System.gc();
           previousLiveBytes = liveBytes;
           liveBytes = getUsedBytes();

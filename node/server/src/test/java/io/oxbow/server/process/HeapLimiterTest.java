@@ -20,4 +20,12 @@ final class HeapLimiterTest {
     assertThat(HeapLimiter.computeLimitBytes(previousMegabytes << 20, liveMegabytes << 20, millis))
         .isEqualTo(expectedMegabytes << 20);
   }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0, false", "32, 9900, false", "33, 0, true", "1, 10000, true", "0, 10000, false"})
+  void drainPostponesACollectionWithinBounds(
+      long excessMegabytes, long millisSinceDrain, boolean expected) {
+    assertThat(HeapLimiter.isCollectionDue(excessMegabytes << 20, millisSinceDrain))
+        .isEqualTo(expected);
+  }
 }

@@ -80,6 +80,9 @@ public final class SiteNode implements NodeService {
   /** Writes are shed while this much waits for a slow disk. */
   private static final long MAX_UNSYNCED_BYTES = 32 << 20;
 
+  /** About ten seconds of the busiest site's writes. */
+  private static final long MIN_BACKLOG_WRITES = 10_000;
+
   private final SiteSettings settings;
   private final Reconciler reconciler;
   private final Components parts;
@@ -396,6 +399,12 @@ public final class SiteNode implements NodeService {
   @Override
   public DeviceBlocks getDeviceBlocks() {
     return support.deviceBlocks().readBlocks();
+  }
+
+  /** Returns whether the site is connected, and has a backlog to commit. */
+  public boolean isDraining() {
+    return replica.getTail().getWriteCount() >= MIN_BACKLOG_WRITES
+        && parts.uplink.isSiteConnected();
   }
 
   /** Returns the published view for inspection. It reads the whole tail from the disk. */

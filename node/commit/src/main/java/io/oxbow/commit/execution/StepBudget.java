@@ -29,8 +29,11 @@ public final class StepBudget {
   /** A changed value is also copied to the cache, the feed, the retained log and the store. */
   private static final int CHANGED_BYTES_PER_STEP = 2;
 
-  /** A seek in the store, for a range read or for a duplicate's verdict in one replica set. */
-  private static final int STEPS_PER_SEEK = 2048;
+  /** A range read seeks in the store, unless an earlier one has read ahead. */
+  private static final int STEPS_PER_RANGE_READ = 2048;
+
+  /** A verdict's look-up in one replica set seeks its rows and its packs, and reads its floor. */
+  private static final int STEPS_PER_VERDICT_LOOKUP = 6144;
 
   /**
    * A section's size also pays for this much of its writes' excess. Otherwise a few range reads or
@@ -68,7 +71,7 @@ public final class StepBudget {
       changedBytes += value == null ? 0 : value.length;
     }
     return (long) STEPS_PER_ACCESS * (readCount + execution.getEffectCount())
-        + (long) STEPS_PER_SEEK * rangeReadCount
+        + (long) STEPS_PER_RANGE_READ * rangeReadCount
         + changedBytes / CHANGED_BYTES_PER_STEP;
   }
 
@@ -92,8 +95,8 @@ public final class StepBudget {
   void chargeDuplicate(String replicaSet, Write write, SessionRecord session) {
     if (CommandFeature.SERIAL_WORK_STEPS.isEnabledIn(commandVersion)) {
       List<String> sets = session.getReplicaSets();
-      long seekCount = sets.size() + (sets.contains(replicaSet) ? 0L : 1L);
-      chargeWrite(replicaSet, computeExcessSteps(write, STEPS_PER_SEEK * seekCount));
+      long lookupCount = sets.size() + (sets.contains(replicaSet) ? 0L : 1L);
+      chargeWrite(replicaSet, computeExcessSteps(write, STEPS_PER_VERDICT_LOOKUP * lookupCount));
     }
   }
 

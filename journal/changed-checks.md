@@ -64,6 +64,7 @@
 | `BulkImportInputTest.cellThatEqualsTheKeyColumnNameIsData` | The expected failure became `ambiguousHeaderIsRefusedUntilASecondColumnIsNamed`, which requires the refusal | [No rule reads such a file rightly](bug-data-row-is-refused-as-header.md) |
 | `SegmentLogFaultTest`, `MissingSegmentTest`, `DigestPaceTest` | Stricter. Expected failures became assertions, and damage to each of the 17 groups before the last must be found. The first two select the files `*.log`, and the third gives the site node the product's own source | [A log's directory has a marker file](bug-damage-passes-for-old-disk.md), and [a site node estimates its records](bug-divergence-is-found-late.md) |
 | `DuplicateBacklogTest` | It counts each command's seeks on the executor loop, in place of its duplicates, with the same limit of 100 | The seeks moved to the workers, as its journal file had foreseen |
+| The simulator's `WriteLedger` | A withheld `already_exists` of `create_pallet` may stand for the full reason, if two replica sets had a copy. That is weaker for this one rejection | The audit of titles reads another site's partition, so the copy's site rightly gets no details. A seed reported the two forms as two verdicts |
 | `LargeEffectsTest.entryBeyondTheMemoryBudgetCommitsOverSeveralCommands` | It requires six parts after an interrupted first command, in place of six interruptions. Both mean seven commands | A part that fits the budget is not interrupted |
 
 An independent reader (a model) read the client libraries' rows, from `DeviceScenarios` to `SiteContext`. The changes of set-up keep their assertions, and `session.test.ts` still compares the whole call and its ordering fields. `WriteIdentityTest` follows an intended change, which another test checks. `SiteContext` is looser than it needs to be: it also ignores such a refusal by a node of this release, which is left to the conformance tests. An ignored refusal cannot hide a lost write from the final audit. That reader reversed the tests of a clock correction.

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CostlyBatchSender implements Participant {
   private static final String PARTITION = PermissionChanges.PROBE_PARTITION;
-  private static final RecordKey REPORT_KEY = RecordKey.of(PARTITION, "repeat-report");
+  private static final RecordKey REPORT_KEY = RecordKey.of(PARTITION, "ran-report");
   private static final int MEAN_PAUSE_MILLIS = 4_000;
   private static final int BATCH_SIZE = 24;
 
@@ -39,11 +39,11 @@ final class CostlyBatchSender implements Participant {
       """
       {"name": "run_costly", "parameters": {"p": "partition", "id": "string", "is_costly": "bool"},
        "let": {"days": "is_costly ? utc_days('2027-01-01T00:00:00Z', '2028-01-01T00:00:00Z') : []",
-               "repeats": "get_field(read(p, 'repeat-report'), 'repeats', 0)\
-       + (read(p, 'repeat/' + id) == null ? 0 : 1)"},
+               "repeats": "get_field(read(p, 'ran-report'), 'repeats', 0)\
+       + (read(p, 'ran/' + id) == null ? 0 : 1)"},
        "check": "days.all(a, days.all(b, b != ''))",
-       "update": [{"put": {"partition": "p", "key": "'repeat/' + id", "value": {"ran": "true"}}},
-                  {"put": {"partition": "p", "key": "'repeat-report'", "value": {"repeats": "repeats"}}}]}
+       "update": [{"put": {"partition": "p", "key": "'ran/' + id", "value": {"ran": "true"}}},
+                  {"put": {"partition": "p", "key": "'ran-report'", "value": {"repeats": "repeats"}}}]}
       """;
 
   private final RunContext run;

@@ -264,7 +264,12 @@ final class WriteLedger {
         write.verdict = status;
         addToHistory(write);
       }
-      recorder.recordVerdict(status, isRetryResponse);
+      // The audit of titles reads other sites' partitions, which the copy's site may not read.
+      boolean isUnreadable =
+          Verdict.isWithheld(status.outcome(), status.detail())
+              && write.getOperation().procedure().equals("create_pallet")
+              && "already_exists".equals(Recorder.getDetail(status).get("code"));
+      recorder.recordVerdict(status, isRetryResponse, isUnreadable);
     }
   }
 

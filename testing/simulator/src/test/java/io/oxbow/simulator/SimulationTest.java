@@ -92,6 +92,8 @@ class SimulationTest {
           "expired_fleet_cursors",
           "summed_balances",
           "range_read_reports",
+          "costly_batch_reports",
+          "commit_split_sections",
           "index_lookups",
           "tentative_index_lookups",
           "split_records",

@@ -94,15 +94,18 @@ final class FilterScan {
       return false;
     }
     enqueueWrite(writes.getNextOfOrigin(writeNode));
-    if (!committedVector.covers(writes.getStamp(writeNode))
-        && filter.matchesExecution(
-            writes.loadWrite(writeNode),
-            writes.getCatalogUses(writeNode),
-            () -> listAccesses(writeNode))) {
+    if (!committedVector.covers(writes.getStamp(writeNode)) && matchesWrite(writeNode)) {
       writes.markStale(writeNode);
       writes.enqueueVisit(writeNode);
     }
     return true;
+  }
+
+  boolean matchesWrite(int writeNode) {
+    return filter.matchesExecution(
+        writes.loadWrite(writeNode),
+        writes.getCatalogUses(writeNode),
+        () -> listAccesses(writeNode));
   }
 
   private List<RowAccess> listAccesses(int writeNode) {

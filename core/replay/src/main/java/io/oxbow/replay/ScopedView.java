@@ -7,8 +7,10 @@ import static io.oxbow.replay.memory.PagedHeap.NULL;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.record.RecordReader;
+import io.oxbow.engine.transaction.ExecutionFilter;
 import io.oxbow.engine.write.Promotion;
 import io.oxbow.engine.write.Stamp;
+import io.oxbow.engine.write.VersionVector;
 import io.oxbow.engine.write.Write;
 import io.oxbow.replay.memory.Archive;
 import io.oxbow.replay.memory.OrderedIndex;
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * {@value OrderedIndex#MAX_KEY_BYTES} bytes.
  */
 public final class ScopedView extends AbstractView {
+  private static final double SAMPLED_WRITE_COUNT = 128;
+
   private final PredictionListener listener;
   private final PageCache pages;
   private final PagedHeap heap;
@@ -135,6 +139,13 @@ public final class ScopedView extends AbstractView {
   @Override
   public long getWriteCount() {
     return writeCount;
+  }
+
+  @Override
+  public double estimateReplayRatio(ExecutionFilter filter) {
+    List<Integer> sample = writes.sampleNodes(Math.min(1, SAMPLED_WRITE_COUNT / writeCount));
+    FilterScan scan = new FilterScan(this, tables, filter, VersionVector.EMPTY);
+    return (double) sample.stream().filter(scan::matchesWrite).count() / Math.max(1, sample.size());
   }
 
   @Override

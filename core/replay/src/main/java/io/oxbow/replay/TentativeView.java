@@ -2,6 +2,7 @@ package io.oxbow.replay;
 
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.transaction.ExecutionFilter;
 import io.oxbow.engine.write.Promotion;
 import io.oxbow.engine.write.Stamp;
 import io.oxbow.engine.write.Write;
@@ -64,6 +65,14 @@ public interface TentativeView extends AutoCloseable {
   long getWriteCount();
 
   ReplayCounters getCounters();
+
+  /**
+   * Returns about the share of the tail that a rebase with {@code filter} must run again, from 0 to
+   * 1. The view must not be rebasing.
+   */
+  default double estimateReplayRatio(ExecutionFilter filter) {
+    return 1;
+  }
 
   /** Starts {@code rebase} in constant time. The previous one must have been published. */
   void beginRebase(Rebase rebase);

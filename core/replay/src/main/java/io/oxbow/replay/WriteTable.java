@@ -13,7 +13,9 @@ import io.oxbow.replay.memory.BumpAllocator;
 import io.oxbow.replay.memory.PageCache;
 import io.oxbow.replay.memory.PagedHeap;
 import io.oxbow.replay.memory.Treap;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -150,6 +152,16 @@ final class WriteTable {
         action.accept(first);
       }
     }
+  }
+
+  /** Returns a sample of the writes that have not left the tail, each with {@code probability}. */
+  List<Integer> sampleNodes(double probability) {
+    List<Integer> nodes = new ArrayList<>();
+    ownersByOriginId
+        .values()
+        .forEach(owner -> originOrder.forEachSampled(owner, probability, nodes::add));
+    nodes.removeIf(node -> hasFlag(node, REMOVED));
+    return nodes;
   }
 
   int getNextOfOrigin(int node) {

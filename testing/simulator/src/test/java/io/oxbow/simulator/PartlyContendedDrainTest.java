@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A long tail drains, while headquarters keeps changing the records of a third of its writes. */
 final class PartlyContendedDrainTest {
@@ -70,11 +72,19 @@ final class PartlyContendedDrainTest {
     assertThat(getReplayCount(fleet, NODE_A)).isZero();
   }
 
-  @Test
-  void catalogChangeReplaysLittleOfATailThatDrains() {
+  /** The index affects two thirds of the writes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void catalogChangeReplaysLittleOfATailThatDrains(boolean affectsAllWrites) {
     int writeCount = SIZE_FACTOR * SHORT_WRITE_COUNT;
     RecoveryCluster fleet = createBacklog(writeCount);
-    registerGuard(fleet);
+    if (affectsAllWrites) {
+      registerGuard(fleet);
+    } else {
+      Map<String, ?> index =
+          Map.of("name", "by_holder", "prefix", "pallet/", "fields", List.of("value.holder"));
+      fleet.commitWrite("hq-1", WriteRequest.createCall("index", 2, "register_index", index));
+    }
     revokePrincipal(fleet);
     SiteNode node = (SiteNode) fleet.cluster.findService(NODE_A);
 

@@ -2,6 +2,7 @@ package io.oxbow.replay.memory;
 
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
 /**
@@ -82,6 +83,23 @@ public final class Treap {
       }
     }
     return found;
+  }
+
+  /**
+   * Passes a uniform sample of the nodes to {@code action}, each with {@code probability}. They are
+   * the top of the tree, so no other node but their children is visited.
+   */
+  public void forEachSampled(int owner, double probability, IntConsumer action) {
+    long minPriority = Integer.MAX_VALUE - (long) (probability * (1L << Integer.SIZE));
+    visitSubtree(heap.getInt(owner, rootOffset), minPriority, action);
+  }
+
+  private void visitSubtree(int node, long minPriority, IntConsumer action) {
+    if (node != NULL && getPriority(node) >= minPriority) {
+      visitSubtree(heap.getInt(node, leftOffset), minPriority, action);
+      action.accept(node);
+      visitSubtree(heap.getInt(node, rightOffset), minPriority, action);
+    }
   }
 
   /** Inserts {@code node} after {@code previous}, or first if {@code previous} is NULL. */

@@ -175,8 +175,9 @@ final class ViewDriver {
 
   /** Returns whether the queued commits may enter a rebase now. */
   private boolean checkRebaseDue() {
-    boolean isFullReplay = replica.getPrefix().needsFullReplay(applier.getLatestPrefix());
-    if (!fullReplayDelay.checkDue(isFullReplay ? countRemainingWrites() : 0)) {
+    double replayRatio = replica.estimateReplayRatio();
+    if (!fullReplayDelay.checkDue(
+        replayRatio == 0 ? 0 : (long) (replayRatio * countRemainingWrites()))) {
       return false;
     }
     long remainingWriteCount = countRemainingWrites();

@@ -1,9 +1,10 @@
 package io.oxbow.site.pacing;
 
 /**
- * Delays a replay of the whole tail while commits shorten that tail faster than a replay would run
- * it. A rebase cannot be abandoned and publishes nothing until it ends, so it would outlast the
- * drain. See journal/bug-catalog-change-stalls-drain.md. Owned by the main loop.
+ * Delays a replay of much of the tail, after a change of the catalog or the lineage, while commits
+ * remove those writes faster than a replay would run them. A rebase cannot be abandoned and
+ * publishes nothing until it ends, so it would outlast the drain. See
+ * journal/bug-catalog-change-stalls-drain.md. Owned by the main loop.
  */
 public final class FullReplayDelay {
   /** About the rate of a paced replay on a busy core. */

@@ -166,7 +166,7 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
    * Returns whether a rebase from this prefix onto {@code target} runs every write of the tail
    * again.
    */
-  public boolean needsFullReplay(CommittedPrefix target) {
+  boolean needsFullReplay(CommittedPrefix target) {
     // Another lineage may hold other partitions, which decides what is deferred.
     if (!isSameLineage(getPosition(), target.getPosition())) {
       return true;

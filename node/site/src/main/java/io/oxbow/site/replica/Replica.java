@@ -1,5 +1,6 @@
 package io.oxbow.site.replica;
 
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.transaction.CatalogImpact;
 import io.oxbow.engine.write.SessionKey;
@@ -58,6 +59,11 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
 
   private @Nullable Pass pass;
   private boolean cleaning;
+
+  /** The catalog for which {@link #replayRatio} was estimated since the last publication. */
+  private @Nullable Catalog estimatedCatalog;
+
+  private double replayRatio;
 
   /** How long the running rebase has lasted, in whole ticks. */
   private long rebaseMillis;
@@ -324,6 +330,27 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     return !sessions.stepScans(stepBudget) || appended || cleaning;
   }
 
+  /**
+   * Returns about the share of the tail that the next rebase runs again although its records have
+   * not changed. No rebase may be running.
+   */
+  public double estimateReplayRatio() {
+    CommittedPrefix target = applier.getLatestPrefix();
+    if (!CommittedPrefix.isSameLineage(prefix.getPosition(), target.getPosition())) {
+      return 1;
+    }
+    if (!target.getCatalog().equals(estimatedCatalog)) {
+      estimatedCatalog = target.getCatalog();
+      CatalogImpact impact = prefix.findCatalogImpact(target);
+      if (impact == null) {
+        replayRatio = 0;
+      } else {
+        replayRatio = impact.affectsAllWrites() ? 1 : view.estimateReplayRatio(impact);
+      }
+    }
+    return replayRatio;
+  }
+
   public void handleTick(long elapsedMillis) {
     planner.handleTick(elapsedMillis);
     rebaseMillis += elapsedMillis;
@@ -437,6 +464,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   private void publishRebase(Pass finished) {
     pass = null;
     cleaning = true;
+    estimatedCatalog = null;
     FrameApplier.Batch batch = finished.batch();
     viewChanges.publishRebase(getCommittedChanges(batch));
     if (batch != null) {

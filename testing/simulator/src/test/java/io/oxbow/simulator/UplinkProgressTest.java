@@ -12,7 +12,6 @@ import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.service.ChangePage;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.WriteStatus;
-import io.oxbow.testkit.ExpectedFailure;
 import io.oxbow.testkit.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -42,6 +41,45 @@ final class UplinkProgressTest {
   @Test
   void nodeWithASlowPathLeavesTheUplinkToAPeer() {
     SimulatedCluster.COMMIT_NODES.forEach(member -> network.setBandwidth(NODE_A, member, 4000));
+    submitLargeWrites();
+    fleet.simulation.runFor(60_000);
+
+    assertThat(fleet.getStatus(NODE_B).tentativeCount()).isZero();
+    assertThat(fleet.getStatus(NODE_A).details()).containsEntry("has_uplink", false);
+  }
+
+  @Test
+  void nodeWithASlowFeedLeavesTheUplinkToAPeer() {
+    SimulatedCluster.COMMIT_NODES.forEach(member -> network.setBandwidth(member, NODE_A, 4000));
+    submitLargeWrites();
+    fleet.simulation.runFor(60_000);
+
+    assertThat(fleet.getStatus(NODE_B).tentativeCount()).isZero();
+  }
+
+  @Test
+  void uplinkReachesTheOnlyNodeWithAFastPath() {
+    for (String node : List.of(NODE_A, NODE_B)) {
+      SimulatedCluster.COMMIT_NODES.forEach(member -> network.setBandwidth(node, member, 4000));
+    }
+    submitLargeWrites();
+    fleet.simulation.runFor(120_000);
+
+    assertThat(fleet.getStatus(NODE_B).tentativeCount()).isZero();
+    assertThat(fleet.getStatus(NODE_C).details()).containsEntry("has_uplink", true);
+  }
+
+  @Test
+  void peersTrialMovesNothingOnASlowUplink() {
+    network.setUplinkBandwidth(SITE, 8000);
+    submitLargeWrites();
+    fleet.simulation.runFor(90_000);
+
+    assertThat(fleet.simulation.getCounterTotal("site_path_trials")).isPositive();
+    assertThat(fleet.simulation.getCounterTotal("site_slow_link_moves")).isZero();
+  }
+
+  private void submitLargeWrites() {
     for (int sequence = 1; sequence <= 50; sequence++) {
       byte[] label = new byte[RANDOM_BYTES_PER_RECORD];
       fleet.simulation.getRandom().nextBytes(label);
@@ -51,15 +89,6 @@ final class UplinkProgressTest {
       fleet.submitWrite(
           NODE_B, WriteRequest.createCall("s", sequence, "put_records", arguments), 0);
     }
-    fleet.simulation.runFor(60_000);
-    long tentativeCount = fleet.getStatus(NODE_B).tentativeCount();
-
-    fleet.killNodes(List.of(NODE_A));
-    fleet.simulation.runFor(10_000);
-
-    assertThat(fleet.getStatus(NODE_B).tentativeCount()).isZero();
-    ExpectedFailure.expectFailure(
-        "slow-node-keeps-uplink", () -> assertThat(tentativeCount).isZero());
   }
 
   @ParameterizedTest

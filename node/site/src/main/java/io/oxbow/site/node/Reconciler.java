@@ -110,7 +110,9 @@ final class Reconciler implements SnapshotHandoff.Listener {
             parts.watchdog.isStalled(),
             parts.handoff.lacksSpace(),
             parts.uplink.getUploadDelayMillis(),
-            parts.uplink.getRestoringMember()),
+            parts.uplink.getRestoringMember(),
+            parts.uplink.getPathTrials().getRequest(),
+            parts.uplink.getPathTrials().hasFasterPath()),
         parts.uplink.isReceivingFrames(),
         parts.fanOut);
     parts.uplink.exchange();

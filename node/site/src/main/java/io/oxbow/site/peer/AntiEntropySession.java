@@ -7,6 +7,7 @@ import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.Vectors;
 import io.oxbow.replication.wire.Block;
 import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.PathTrial;
 import io.oxbow.replication.wire.PeerStatus;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.SnapshotRequired;
@@ -41,7 +42,9 @@ public final class AntiEntropySession {
       boolean diskStalled,
       boolean lacksSpace,
       long uploadDelayMillis,
-      String restoringMember) {}
+      String restoringMember,
+      PathTrial requestedTrial,
+      boolean hasFasterPath) {}
 
   private final MessageLink link;
   private final PeerState peer;
@@ -294,10 +297,14 @@ public final class AntiEntropySession {
       return;
     }
     VersionVector newlyCommitted = replica.getCommittedVector().subtract(reportedCommitted);
+    PeerStatus.Builder status = PeerStatus.newBuilder();
+    if (peer.isSameSite() && !flags.requestedTrial().getNodeName().isEmpty()) {
+      status.setRequestedTrial(flags.requestedTrial());
+    }
     link.send(
         Envelope.newBuilder()
             .setPeerStatus(
-                PeerStatus.newBuilder()
+                status
                     .setPosition(
                         lineageChanged ? position : position.toBuilder().clearPartitions().build())
                     .setDurableCsn(commitLog.getDurableCsn())
@@ -316,6 +323,7 @@ public final class AntiEntropySession {
                     .setHasUplink(flags.hasUplink())
                     .setClaimsUplink(flags.claimsUplink())
                     .setHasSlowTransfer(flags.hasSlowTransfer())
+                    .setHasFasterPath(flags.hasFasterPath())
                     .addAllSelectedPeers(routing.getSelectedPeerNames())
                     .addAllRouteMoves(routing.getRouteMoves())
                     .addAllUnreachablePeers(

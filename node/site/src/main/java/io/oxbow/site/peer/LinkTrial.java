@@ -2,6 +2,7 @@ package io.oxbow.site.peer;
 
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.PathTrial;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 
@@ -24,25 +25,21 @@ final class LinkTrial implements MessageLink.Handler {
   private long remainingMillis;
   private boolean isEnded;
 
-  /** Starts a trial of {@code memberName} against a link with these measurements. */
-  LinkTrial(
-      Environment environment,
-      String memberName,
-      long roundTripMillis,
-      long slowBytesPerSecond,
-      boolean isUpload) {
-    this.isUpload = isUpload;
-    long bytesPerSecond = Math.max(slowBytesPerSecond, MessageLink.MIN_PADDING_BYTES);
+  /** Starts a trial of a member against a link with the measurements in {@code parameters}. */
+  LinkTrial(Environment environment, PathTrial parameters) {
+    isUpload = parameters.getIsUpload();
+    long bytesPerSecond =
+        Math.max(parameters.getSlowBytesPerSecond(), MessageLink.MIN_PADDING_BYTES);
     paddingBytes = Math.clamp(bytesPerSecond, MessageLink.MIN_PADDING_BYTES, MAX_PADDING_BYTES);
     remainingMillis =
-        roundTripMillis
+        parameters.getRoundTripMillis()
             + Math.max(MIN_TRANSFER_MILLIS, paddingBytes * 1000L / bytesPerSecond / MIN_SPEEDUP);
     link =
         MessageLink.connect(
             environment,
             environment.getMainLoop(),
             MessageLink.Timeouts.DEFAULT,
-            memberName,
+            parameters.getMemberName(),
             Channel.FEED,
             this);
   }

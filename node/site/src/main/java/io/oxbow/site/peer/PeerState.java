@@ -4,6 +4,7 @@ import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.Vectors;
 import io.oxbow.replication.digest.DivergedRanges;
 import io.oxbow.replication.state.KeyRange;
+import io.oxbow.replication.wire.PathTrial;
 import io.oxbow.replication.wire.PeerStatus;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.RouteMoves;
@@ -101,6 +102,14 @@ public final class PeerState {
 
   public boolean hasSlowTransfer() {
     return isAlive() && status.getHasSlowTransfer();
+  }
+
+  public boolean hasFasterPath() {
+    return isAlive() && status.getHasFasterPath();
+  }
+
+  PathTrial getRequestedTrial() {
+    return status.getRequestedTrial();
   }
 
   public boolean claimsUplink() {

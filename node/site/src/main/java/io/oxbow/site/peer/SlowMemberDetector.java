@@ -1,6 +1,7 @@
 package io.oxbow.site.peer;
 
 import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.wire.PathTrial;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.Metrics;
 import java.util.List;
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a feed or an upload whose messages queue for long to a member that has proved faster. On a
- * slow uplink none does, so no message in transit is discarded. Owned by the main loop.
+ * slow uplink none does, so no message in transit is discarded. {@link PathTrials} then tests
+ * another node. Owned by the main loop.
  */
 public final class SlowMemberDetector {
   /** Each trial that fails multiplies the delay before the next. */
@@ -28,12 +30,14 @@ public final class SlowMemberDetector {
 
   private final Environment environment;
   private final ReconnectingLink connection;
+  private final PathTrials pathTrials;
   private final boolean isUpload;
   private final EchoTimer echoes = new EchoTimer();
   private final SilenceProbe silenceProbe;
   private final Metrics.Counter trials;
   private final Metrics.Counter moves;
   private @Nullable LinkTrial trial;
+  private PathTrial trialParameters = PathTrial.getDefaultInstance();
   private @Nullable MessageLink leftLink;
   private int trialCount;
   private long delayMillis;
@@ -46,7 +50,11 @@ public final class SlowMemberDetector {
   private long millisSinceLateEcho;
 
   public SlowMemberDetector(
-      Environment environment, ReconnectingLink connection, boolean isUpload) {
+      Environment environment,
+      ReconnectingLink connection,
+      PathTrials pathTrials,
+      boolean isUpload) {
+    this.pathTrials = pathTrials;
     this.environment = environment;
     this.connection = connection;
     this.isUpload = isUpload;
@@ -115,13 +123,14 @@ public final class SlowMemberDetector {
     millisSinceTrial = 0;
     trials.increment();
     int index = connection.getCandidateNames().indexOf(link.getPeerName()) + trialCount++;
-    trial =
-        new LinkTrial(
-            environment,
-            others.get(Math.floorMod(index, others.size())),
-            minRoundTripMillis,
-            isRateUnknown ? 0 : bytesPerSecond,
-            isUpload);
+    trialParameters =
+        PathTrial.newBuilder()
+            .setMemberName(others.get(Math.floorMod(index, others.size())))
+            .setRoundTripMillis(minRoundTripMillis)
+            .setSlowBytesPerSecond(isRateUnknown ? 0 : bytesPerSecond)
+            .setIsUpload(isUpload)
+            .build();
+    trial = new LinkTrial(environment, trialParameters);
   }
 
   private void continueTrial(LinkTrial current, @Nullable MessageLink link, long elapsedMillis) {
@@ -133,6 +142,9 @@ public final class SlowMemberDetector {
       moves.increment();
       connection.getPath().reset();
       connection.switchTarget(current.getMemberName());
+    } else if (current.isEnded() && link.getEchoes().awaitsEcho()) {
+      pathTrials.requestTrial(
+          trialParameters.toBuilder().setMemberName(link.getPeerName()).build());
     }
     if (current.isEnded()) {
       trial = null;

@@ -15,6 +15,7 @@ import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.log.CommitLog;
 import io.oxbow.site.log.GenerationRegister;
 import io.oxbow.site.peer.Membership;
+import io.oxbow.site.peer.PathTrials;
 import io.oxbow.site.peer.ReconnectingLink;
 import io.oxbow.site.peer.SlowMemberDetector;
 import io.oxbow.site.peer.SnapshotHandoff;
@@ -83,6 +84,7 @@ final class FeedSubscriber implements MessageLink.Handler {
       SiteIdentity identity,
       Uplink.Parts parts,
       UplinkDiagnosis diagnosis,
+      PathTrials pathTrials,
       Runnable onEvent) {
     this.identity = identity;
     this.generations = new GenerationRegister(disk);
@@ -103,7 +105,8 @@ final class FeedSubscriber implements MessageLink.Handler {
             identity.commitNodeNames(),
             identity.siteName().hashCode(),
             this);
-    slowMemberDetector = new SlowMemberDetector(environment, connection, /* isUpload= */ false);
+    slowMemberDetector =
+        new SlowMemberDetector(environment, connection, pathTrials, /* isUpload= */ false);
   }
 
   ReconnectingLink getConnection() {

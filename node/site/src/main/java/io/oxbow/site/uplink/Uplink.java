@@ -11,6 +11,7 @@ import io.oxbow.site.SiteSettings;
 import io.oxbow.site.pacing.Demand;
 import io.oxbow.site.pacing.PacingPolicy;
 import io.oxbow.site.peer.Membership;
+import io.oxbow.site.peer.PathTrials;
 import io.oxbow.site.peer.PeerLinks;
 import io.oxbow.site.peer.PeerState;
 import io.oxbow.site.peer.ReconnectingLink;
@@ -38,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * try first.
  *
  * <p>A node with a transfer on a slow link precedes all others, since only it can resume the
- * message in transit. After a cut, they hold their requests until it has had one more attempt.
+ * message in transit. After a cut, they hold their requests until it has had one more attempt. Only
+ * a node whose own path has just proved faster precedes it ({@link PathTrials}).
  *
  * <p>A node that is behind a peer, or whose disk is stalled or too full for a snapshot, does not
  * report its uplink as working. It keeps its links only until a peer has taken over, so the uplink
@@ -98,6 +100,7 @@ public final class Uplink {
   private final PeerLinks peerLinks;
   private final DiskWatchdog watchdog;
   private final UplinkDiagnosis diagnosis;
+  private final PathTrials pathTrials;
   private final FeedSubscriber feed;
   private final Uploader uploader;
   private final SlowMemberDetector slowUploadDetector;
@@ -142,7 +145,8 @@ public final class Uplink {
     this.watchdog = parts.watchdog();
     this.tracer = parts.tracer();
     diagnosis = new UplinkDiagnosis(identity.commitNodeNames(), this::describeAttempt);
-    feed = new FeedSubscriber(environment, disk, identity, parts, diagnosis, onEvent);
+    pathTrials = new PathTrials(environment, nodeName, peers);
+    feed = new FeedSubscriber(environment, disk, identity, parts, diagnosis, pathTrials, onEvent);
 
     uploader =
         new Uploader(
@@ -158,7 +162,8 @@ public final class Uplink {
             environment.createLoop("upload-encoder"),
             onEvent);
     slowUploadDetector =
-        new SlowMemberDetector(environment, uploader.getConnection(), /* isUpload= */ true);
+        new SlowMemberDetector(
+            environment, uploader.getConnection(), pathTrials, /* isUpload= */ true);
     resubmitter = new Resubmitter(environment, identity, parts);
     leaderWatch =
         new LeaderWatch(environment, identity, feed.getConnection(), uploader.getConnection());
@@ -277,6 +282,10 @@ public final class Uplink {
         .orElse(null);
   }
 
+  public PathTrials getPathTrials() {
+    return pathTrials;
+  }
+
   public String getRestoringMember() {
     return feed.getRestoringMember();
   }
@@ -313,6 +322,7 @@ public final class Uplink {
       uploader.getConnection().returnToTransfer();
     }
     leaveRedundantSnapshot();
+    pathTrials.handleTick(elapsedMillis);
     feed.handleTick(elapsedMillis);
     slowUploadDetector.handleTick(elapsedMillis);
     leaderWatch.handleTick((feed.isConnected() || uploader.isConnected()) && !hasSlowTransfer());
@@ -440,6 +450,9 @@ public final class Uplink {
 
   /** Returns whether {@code peer} keeps the uplink if both nodes have it. */
   private boolean precedes(PeerState peer) {
+    if (peer.hasFasterPath() != pathTrials.hasFasterPath()) {
+      return peer.hasFasterPath();
+    }
     return peer.hasSlowTransfer() == hasSlowTransfer()
         ? peer.getIdentity().name().compareTo(nodeName) < 0
         : peer.hasSlowTransfer();
@@ -488,7 +501,7 @@ public final class Uplink {
     int earlierPeerCount = 0;
     for (PeerState peer : peers) {
       boolean earlier = precedes(peer);
-      if (!earlier && hasSlowTransfer()) {
+      if (!earlier && (hasSlowTransfer() || pathTrials.hasFasterPath())) {
         continue;
       }
       if (hasUsableUplink(peer) && (earlier || !isConnected())) {
@@ -499,6 +512,8 @@ public final class Uplink {
       }
       earlierPeerCount += earlier ? 1 : 0;
     }
-    return feed.isConnected() || vacantMillis > earlierPeerCount * STAGGER_MILLIS;
+    return feed.isConnected()
+        || pathTrials.hasFasterPath()
+        || vacantMillis > earlierPeerCount * STAGGER_MILLIS;
   }
 }

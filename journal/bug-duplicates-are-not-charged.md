@@ -16,6 +16,9 @@
 
 A look-up was first charged 2,048 steps, which a write's own bytes pay for. A split site's copies then still held a worker for a second. It is now charged 6,144.
 
+The charge for records first applied to every write. Some ordinary warehouse writes then had an excess, so hints omitted them: a member executed 26,318 writes of `bench commit --workload warehouse --writes 100000`, in place of 21,826.
+Each write now has 4,096 such steps free, and a member executed 22,592 (one run each). The table below precedes that change.
+
 ## Measurements
 
 Two sites, five members and the witnesses shared 8 cores, with four such clusters on one machine of 32. A connected site wrote 20 times a second during the heal. bd5b4f44 and the fix alternated three times, and the final records were checked, except the costly calls'.

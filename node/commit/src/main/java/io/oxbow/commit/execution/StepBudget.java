@@ -29,6 +29,9 @@ public final class StepBudget {
   /** A changed value is also copied to the cache, the feed, the retained log and the store. */
   private static final int CHANGED_BYTES_PER_STEP = 2;
 
+  /** A hint carries no write with an excess, so an ordinary write's records must cause none. */
+  private static final int FREE_RECORD_STEPS = 4096;
+
   /** A range read seeks in the store, unless an earlier one has read ahead. */
   private static final int STEPS_PER_RANGE_READ = 2048;
 
@@ -70,9 +73,11 @@ public final class StepBudget {
       byte[] value = execution.getEffectValue(index);
       changedBytes += value == null ? 0 : value.length;
     }
-    return (long) STEPS_PER_ACCESS * (readCount + execution.getEffectCount())
-        + (long) STEPS_PER_RANGE_READ * rangeReadCount
-        + changedBytes / CHANGED_BYTES_PER_STEP;
+    long recordSteps =
+        (long) STEPS_PER_ACCESS * (readCount + execution.getEffectCount())
+            + changedBytes / CHANGED_BYTES_PER_STEP;
+    return Math.max(0, recordSteps - FREE_RECORD_STEPS)
+        + (long) STEPS_PER_RANGE_READ * rangeReadCount;
   }
 
   void startSection(int index) {

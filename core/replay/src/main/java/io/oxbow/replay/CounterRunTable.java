@@ -8,6 +8,8 @@ import io.oxbow.replay.memory.PagedHeap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node in paged memory per <em>counter run</em>: consecutive accesses to a key that share a
@@ -34,7 +36,13 @@ final class CounterRunTable {
   private static final int MAX_INCREASE = 24;
   private static final int COUNTER_DELTA = 32;
   private static final int TOTAL_DELTA = 40;
-  private static final int NODE_BYTES = 48;
+  private static final int TOTAL_STATE = 48;
+  private static final int NODE_BYTES = 56;
+
+  // The values of TOTAL_STATE. The stored outputs lack the total unless it is TOTAL_STORED.
+  private static final int TOTAL_STORED = 0;
+  private static final int TOTAL_ABSENT = 1;
+  private static final int TOTAL_ADDED = 2;
 
   private final PagedHeap heap;
   private final BumpAllocator allocator;
@@ -55,7 +63,7 @@ final class CounterRunTable {
     byte[] counterName = CounterShift.getFieldName(input, range.fieldIndex());
     byte[] totalName =
         range.totalIndex() == CounterShift.NO_FIELD
-            ? new byte[0]
+            ? Objects.requireNonNullElse(range.absentTotalName(), new byte[0])
             : CounterShift.getFieldName(input, range.totalIndex());
     int index = 0;
     while (index < fieldNames.size()
@@ -74,6 +82,7 @@ final class CounterRunTable {
     int run = allocator.allocateZeroed(NODE_BYTES);
     setMembers(run, member, member, 1);
     heap.putInt(run, FIELDS_INDEX, fieldsIndex);
+    heap.putInt(run, TOTAL_STATE, getTotalState(range));
     heap.putLong(run, MAX_DECREASE, range.maxDecrease());
     heap.putLong(run, MAX_INCREASE, range.maxIncrease());
     return run;
@@ -94,6 +103,7 @@ final class CounterRunTable {
     long maxIncrease = heap.getLong(run, MAX_INCREASE);
     if (getMemberCount(run) == MAX_MEMBER_COUNT
         || heap.getInt(run, FIELDS_INDEX) != fieldsIndex
+        || heap.getInt(run, TOTAL_STATE) != getTotalState(range)
         || isShifted(run)
         || !canShareLimit(maxDecrease, range.maxDecrease())
         || !canShareLimit(maxIncrease, range.maxIncrease())) {
@@ -103,6 +113,10 @@ final class CounterRunTable {
     heap.putLong(run, MAX_DECREASE, Math.min(maxDecrease, range.maxDecrease()));
     heap.putLong(run, MAX_INCREASE, Math.min(maxIncrease, range.maxIncrease()));
     return true;
+  }
+
+  private static int getTotalState(CounterRange range) {
+    return range.absentTotalName() == null ? TOTAL_STORED : TOTAL_ABSENT;
   }
 
   /** A shift beyond a run's range executes all members, so one near a threshold stays apart. */
@@ -133,6 +147,16 @@ final class CounterRunTable {
     heap.putInt(run, MEMBER_COUNT, count);
   }
 
+  /** Returns the encoded name of the total that the members' records may gain, or null. */
+  byte @Nullable [] findAbsentTotal(int run) {
+    return heap.getInt(run, TOTAL_STATE) == TOTAL_ABSENT ? getTotalName(run) : null;
+  }
+
+  /** Gives the records of all members the total 0. {@link #findAbsentTotal} must have found it. */
+  void addTotal(int run) {
+    heap.putInt(run, TOTAL_STATE, TOTAL_ADDED);
+  }
+
   /** Returns whether {@code shift} changes only the run's fields, and stays within its range. */
   boolean allowsShift(int run, CounterShift shift) {
     long delta = shift.getDelta(getCounterName(run));
@@ -155,12 +179,17 @@ final class CounterRunTable {
   }
 
   boolean isShifted(int run) {
-    return heap.getLong(run, COUNTER_DELTA) != 0 || heap.getLong(run, TOTAL_DELTA) != 0;
+    return heap.getInt(run, TOTAL_STATE) == TOTAL_ADDED
+        || heap.getLong(run, COUNTER_DELTA) != 0
+        || heap.getLong(run, TOTAL_DELTA) != 0;
   }
 
   /** Returns the output of a member of {@code run} that has stored {@code storedOutput}. */
   byte[] applyShifts(int run, byte[] storedOutput) {
     byte[] output = shiftField(storedOutput, getCounterName(run), heap.getLong(run, COUNTER_DELTA));
+    if (heap.getInt(run, TOTAL_STATE) == TOTAL_ADDED) {
+      output = CounterShift.addZeroField(output, getTotalName(run));
+    }
     return shiftField(output, getTotalName(run), heap.getLong(run, TOTAL_DELTA));
   }
 

@@ -3,6 +3,7 @@ package io.oxbow.replay;
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
 import io.oxbow.engine.value.CounterShift;
+import io.oxbow.engine.value.Encoding;
 import io.oxbow.runtime.Invariants;
 import java.util.Arrays;
 import java.util.Objects;
@@ -52,11 +53,15 @@ final class CounterShifter {
 
   /** Shifts {@code access} and its successors, or returns false if its write must run. */
   boolean tryShift(KeyAccess access) {
-    CounterShift shift = CounterShift.findShift(access.oldInput, access.input);
+    byte[] oldValue = Objects.requireNonNull(access.oldInput);
+    byte[] addedTotal = findAddedTotal(access);
+    CounterShift shift =
+        CounterShift.findShift(
+            addedTotal == null ? oldValue : CounterShift.addZeroField(oldValue, addedTotal),
+            access.input);
     if (shift == null) {
       return false;
     }
-    byte[] oldValue = Objects.requireNonNull(access.oldInput);
     int node = access.oldNode;
     int shiftCount = 0;
     while (node != NULL
@@ -64,6 +69,8 @@ final class CounterShifter {
         && !accesses.hasObservedInput(node)
         && !writes.hasQueuedVisitBefore(accesses.getWriteNode(node))
         && accesses.getCounterRun(node) != NULL
+        && (addedTotal == null
+            || Arrays.equals(addedTotal, runs.findAbsentTotal(accesses.getCounterRun(node))))
         && runs.allowsShift(accesses.getCounterRun(node), shift)) {
       int run = accesses.getCounterRun(node);
       Invariants.check(runs.getFirstMember(run) == node, "a shift began within a counter run");
@@ -74,6 +81,9 @@ final class CounterShifter {
           keys.freezeNode(access.keyNode);
         }
       }
+      if (addedTotal != null) {
+        runs.addTotal(run);
+      }
       runs.addShift(run, shift);
       shiftCount++;
       node = accesses.findNextOfKey(last);
@@ -83,5 +93,17 @@ final class CounterShifter {
       accesses.invalidateNode(node, oldValue);
     }
     return shiftCount > 0;
+  }
+
+  /** Returns the name of the total that the input has gained, as from a record's first receipt. */
+  private byte @Nullable [] findAddedTotal(KeyAccess access) {
+    byte[] name = runs.findAbsentTotal(accesses.getCounterRun(access.oldNode));
+    byte[] input = access.input;
+    return (name != null
+            && input != null
+            && input[0] == Encoding.MAP
+            && CounterShift.findFieldIndex(input, name) != CounterShift.NO_FIELD)
+        ? name
+        : null;
   }
 }

@@ -91,6 +91,61 @@ final class CounterShifterTest {
     view.close();
   }
 
+  @Test
+  void firstAdditionToARecordShiftsTheWritesThatOnlyCopyItsTotal() {
+    openViews(0);
+    view.close();
+    base.putRecord(HOT_KEY, Values.fromJava(Map.of("n", 1_000L)));
+    WriteRunner runner = CounterShifterTest::runWriteWithOptionalTotal;
+    view =
+        new ScopedView(
+            runner, base, (_, _, _) -> {}, new SimulatedDisk(0), ReplaySettings.DEFAULTS);
+    oracle = new TextbookView(runner, base, (_, _, _) -> {});
+    appendWrites(300);
+    long commitCount = 0;
+
+    for (Map<String, Long> record :
+        List.of(
+            Map.of("n", 990L),
+            Map.of("n", 995L, "additions", 1L),
+            Map.of("n", 999L, "additions", 2L),
+            Map.of("n", 999L))) {
+      long executionCount = view.getCounters().executionCount();
+      base = base.createSuccessor();
+      base.putRecord(HOT_KEY, Values.fromJava(record));
+      runRebase(VersionVector.EMPTY.advance(LOCAL_ORIGIN, commitCount += 10));
+
+      assertThat(view.get(HOT_KEY)).isEqualTo(oracle.get(HOT_KEY));
+      // No shift removes a field.
+      assertThat(view.getCounters().executionCount() - executionCount)
+          .isLessThan(commitCount < 40 ? 3 : 300);
+    }
+    view.close();
+  }
+
+  /** Write 200 adds to the counter and to the total. The others subtract, and copy the total. */
+  private static Execution runWriteWithOptionalTotal(Write write, RecordReader reader) {
+    Map<String, Object> record = new TreeMap<>(Values.toJavaMap(reader.read(HOT_KEY)));
+    boolean isAddition = write.getSequence() == 200;
+    long counter = (Long) record.get("n");
+    reportRange(
+        reader,
+        record.containsKey("additions")
+            ? new CounterRange(1, counter, MAX_SHIFT, 0)
+            : new CounterRange(
+                0,
+                counter,
+                MAX_SHIFT,
+                CounterShift.NO_FIELD,
+                isAddition ? null : Values.fromJava("additions")));
+    record.put("n", counter + (isAddition ? 5 : -1));
+    if (isAddition) {
+      record.put("additions", (Long) record.getOrDefault("additions", 0L) + 1);
+    }
+    return Execution.createSuccess(
+        Outcome.APPLIED, null, new LinkedHashMap<>(Map.of(HOT_KEY, Values.fromJava(record))));
+  }
+
   private void runRebase(VersionVector committed) {
     for (TentativeView each : List.of(view, oracle)) {
       each.beginRebase(new Rebase(base, base.getChanges(), false, committed, List.of(), List.of()));

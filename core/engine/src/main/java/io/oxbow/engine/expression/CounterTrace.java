@@ -56,6 +56,7 @@ public final class CounterTrace {
   private int dependentCount;
   private int operandCount;
   private boolean isValid;
+  private boolean hasUsedField;
   private long maxDecrease;
   private long maxIncrease;
 
@@ -69,6 +70,7 @@ public final class CounterTrace {
     dependentCount = 0;
     operandCount = 0;
     isValid = true;
+    hasUsedField = false;
     maxDecrease = MAX_MAGNITUDE;
     maxIncrease = MAX_MAGNITUDE;
   }
@@ -80,6 +82,11 @@ public final class CounterTrace {
   /** Returns whether the trace is valid, and no comparison limits the shifts. */
   public boolean isUnlimited() {
     return isValid && maxDecrease == MAX_MAGNITUDE && maxIncrease == MAX_MAGNITUDE;
+  }
+
+  /** Returns whether the execution has read or set the field of a dependent map. */
+  public boolean hasUsedField() {
+    return hasUsedField;
   }
 
   public void invalidate() {
@@ -175,12 +182,14 @@ public final class CounterTrace {
     if (!isCounterName(frame, operands[base + 1])) {
       return true;
     }
+    hasUsedField = true;
     addDependent(result);
     return isValid && isSmallInt(frame, result);
   }
 
   private boolean recordSetField(Frame frame, int base, int result) {
     int value = operands[base + 2];
+    hasUsedField |= isCounterName(frame, operands[base + 1]);
     addDependent(result);
     return isValid
         && (isCounterName(frame, operands[base + 1])

@@ -256,13 +256,25 @@ public final class Transaction implements RecordAccess {
     }
     int output = procedure.getOutput(frame);
     int fieldIndex = CounterShift.findFieldIndex(row, names.getFirst());
-    if (trace.isValid() && hasOnlyCounterEffect(trace, key, output)) {
+    if (trace.isValid() && hasOnlyCounterEffect(trace, key, output, 0)) {
+      byte[] totalName = names.getLast();
+      boolean hasTotal =
+          totalTrace.isUnlimited() && hasOnlyCounterEffect(totalTrace, key, output, 0);
       int totalIndex =
-          totalTrace.isUnlimited() && hasOnlyCounterEffect(totalTrace, key, output)
-              ? CounterShift.findFieldIndex(row, names.getLast())
-              : CounterShift.NO_FIELD;
+          hasTotal ? CounterShift.findFieldIndex(row, totalName) : CounterShift.NO_FIELD;
+      boolean mayGainTotal =
+          hasTotal
+              && totalIndex == CounterShift.NO_FIELD
+              && !totalTrace.hasUsedField()
+              && row.length + totalName.length <= MAX_COUNTER_ROW_BYTES
+              && hasOnlyCounterEffect(totalTrace, key, output, totalName.length);
       counterRange =
-          new CounterRange(fieldIndex, trace.getMaxDecrease(), trace.getMaxIncrease(), totalIndex);
+          new CounterRange(
+              fieldIndex,
+              trace.getMaxDecrease(),
+              trace.getMaxIncrease(),
+              totalIndex,
+              mayGainTotal ? totalName : null);
     }
     return execution;
   }
@@ -277,14 +289,20 @@ public final class Transaction implements RecordAccess {
     return Objects.requireNonNull(counterKey);
   }
 
-  /** Returns whether what is written to {@code key}, and nothing else, depends on the counter. */
-  private boolean hasOnlyCounterEffect(CounterTrace trace, RecordKey key, int output) {
+  /**
+   * Returns whether what is written to {@code key}, and nothing else, depends on the counter, and
+   * stays small with {@code addedBytes} more.
+   */
+  private boolean hasOnlyCounterEffect(
+      CounterTrace trace, RecordKey key, int output, int addedBytes) {
     for (int index = 0; index < entryCount; index++) {
       Entry entry = entries[index];
       boolean isCounter = entry.recordKey.equals(key);
       if (entry.isWritten
           && (trace.isDependent(entry.value) != isCounter
-              || (isCounter && frame.getEnd(entry.value) - entry.value > MAX_COUNTER_ROW_BYTES))) {
+              || (isCounter
+                  && frame.getEnd(entry.value) - entry.value + addedBytes
+                      > MAX_COUNTER_ROW_BYTES))) {
         return false;
       }
     }

@@ -1,6 +1,8 @@
 package io.oxbow.engine.value;
 
 import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The addition of a number to an int field of a record, and perhaps to a second. Immutable. */
@@ -41,6 +43,16 @@ public final class CounterShift {
     return second != null && Arrays.equals(second.applyTo(shifted), to)
         ? new CounterShift(shift.name, shift.delta, second)
         : null;
+  }
+
+  /**
+   * Returns {@code record}, a map, with the int 0 in the field with the encoded {@code name}, which
+   * it lacks.
+   */
+  public static byte[] addZeroField(byte[] record, byte[] name) {
+    Map<String, byte[]> fields = MapValues.splitMap(record);
+    fields.put((String) Objects.requireNonNull(Values.toJava(name)), Values.fromJava(0L));
+    return MapValues.joinMap(fields);
   }
 
   /** Returns the shift of the first field in which two maps differ, or null if there is none. */

@@ -177,6 +177,39 @@ final class CounterRangeTest {
     }
   }
 
+  /** The columns are as above, and {@code #} adds to the field {@code sum}, which is absent. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          true  ; true ; r.n > 0 ? $ : #
+          false ; true ; #
+          false ; !has(r.sum) ; r.n > 0 ? $ : #
+          false ; get_field(r, 'sum', null) == null ; r.n > 0 ? $ : #
+          false ; size(r) == 2 ; r.n > 0 ? $ : #
+          """)
+  void absentTotalMayAppearIfTheExecutionOnlyCopiesIt(
+      boolean expectsTotal, String check, String record) throws WriteRefusedException {
+    String expression =
+        record
+            .replace("#", "set_field($, 'sum', get_field(r, 'sum', 0) + 1)")
+            .replace("$", INCREMENT);
+    Write write = registerCall(check, expression, "1", "1");
+    Reader reader = new Reader(createRecord(5));
+
+    Execution traced = executor.execute(store.catalog, write, reader);
+
+    byte[] name = reader.range == null ? null : reader.range.absentTotalName();
+    assertThat(name != null).isEqualTo(expectsTotal);
+    if (expectsTotal) {
+      Reader withTotal = new Reader(CounterShift.addZeroField(createRecord(5), name));
+      assertThat(CounterShift.addZeroField(traced.getEffectValue(0), name))
+          .isEqualTo(executor.execute(store.catalog, write, withTotal).getEffectValue(0));
+    }
+  }
+
   @Test
   void indexedRecordHasNoRange() throws WriteRefusedException {
     Write write = registerCall("true", INCREMENT, "1", "1");

@@ -17,7 +17,16 @@ final class DataBlockCache {
   /** The address that no block has. */
   static final long NO_ADDRESS = 0;
 
+  /** A look-up of this many keys belongs to a backlog. */
+  private static final int MIN_BULK_KEY_COUNT = 128;
+
+  /** After a backlog's block, this many blocks of other look-ups are not added. */
+  private static final int BYPASSED_BLOCK_COUNT = 4096;
+
   private final long capacityBytes;
+
+  /** Written without a lock, since a lost update only changes what is cached. */
+  private volatile int remainingBypassCount;
 
   /** A block that starts near the end continues beyond {@link #capacityBytes}. */
   private final MemorySegment memory;
@@ -31,6 +40,29 @@ final class DataBlockCache {
     long sizeBytes = capacityBytes + BlockReader.MAX_RANGE_BYTES;
     memory = MemorySegment.ofAddress(LinuxCalls.mapMemory(sizeBytes)).reinterpret(sizeBytes);
     endAddress = new AtomicLong(capacityBytes + 1);
+  }
+
+  /**
+   * Like {@link #addBlock}, for a block that a look-up of {@code keyCount} keys has read. Live
+   * writes are spread over all sites and seldom read a block twice, so they evict no backlog's
+   * blocks, and then get {@link #NO_ADDRESS}.
+   */
+  long offerBlock(MemorySegment block, int keyCount) {
+    int remainingCount = remainingBypassCount;
+    if (keyCount >= MIN_BULK_KEY_COUNT) {
+      remainingBypassCount = BYPASSED_BLOCK_COUNT;
+    } else if (remainingCount > 0) {
+      remainingBypassCount = remainingCount - 1;
+      return NO_ADDRESS;
+    }
+    return addBlock(block);
+  }
+
+  /**
+   * Returns whether {@code address} is in the oldest quarter, so that a hit should add it again.
+   */
+  boolean isAging(long address) {
+    return endAddress.get() > address + capacityBytes - capacityBytes / 4;
   }
 
   /** Returns the address of a copy of {@code block}. */

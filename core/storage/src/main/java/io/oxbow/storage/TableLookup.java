@@ -87,6 +87,7 @@ final class TableLookup {
 
   private final List<Run> runs;
   private final DataBlockCache blockCache;
+  private final int keyCount;
   private final List<Probe> probes = new ArrayList<>(PROBE_GROUP_SIZE);
   private final List<BlockRead> queuedReads = new ArrayList<>();
   private @Nullable BlockCursor cursor;
@@ -109,6 +110,7 @@ final class TableLookup {
     this.blockCache = blockCache;
     this.runs = runs;
     this.keys = keys;
+    keyCount = keys.length;
     Arrays.sort(keys, (left, right) -> Arrays.compareUnsigned(left.bytes, right.bytes));
   }
 
@@ -321,6 +323,9 @@ final class TableLookup {
       MemorySegment copy = MemorySegment.ofArray(cachedBlock).asSlice(0, index.getLength(block));
       if (blockCache.copyBlock(address, copy)
           && searchDataBlock(layout, copy, index.getPosition(block), start, end)) {
+        if (blockCache.isAging(address)) {
+          index.setCacheAddress(block, blockCache.addBlock(copy));
+        }
         return;
       }
     }
@@ -331,7 +336,7 @@ final class TableLookup {
         stored -> {
           if (stored != null
               && searchDataBlock(layout, stored, index.getPosition(block), start, end)) {
-            index.setCacheAddress(block, blockCache.addBlock(stored));
+            index.setCacheAddress(block, blockCache.offerBlock(stored, keyCount));
           } else {
             markUnknown(start, end);
           }

@@ -11,6 +11,7 @@ import io.oxbow.commit.state.AppliedState;
 import io.oxbow.consensus.ReplicatedLog;
 import io.oxbow.replication.wire.Hint;
 import io.oxbow.runtime.Metrics;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,8 +67,8 @@ record MemberPipelineHost(
   }
 
   @Override
-  public void publishHint(Hint.Builder hint) {
-    hints.publishHint(hint);
+  public CompletableFuture<Void> publishHint(Hint.Builder hint, String replicaSet) {
+    return hints.publishHint(hint, replicaSet);
   }
 
   @Override

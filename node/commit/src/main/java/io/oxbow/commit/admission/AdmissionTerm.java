@@ -32,6 +32,9 @@ final class AdmissionTerm {
   /** The same limit while a backlog drains, which needs the processors more. */
   private static final int DRAINING_LIVE_BLOCKS_PER_SECOND = 9_000;
 
+  /** The same in a storm. It costs a live verdict about 10 ms, and gains a tenth of the rate. */
+  private static final int STORM_LIVE_BLOCKS_PER_SECOND = 4_500;
+
   /** A block and its frame also take processors from the sites, which are then busy too. */
   private static final int MIN_DRAINING_BLOCK_INTERVAL_MILLIS = 15;
 
@@ -214,7 +217,9 @@ final class AdmissionTerm {
   /** Returns the interval between a site's live blocks that keeps their total rate bounded. */
   private int getBlockIntervalMillis() {
     int blocksPerSecond =
-        backlogLinkCount == 0 ? LIVE_BLOCKS_PER_SECOND : DRAINING_LIVE_BLOCKS_PER_SECOND;
+        isStorm
+            ? STORM_LIVE_BLOCKS_PER_SECOND
+            : backlogLinkCount == 0 ? LIVE_BLOCKS_PER_SECOND : DRAINING_LIVE_BLOCKS_PER_SECOND;
     int liveLinkCount =
         sessions.stream().mapToInt(MemberSession::getUploadCount).sum() - backlogLinkCount;
     return Math.clamp(

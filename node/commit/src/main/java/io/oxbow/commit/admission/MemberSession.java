@@ -165,8 +165,8 @@ final class MemberSession implements SlowMembers.Member, SiteBalancer.Member {
       return uploadsById.containsKey(id);
     }
 
-    private boolean hasQueuedBacklog() {
-      return backlogWriteCount > 0 && !queue.isEmpty() && !queue.isCostly();
+    private int countQueuedBacklogBlocks() {
+      return backlogWriteCount > 0 && !queue.isCostly() ? queue.getQueuedCount() : 0;
     }
 
     private void queueBlock(ForwardedBlock block) {
@@ -400,8 +400,8 @@ final class MemberSession implements SlowMembers.Member, SiteBalancer.Member {
     isReplyScheduled = false;
     if (!isClosed) {
       reply.setPacing(leadership.createPacing());
-      reply.setQueuedUploadCount(
-          (int) uploadsById.values().stream().filter(Upload::hasQueuedBacklog).count());
+      reply.setQueuedBlockCount(
+          uploadsById.values().stream().mapToInt(Upload::countQueuedBacklogBlocks).sum());
       Envelope.Builder message = Envelope.newBuilder().setLeaderReply(reply);
       reply = LeaderReply.newBuilder();
       sender.accept(message);

@@ -126,6 +126,10 @@ final class SubmissionQueue {
     return epoch;
   }
 
+  int getQueuedCount() {
+    return submissions.size();
+  }
+
   long getQueuedBytes() {
     return queuedBytes;
   }

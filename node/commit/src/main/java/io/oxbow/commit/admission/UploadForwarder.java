@@ -184,7 +184,7 @@ final class UploadForwarder implements LeaderLink.Listener {
       }
     }
     components.preparer().reportApplied(reply.getSplitBlockDigestsList());
-    components.preparer().setQueuedUploadCount(reply.getQueuedUploadCount());
+    components.preparer().setQueuedBlockCount(reply.getQueuedBlockCount());
     for (UploadEvent event : reply.getEndsList()) {
       UploadLink upload = uploadsById.get(event.getUploadId());
       if (upload != null && event.getEnd().getIsOffer()) {

@@ -230,6 +230,9 @@ final class UploadLink {
 
   private long computeWindowBytes() {
     long laneBytes = isBacklogged ? forwarder.getPacing().getBacklogWindowBytes() : 0;
+    if (isBacklogged && stream.isServed()) {
+      laneBytes = settings.backlogWindowBytes();
+    }
     return Math.min(
         Math.max(laneBytes, settings.liveWindowBytes()) + link.getExtraWindowBytes(),
         settings.backlogWindowBytes());

@@ -23,15 +23,15 @@ import io.oxbow.storage.Disk;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Sends this member's hints and supplied values to every other member, and stores theirs. Nothing
  * is acknowledged, since a member that lacks a hint executes the block. Only a member that has
  * started asks each of the others for its {@link HintHistory}. It runs on its own loop.
  *
- * <p>No member takes a record on one other member's word. The sender names a second member, in
- * rotation, whose {@link BaseVerifier} reads the same records. That one sends the others a {@link
+ * <p>No member takes a record on one other member's word. The sender names one of its {@link
+ * Verifiers}, whose {@link BaseVerifier} reads the same records. That one sends the others a {@link
  * HintConfirmation}, or the supplied values that it holds too.
  */
 public final class HintExchange {
@@ -40,6 +40,9 @@ public final class HintExchange {
   private static final long MAX_QUEUED_BYTES = 8 << 20;
 
   private static final long MAX_QUEUED_VALUE_BYTES = 1 << 20;
+
+  /** A storm commits this many entries in about a quarter of a second. */
+  private static final long MAX_VERIFIER_LAG_ENTRY_COUNT = 160;
 
   /**
    * An audit delays the live writes behind it by a block's whole execution, with its cold reads. So
@@ -61,6 +64,7 @@ public final class HintExchange {
   private final DeferredValues deferredValues;
   private final HintHistory history;
   private final BaseVerifier verifier;
+  private final Verifiers verifiers;
 
   /** The members that this one has asked for their history. */
   private final Set<String> requestedNames = new HashSet<>();
@@ -69,8 +73,6 @@ public final class HintExchange {
   private final MemberLinks valueLinks;
 
   private long nextAuditMillis = Long.MIN_VALUE;
-  private int hintCount;
-  private int batchCount;
 
   public HintExchange(
       Environment environment,
@@ -86,6 +88,7 @@ public final class HintExchange {
     this.values = state.getSuppliedValues();
     this.environment = environment;
     this.loop = environment.createLinkLoop("commit-hints");
+    verifiers = new Verifiers(environment.getClock(), loop);
     this.nodeName = nodeName;
     this.log = log;
     this.auditInterval = settings.hintAuditInterval();
@@ -129,22 +132,30 @@ public final class HintExchange {
     return store;
   }
 
-  /** Gives {@code hint} to every member, this one included. Any thread may call this. */
-  public void publishHint(Hint.Builder hint) {
+  /**
+   * Gives {@code hint} to every member, this one included. The result completes when its
+   * confirmation has arrived or is overdue. Any thread may call this.
+   */
+  public CompletableFuture<Void> publishHint(Hint.Builder hint, String replicaSet) {
     LogStatus status = log.getStatus();
     hint.setHistoryId(status.historyId()).setLogIndex(status.lastIndex());
     hint.setIsAudited(drawAudit(status.voters().size()));
     Hint own = hint.build();
     store.getConfirmations().addConfirmation(HintConfirmation.createForPreparer(own));
     store.addHint(new HeldHint(own, nodeName, own.getIsAudited()));
-    loop.execute(() -> sendHint(own));
+    CompletableFuture<Void> confirmation = new CompletableFuture<>();
+    loop.execute(() -> sendHint(own, replicaSet, confirmation));
+    return confirmation;
   }
 
-  private void sendHint(Hint hint) {
-    MessageLink link = selectVerifier(members, MAX_QUEUED_BYTES, hintCount++);
+  private void sendHint(Hint hint, String replicaSet, CompletableFuture<Void> confirmation) {
+    List<String> memberNames =
+        listPeerNames(members.listLinks(LinkProtocol.RELEASE_0_8, MAX_QUEUED_BYTES));
+    String verifierName =
+        verifiers.startWait(hint.getBlockDigest(), replicaSet, memberNames, confirmation);
     byte[] envelope =
         Envelope.newBuilder()
-            .setHint(hint.toBuilder().setVerifierName(link == null ? "" : link.getPeerName()))
+            .setHint(hint.toBuilder().setVerifierName(verifierName))
             .build()
             .toByteArray();
     publishedBytes.add(envelope.length);
@@ -158,21 +169,29 @@ public final class HintExchange {
     Envelope.Builder envelope = Envelope.newBuilder().setUnconfirmedValues(encodeBatch(batch));
     loop.execute(
         () -> {
-          MessageLink link = selectVerifier(valueLinks, MAX_QUEUED_VALUE_BYTES, batchCount++);
-          if (link != null) {
-            link.send(envelope);
-          }
+          List<MessageLink> links =
+              valueLinks.listLinks(LinkProtocol.RELEASE_0_8, MAX_QUEUED_VALUE_BYTES);
+          String verifierName = verifiers.selectValueVerifier(listPeerNames(links));
+          links.stream()
+              .filter(link -> link.getPeerName().equals(verifierName))
+              .forEach(link -> link.send(envelope));
         });
   }
 
   /** A paused or lagging verifier would leave every member to read the records itself. */
-  private @Nullable MessageLink selectVerifier(MemberLinks links, long maxQueuedBytes, int number) {
-    List<MessageLink> openLinks = links.listLinks(LinkProtocol.RELEASE_0_8, maxQueuedBytes);
+  private List<String> listPeerNames(List<MessageLink> links) {
+    List<String> names = links.stream().map(MessageLink::getPeerName).toList();
     List<String> laggingNames = log.getStatus().laggingPeers();
-    List<MessageLink> currentLinks =
-        openLinks.stream().filter(link -> !laggingNames.contains(link.getPeerName())).toList();
-    List<MessageLink> candidates = currentLinks.isEmpty() ? openLinks : currentLinks;
-    return candidates.isEmpty() ? null : candidates.get(Math.floorMod(number, candidates.size()));
+    List<String> currentNames =
+        names.stream().filter(name -> !laggingNames.contains(name)).toList();
+    return currentNames.isEmpty() ? names : currentNames;
+  }
+
+  /** Tells a member that has chosen this one as its verifier, if another would do better. */
+  private void reportLag(MessageLink link) {
+    if (log.getStatus().commitIndex() - state.getApplied().index() > MAX_VERIFIER_LAG_ENTRY_COUNT) {
+      link.send(Envelope.newBuilder().setVerifierLags(true));
+    }
   }
 
   private ByteString encodeBatch(ValueBatch batch) {
@@ -215,10 +234,10 @@ public final class HintExchange {
   private void receiveMessage(MessageLink link, Envelope message) {
     switch (message.getBodyCase()) {
       case HINTS_AFTER_INDEX -> history.resendHints(link, message.getHintsAfterIndex());
-      case HINT -> receiveHint(message.getHint(), link.getPeerName());
+      case HINT -> receiveHint(message.getHint(), link);
       case HINT_CONFIRMATION -> receiveConfirmation(message.getHintConfirmation().toByteArray());
-      case UNCONFIRMED_VALUES ->
-          verifyValues(message.getUnconfirmedValues().toByteArray(), link.getPeerName());
+      case UNCONFIRMED_VALUES -> verifyValues(message.getUnconfirmedValues().toByteArray(), link);
+      case VERIFIER_LAGS -> verifiers.recordLag(link.getPeerName());
       case CONFIRMED_VALUES -> receiveValues(message.getConfirmedValues().toByteArray());
       // Release 0.7.0 sends values that only one member has read.
       case SUPPLIED_VALUES -> {}
@@ -226,13 +245,15 @@ public final class HintExchange {
     }
   }
 
-  private void receiveHint(Hint hint, String preparerName) {
+  private void receiveHint(Hint hint, MessageLink link) {
     // A hint's indexes and CSNs mean nothing in another history.
     if (hint.getHistoryId() != log.getStatus().historyId()) {
       return;
     }
-    store.addHint(new HeldHint(hint, preparerName, hint.getIsAudited() || auditInterval == 1));
+    store.addHint(
+        new HeldHint(hint, link.getPeerName(), hint.getIsAudited() || auditInterval == 1));
     if (hint.getVerifierName().equals(nodeName)) {
+      reportLag(link);
       verifier.verifyHint(
           hint, confirmation -> publishConfirmation(confirmation, hint.getLogIndex()));
     }
@@ -242,10 +263,13 @@ public final class HintExchange {
     HintConfirmation confirmation = HintConfirmation.decode(encoded);
     if (confirmation != null) {
       store.getConfirmations().addConfirmation(confirmation);
+      verifiers.endWait(confirmation.blockDigest());
     }
   }
 
-  private void verifyValues(byte[] encoded, String supplierName) {
+  private void verifyValues(byte[] encoded, MessageLink link) {
+    reportLag(link);
+    String supplierName = link.getPeerName();
     ValueBatch batch = ValueBatch.decode(encoded, log.getStatus().historyId());
     if (batch != null) {
       verifier.verifyValues(

@@ -14,7 +14,7 @@ import io.oxbow.runtime.Setting;
  * @param liveMaxUnsentWrites a link that reports more unsent writes is in the backlog lane
  * @param backlogWindowBytes the most credit of a link in the backlog lane
  * @param backlogTotalBytes the credit that all backlog links share; each gets at least the live
- *     window
+ *     window, and those that a member is serving get the most
  * @param commandBytes small blocks are combined into commands of up to this size
  * @param commandMemoryBytes the records that one command may read and write; its remaining writes
  *     are sent again

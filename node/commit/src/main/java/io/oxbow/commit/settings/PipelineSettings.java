@@ -23,7 +23,7 @@ import io.oxbow.runtime.Setting;
  *     be truncated
  * @param maxCompactionDebtBytes backlog is not admitted while compaction lags by more than this
  * @param compactionDeferralMillis for this long after a flush unit has filled up, compaction is
- *     paused, until level 0 has 256 files or the debt is half of its limit
+ *     paused, until level 0 has 512 files or the debt is half of its limit
  * @param minEpochMillis the least interval at which changes are handed to the feed
  * @param maxEpochMillis that interval while commands are queued, when coalescing pays
  * @param smallSectionBytes a block up to this compressed size is speculated without waiting for the

@@ -10,12 +10,18 @@ import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.commit.hints.HintFormat;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.PipelineSettings;
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.value.Values;
+import io.oxbow.replication.state.CommittedStore;
+import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.wire.Hint;
 import io.oxbow.testkit.SimulatedDisk;
 import io.oxbow.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -94,17 +100,63 @@ final class BlockPreparerTest {
   }
 
   @Test
-  void aLinkGetsNoLookaheadWhileOtherLinksKeepTheGroupBusy() {
-    for (int count = 0; count < 4; count++) {
-      addBlock(preparer.openStream("a"), createLargePayload());
+  void theEarliestLinksAreServedAheadUntilTheirChainsAreLong() {
+    executionDelayMicros = Integer.MAX_VALUE;
+    List<UploadStream> streams = range(0, 6).mapToObj(_ -> preparer.openStream("a")).toList();
+    streams.forEach(each -> each.getBacklog().setUnsentWriteCount(1_000));
+    streams.forEach(each -> addBlock(each, createLargePayload()));
+    simulation.runFor(100);
+    releasedNumbers.clear();
+    preparer.setQueuedBlockCount(0);
+    streams.forEach(each -> range(0, 8).forEach(_ -> addBlock(each, createLargePayload())));
+    for (int count = 0; count < 10; count++) {
+      simulation.runFor(10);
+      preparer.setQueuedBlockCount(0);
     }
-    range(0, 4).forEach(_ -> addBlock(stream, createLargePayload()));
-    simulation.runFor(1_000);
-    assertThat(releasedNumbers).containsExactlyInAnyOrder(0, 1, 2, 3, 4);
 
-    preparer.reportApplied(digests.subList(0, 5));
-    simulation.runFor(1_000);
-    assertThat(releasedNumbers).hasSize(8);
+    // Three run at once. The blocks of the link with index i have the numbers from 6 + 8 * i.
+    assertThat(releasedNumbers.subList(0, 15)).allMatch(number -> number < 6 + 8 * 3);
+    assertThat(releasedNumbers.indexOf(6 + 8 * 5)).isPositive();
+    assertThat(releasedNumbers.subList(0, releasedNumbers.indexOf(6 + 8 * 5)))
+        .doesNotContain(6 + 7);
+  }
+
+  @Test
+  void aBlockWithColdRecordsAndItsSuccessorsAwaitItsConfirmation() {
+    TestMember coldMember =
+        new TestMember(new SimulatedDisk(2), TestBlocks.CATALOG, Runnable::run, Runnable::run);
+    CommittedStore store = coldMember.state.getStore();
+    store.apply(
+        range(0, 400)
+            .mapToObj(
+                index ->
+                    new Effect(
+                        RecordKey.of("global", "stock/" + index + "-sku"),
+                        1,
+                        Values.fromJava(Map.of("available", 1L))))
+            .toList(),
+        store.getPosition());
+    CompletableFuture<Void> confirmation = new CompletableFuture<>();
+    UploadStream held =
+        new BlockPreparer(
+                simulation.addNode("hq-2", "hq").start(),
+                PipelineSettings.DEFAULTS,
+                coldMember.createProducer(hints::add, () -> confirmation),
+                () -> 0,
+                _ -> {})
+            .openStream("a");
+    TestBlocks blocks = new TestBlocks("a");
+    addBlock(held, blocks.buildReceipts(range(400, 800)).payload());
+    addBlock(held, blocks.buildReceipts(range(0, 400)).payload());
+    addBlock(held, new byte[10]);
+    addBlock(held, blocks.buildReceipts(range(800, 1_200)).payload());
+    simulation.runFor(100);
+    assertThat(hints).hasSize(3);
+    assertThat(releasedNumbers).containsExactly(0);
+
+    confirmation.complete(null);
+    simulation.runFor(10);
+    assertThat(releasedNumbers).containsExactly(0, 1, 2, 3);
   }
 
   @Test
@@ -123,12 +175,12 @@ final class BlockPreparerTest {
 
   @Test
   void noBlockIsPreparedWhileEnoughAreQueuedAtTheLeader() {
-    preparer.setQueuedUploadCount(20);
+    preparer.setQueuedBlockCount(20);
     range(0, 25).forEach(_ -> addBlock(preparer.openStream("a"), createLargePayload()));
     simulation.runFor(300);
     assertThat(releasedNumbers).hasSize(11);
 
-    preparer.setQueuedUploadCount(0);
+    preparer.setQueuedBlockCount(0);
     simulation.runFor(300);
     assertThat(releasedNumbers).hasSize(22);
 
@@ -137,7 +189,7 @@ final class BlockPreparerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 8", "25000, 5", "250000, 3"})
+  @CsvSource({"0, 5", "25000, 4", "250000, 3"})
   void fewerBlocksArePreparedAtOnceWhileOrderedCommandsWait(int delayMicros, int expectedCount) {
     executionDelayMicros = delayMicros;
     for (int seed = 0; seed < 10; seed++) {

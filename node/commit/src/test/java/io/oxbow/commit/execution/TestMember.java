@@ -40,10 +40,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 
 /** One member's execution stages without a log or links, on the threads that a test gives it. */
 final class TestMember implements Metrics, AutoCloseable {
@@ -85,7 +87,19 @@ final class TestMember implements Metrics, AutoCloseable {
   }
 
   HintProducer createProducer(Consumer<Hint> onHint) {
-    return new HintProducer(state, fetcher, metrics, hint -> onHint.accept(hint.build()));
+    return createProducer(onHint, CompletableFuture::allOf);
+  }
+
+  HintProducer createProducer(
+      Consumer<Hint> onHint, Supplier<CompletableFuture<Void>> confirmations) {
+    return new HintProducer(
+        state,
+        fetcher,
+        metrics,
+        (hint, _) -> {
+          onHint.accept(hint.build());
+          return confirmations.get();
+        });
   }
 
   /** Compares the bases of {@code hint} with this member's records, for {@code receiver}. */

@@ -2,10 +2,12 @@ package io.oxbow.commit.execution.flush;
 
 import io.oxbow.commit.cache.ValueBatch;
 import io.oxbow.commit.feed.Epoch;
+import io.oxbow.commit.hints.HintExchange;
 import io.oxbow.commit.hints.HintStore;
 import io.oxbow.commit.log.VerdictDigest;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.replication.wire.Hint;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The source of an {@code ExecutionPipeline}'s commands, and the consumer of its changes: a running
@@ -29,7 +31,8 @@ public interface PipelineHost {
 
   HintStore getHintStore();
 
-  void publishHint(Hint.Builder hint);
+  /** See {@link HintExchange#publishHint}. */
+  CompletableFuture<Void> publishHint(Hint.Builder hint, String replicaSet);
 
   void publishValues(ValueBatch batch);
 

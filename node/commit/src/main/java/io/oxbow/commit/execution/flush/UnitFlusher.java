@@ -55,10 +55,14 @@ public final class UnitFlusher {
   private static final long MIN_PART_BYTES = 32 << 20;
 
   /** A deferral ends here, since a scan reads a block of each file of level 0 in its range. */
-  private static final int MAX_DEFERRED_FILE_COUNT = 8 * StoreOptions.COMMIT_NODE_LEVEL0_FILE_COUNT;
+  private static final int MAX_DEFERRED_FILE_COUNT =
+      16 * StoreOptions.COMMIT_NODE_LEVEL0_FILE_COUNT;
 
-  /** Backlog waits beyond this, half of the count at which the store stops live writes too. */
-  private static final int MAX_LEVEL0_FILE_COUNT = 2 * MAX_DEFERRED_FILE_COUNT;
+  /**
+   * Backlog waits beyond this, three quarters of the count at which the store stops live writes
+   * too.
+   */
+  private static final int MAX_LEVEL0_FILE_COUNT = 24 * StoreOptions.COMMIT_NODE_LEVEL0_FILE_COUNT;
 
   private final Clock clock;
   private final StoreClock storeClock;

@@ -37,8 +37,7 @@ import org.jspecify.annotations.Nullable;
  * with a round trip to a worker between any two.
  *
  * <p>Backlog is speculated from a preview, while it is being replicated, so that the live writes
- * behind it wait only for its serial part. A live command awaits its commit, and so its supplied
- * values.
+ * behind it wait only for its serial part. A live command first awaits its supplied values.
  *
  * <p>Owned by the executor loop.
  */
@@ -56,6 +55,12 @@ public final class SpeculationQueue {
 
   /** While the next command is not speculated, this many skip their optional waits. */
   private static final int URGENT_COMMAND_COUNT = 8;
+
+  /** A live command's supplied values have arrived this long after its preview. */
+  private static final long LIVE_PREVIEW_DELAY_NANOS = 12_000_000;
+
+  /** A live command behind more previews would have more predecessors than it can build on. */
+  private static final int MAX_LIVE_PREVIEW_DISTANCE = 12;
 
   private static final Comparator<QueuedCommand> LOG_ORDER =
       Comparator.comparingLong(queued -> queued.index);
@@ -111,6 +116,10 @@ public final class SpeculationQueue {
     /** Whether a worker has found that a hint has yet to arrive. */
     private boolean lacksHint;
 
+    /** Whether it has been a preview for long enough that its supplied values have arrived. */
+    private boolean hasValues;
+
+    private long previewNanos;
     long speculationStartNanos;
     long speculationEndNanos;
     private final int weight;
@@ -184,6 +193,7 @@ public final class SpeculationQueue {
     long lastIndex = commands.isEmpty() ? state.getApplied().index() : commands.getLast().index;
     if (entry.index() == lastIndex + 1) {
       previews.add(appendCommand(entry));
+      previews.getLast().previewNanos = clock.getMonotonicNanos();
       offerCommand(previews.getLast());
       startCommands();
     }
@@ -213,7 +223,7 @@ public final class SpeculationQueue {
     if (queued.requiredWaitCount == 0
         && (queued.optionalWaitCount == 0 || queued.isUrgent)
         && queued.executor == null
-        && (queued.isCommitted || (queued.isBacklog && !queued.lacksHint))) {
+        && (queued.isCommitted || ((queued.isBacklog || queued.hasValues) && !queued.lacksHint))) {
       startable.add(queued);
     }
   }
@@ -281,7 +291,20 @@ public final class SpeculationQueue {
     }
   }
 
+  private void offerLivePreviews() {
+    long maxNanos = clock.getMonotonicNanos() - LIVE_PREVIEW_DELAY_NANOS;
+    Iterator<QueuedCommand> remaining = previews.iterator();
+    for (int count = 0; count < MAX_LIVE_PREVIEW_DISTANCE && remaining.hasNext(); count++) {
+      QueuedCommand queued = remaining.next();
+      if (!queued.hasValues && queued.previewNanos <= maxNanos) {
+        queued.hasValues = true;
+        offerCommand(queued);
+      }
+    }
+  }
+
   private void startCommands() {
+    offerLivePreviews();
     QueuedCommand next = peek();
     if (next != null && next.job == null) {
       markUrgentCommands();

@@ -18,7 +18,7 @@ public final class BacklogOrder {
   /**
    * One link's blocks are prepared in sequence, so a member needs about this many links to be busy.
    */
-  private static final int CONCURRENT_BACKLOG_COUNT = 10;
+  private static final int CONCURRENT_BACKLOG_COUNT = 8;
 
   private enum Priority {
     /** A new or short backlog, or one that has waited for {@link #MAX_WAIT_MILLIS}. */
@@ -33,6 +33,7 @@ public final class BacklogOrder {
   private final Clock clock;
   private long totalWriteCount;
   private int backlogCount;
+  private long lastBacklogId;
 
   BacklogOrder(Clock clock) {
     this.clock = clock;
@@ -40,6 +41,9 @@ public final class BacklogOrder {
 
   /** One link's position in the order. */
   public final class Backlog {
+    /** Orders the backlogs that arrived in the same millisecond. */
+    private final long id = ++lastBacklogId;
+
     private long unsentWriteCount;
     private long arrivalMillis = Long.MAX_VALUE;
     private long deadlineMillis = Long.MIN_VALUE;
@@ -63,6 +67,11 @@ public final class BacklogOrder {
     /** Returns 0 without a backlog. */
     public long getAgeMillis() {
       return unsentWriteCount == 0 ? 0 : clock.getMonotonicMillis() - arrivalMillis;
+    }
+
+    boolean arrivedBefore(Backlog other) {
+      return arrivalMillis < other.arrivalMillis
+          || (arrivalMillis == other.arrivalMillis && id < other.id);
     }
 
     void recordPreparation() {
@@ -92,6 +101,7 @@ public final class BacklogOrder {
             backlog ->
                 backlog.findPriority(nowMillis) == Priority.URGENT
                     ? backlog.deadlineMillis
-                    : backlog.arrivalMillis);
+                    : backlog.arrivalMillis)
+        .thenComparingLong(backlog -> backlog.id);
   }
 }

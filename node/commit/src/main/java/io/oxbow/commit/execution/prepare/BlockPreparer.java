@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -34,21 +35,19 @@ import org.jspecify.annotations.Nullable;
  * top of the link's earlier ones, and releases the block once its hint is published. That work has
  * threads of its own and is outside the ordered pipeline, so no live write waits for it.
  *
- * <p>The further ahead a block is prepared, the more of its reads change before its turn. A stale
- * key also stays so for as long as each block is prepared on the previous one's speculation. So the
- * link with the fewest unapplied blocks goes first, and a link gets a second one only if the other
- * links' do not keep the group busy. Among equals, the {@link BacklogOrder} decides. It can take
- * effect only here, so no block is prepared while enough others are queued at the leader. Owned by
- * the main loop.
+ * <p>Links are served in the {@link BacklogOrder}, each as far ahead as it may be, so that the
+ * records of few sites share the store's block cache. That order can take effect only here, so no
+ * block is prepared while enough others are queued at the leader. A stale key stays so for as long
+ * as each block is prepared on the previous one's speculation, so a link yields to the others after
+ * such a chain. A block with many cold records is released once a second member has confirmed its
+ * hint. Owned by the main loop.
  */
 public final class BlockPreparer {
   /** Beyond this many unapplied blocks, only a link that has none gets a block prepared. */
   private static final int MAX_UNAPPLIED_BLOCK_COUNT = 48;
 
-  /**
-   * The group is kept busy by the blocks that it applies in this time, which exceeds their transit.
-   */
-  private static final double LOOKAHEAD_MILLIS = 150;
+  /** After a chain of this many blocks, a link goes last until they have been applied. */
+  private static final int MAX_CHAIN_LENGTH = 8;
 
   /** Every member stores the hints of all five, which are smaller than their blocks' changes. */
   private static final int MEMBERS_PER_HINT_STORE = 5;
@@ -74,7 +73,7 @@ public final class BlockPreparer {
    * The blocks that may be queued at the leader while all allowed preparations run. Fewer would
    * leave the leader without a block whenever a preparation is slow.
    */
-  private static final int MAX_QUEUED_BLOCK_COUNT = 3;
+  private static final int MAX_QUEUED_BLOCK_COUNT = 6;
 
   /**
    * Preparations delay the ordered commands in spite of their low priority. So the share of the
@@ -86,10 +85,17 @@ public final class BlockPreparer {
   private static final double MAX_THROTTLING_DELAY_MICROS = 35_000;
   private static final double MIN_RUNNING_SHARE = 0.375;
 
+  /** More preparations would add no rate, and the blocks of more sites to the store's cache. */
+  private static final double MAX_RUNNING_SHARE = 0.625;
+
   /** A leader reports its queue at least ten times as often. Without one, nothing is queued. */
   private static final long QUEUED_COUNT_TIMEOUT_MILLIS = 1_000;
 
   private record WaitingBlock(Command.Section section, boolean isLive, Runnable onPrepared) {}
+
+  /** A block that may be ordered after {@code confirmation} and the link's earlier blocks. */
+  private record HeldBlock(
+      CompletableFuture<Void> confirmation, boolean isPrepared, Runnable onPrepared) {}
 
   /** What keeps a further preparation from starting. */
   private enum Limit {
@@ -139,16 +145,11 @@ public final class BlockPreparer {
   private int unappliedCount;
 
   /** The leader's last count, and one for each block that has been released since. */
-  private int queuedUploadCount;
+  private int queuedBlockCount;
 
   private long queuedCountExpiryMillis = Long.MIN_VALUE;
 
   private long retainedBytes;
-
-  /** The applied blocks, decayed exponentially by {@link #LOOKAHEAD_MILLIS}, and as of when. */
-  private double recentAppliedCount;
-
-  private long recentAppliedMillis;
 
   private int checkCountWithoutProgress;
   private long backlogEndMillis = Long.MIN_VALUE;
@@ -200,13 +201,27 @@ public final class BlockPreparer {
     private final String replicaSet;
     private final BacklogOrder.Backlog backlog = order.createBacklog();
     private final Queue<WaitingBlock> waiting = new ArrayDeque<>();
+    private final Queue<HeldBlock> held = new ArrayDeque<>();
     private final Deque<UnappliedBlock> unapplied = new ArrayDeque<>();
 
     /** The first waiting block, while it is being prepared. */
     private @Nullable WaitingBlock running;
 
+    /** The blocks that have been prepared since one was prepared on the applied state alone. */
+    private int chainLength;
+
     private UploadStream(String replicaSet) {
       this.replicaSet = replicaSet;
+    }
+
+    /**
+     * Returns whether this link's backlog gets hints, and is among the earliest, which are being
+     * served.
+     */
+    public boolean isServed() {
+      return chainLength > 0
+          && streams.stream().filter(other -> other.backlog.arrivedBefore(backlog)).count()
+              < maxRunningCount;
     }
 
     public BacklogOrder.Backlog getBacklog() {
@@ -234,6 +249,7 @@ public final class BlockPreparer {
     public void close() {
       backlog.setUnsentWriteCount(0);
       waiting.clear();
+      held.clear();
       running = null;
       while (!unapplied.isEmpty()) {
         removeOldestBlock();
@@ -263,7 +279,25 @@ public final class BlockPreparer {
       startable.remove(this);
       bypassedBlocks.add(block.section().isLargeBlock(minBlockBytes) ? 1 : 0);
       supplyValues.accept(block.section().payload());
-      block.onPrepared().run();
+      holdBlock(
+          new HeldBlock(CompletableFuture.allOf(), /* isPrepared= */ false, block.onPrepared()));
+    }
+
+    private void holdBlock(HeldBlock block) {
+      held.add(block);
+      if (block.confirmation().isDone()) {
+        releaseHeldBlocks();
+      } else {
+        var _ = block.confirmation().thenRunAsync(this::releaseHeldBlocks, loop);
+      }
+    }
+
+    private void releaseHeldBlocks() {
+      while (!held.isEmpty() && held.element().confirmation().isDone()) {
+        HeldBlock block = held.remove();
+        queuedBlockCount += block.isPrepared() ? 1 : 0;
+        block.onPrepared().run();
+      }
     }
 
     private boolean mayStartPreparation() {
@@ -274,15 +308,18 @@ public final class BlockPreparer {
     }
 
     private boolean needsLookahead() {
-      return unappliedCount < MAX_UNAPPLIED_BLOCK_COUNT
-          && retainedBytes < maxLookaheadBytes
-          && unappliedCount + runningCount - unapplied.size() <= 1 + getRecentAppliedCount();
+      return unappliedCount < MAX_UNAPPLIED_BLOCK_COUNT && retainedBytes < maxLookaheadBytes;
+    }
+
+    private boolean hasLongChain() {
+      return !unapplied.isEmpty() && chainLength >= MAX_CHAIN_LENGTH;
     }
 
     private void startPreparation() {
       WaitingBlock block = waiting.element();
       boolean keepsChanges = needsLookahead();
       backlog.recordPreparation();
+      chainLength = unapplied.isEmpty() ? 1 : chainLength + 1;
       runningCount++;
       running = block;
       List<Predecessor> predecessors =
@@ -315,10 +352,11 @@ public final class BlockPreparer {
       unapplied.add(block);
       streamsByDigest.put(block.digest(), this);
       unappliedCount++;
-      queuedUploadCount++;
       retainedBytes += block.retainedBytes();
       running = null;
-      waiting.remove().onPrepared().run();
+      holdBlock(
+          new HeldBlock(
+              preparation.confirmation(), /* isPrepared= */ true, waiting.remove().onPrepared()));
       releaseUnpreparedBlocks();
     }
 
@@ -342,10 +380,10 @@ public final class BlockPreparer {
     return stream;
   }
 
-  /** Sets the number of this member's uploads that have backlog queued at the leader. */
-  public void setQueuedUploadCount(int count) {
-    boolean hasFallen = count < queuedUploadCount;
-    queuedUploadCount = count;
+  /** Sets the number of this member's backlog blocks that are queued at the leader. */
+  public void setQueuedBlockCount(int count) {
+    boolean hasFallen = count < queuedBlockCount;
+    queuedBlockCount = count;
     queuedCountExpiryMillis = clock.getMonotonicMillis() + QUEUED_COUNT_TIMEOUT_MILLIS;
     if (hasFallen) {
       startPreparations();
@@ -368,8 +406,6 @@ public final class BlockPreparer {
       if (stream != null) {
         loop.execute(
             () -> {
-              recentAppliedCount = getRecentAppliedCount() + 1;
-              recentAppliedMillis = clock.getMonotonicMillis();
               stream.removeBlocksThrough(digest);
               startPreparations();
             });
@@ -377,15 +413,10 @@ public final class BlockPreparer {
     }
   }
 
-  private double getRecentAppliedCount() {
-    long ageMillis = Math.max(0, clock.getMonotonicMillis() - recentAppliedMillis);
-    return recentAppliedCount * StrictMath.exp(-ageMillis / LOOKAHEAD_MILLIS);
-  }
-
   /** Uploads of small blocks are queued too, and must not stop the preparation. */
   private int countQueuedBlocks() {
     return clock.getMonotonicMillis() < queuedCountExpiryMillis
-        ? Math.min(queuedUploadCount, unappliedCount)
+        ? Math.min(queuedBlockCount, unappliedCount)
         : 0;
   }
 
@@ -393,7 +424,9 @@ public final class BlockPreparer {
     double throttledShare =
         (executionDelayMicros.getAsInt() - MIN_THROTTLING_DELAY_MICROS)
             / (MAX_THROTTLING_DELAY_MICROS - MIN_THROTTLING_DELAY_MICROS);
-    double share = 1 - (1 - MIN_RUNNING_SHARE) * Math.clamp(throttledShare, 0, 1);
+    double share =
+        MAX_RUNNING_SHARE
+            - (MAX_RUNNING_SHARE - MIN_RUNNING_SHARE) * Math.clamp(throttledShare, 0, 1);
     return (int) Math.ceil(share * maxRunningCount);
   }
 
@@ -408,7 +441,7 @@ public final class BlockPreparer {
           startable.stream()
               .filter(UploadStream::mayStartPreparation)
               .min(
-                  Comparator.<UploadStream>comparingInt(stream -> stream.unapplied.size())
+                  Comparator.comparing(UploadStream::hasLongChain)
                       .thenComparing(UploadStream::getBacklog, order.createComparator()));
       if (next.isEmpty()) {
         limits.enterState(startable.isEmpty() ? Limit.UPLOADS : Limit.LOOKAHEAD);

@@ -18,7 +18,9 @@ import io.oxbow.runtime.ByteWriter;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,20 +29,31 @@ public final class HintProducer {
   /** The {@link MemoryBudget} of one block. Its remaining writes get no execution in the hint. */
   private static final long MAX_RECORD_BYTES = 16 << 20;
 
-  /** A block's identity, and what later blocks of its link build on. */
-  public record Preparation(ByteString blockDigest, @Nullable PreparedChanges changes) {}
+  /** With fewer cold records, every member's own reads cost less than a wait for the verifier. */
+  private static final int MIN_AWAITED_READ_COUNT = 64;
+
+  /**
+   * A block's identity, and what later blocks of its link build on.
+   *
+   * @param confirmation completes, on any thread, once the block need no longer wait for a second
+   *     member to confirm its hint
+   */
+  public record Preparation(
+      ByteString blockDigest,
+      @Nullable PreparedChanges changes,
+      CompletableFuture<Void> confirmation) {}
 
   private final CommitState state;
   private final StoreFetcher fetcher;
   private final ExecutionMetrics metrics;
-  private final Consumer<Hint.Builder> publishHint;
+  private final BiFunction<Hint.Builder, String, CompletableFuture<Void>> publishHint;
   private final Deque<WriteExecutor> idleExecutors = new ConcurrentLinkedDeque<>();
 
   public HintProducer(
       CommitState state,
       StoreFetcher fetcher,
       ExecutionMetrics metrics,
-      Consumer<Hint.Builder> publishHint) {
+      BiFunction<Hint.Builder, String, CompletableFuture<Void>> publishHint) {
     this.state = state;
     this.fetcher = fetcher;
     this.metrics = metrics;
@@ -82,15 +95,19 @@ public final class HintProducer {
           idleExecutors.push(executor);
           ByteString digest = HintFormat.computeDigest(block);
           ByteWriter body = HintEncoder.encodeHint(job, state, base, block);
-          if (body != null && body.getLength() <= HintFormat.MAX_BODY_BYTES) {
-            publishHint.accept(HintFormat.compressBody(digest, body));
-          }
+          CompletableFuture<Void> confirmation =
+              body != null && body.getLength() <= HintFormat.MAX_BODY_BYTES
+                  ? publishHint.apply(HintFormat.compressBody(digest, body), block.replicaSet())
+                  : CompletableFuture.allOf();
           metrics.executions().add(job.getExecutionCount());
           metrics.storeReads().add(job.getRecords().getStoreReadCount());
           onPublished.accept(
               new Preparation(
                   digest,
-                  keepsChanges ? new PreparedChanges(job.getRecords(), block.replicaSet()) : null));
+                  keepsChanges ? new PreparedChanges(job.getRecords(), block.replicaSet()) : null,
+                  job.getRecords().getStoreReadCount() < MIN_AWAITED_READ_COUNT
+                      ? CompletableFuture.allOf()
+                      : confirmation));
         });
   }
 }

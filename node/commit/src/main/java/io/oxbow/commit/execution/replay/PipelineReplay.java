@@ -145,7 +145,9 @@ public final class PipelineReplay implements PipelineHost {
   }
 
   @Override
-  public void publishHint(Hint.Builder hint) {}
+  public CompletableFuture<Void> publishHint(Hint.Builder hint, String replicaSet) {
+    return CompletableFuture.allOf();
+  }
 
   @Override
   public void publishValues(ValueBatch batch) {}

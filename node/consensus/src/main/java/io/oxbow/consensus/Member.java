@@ -383,7 +383,13 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     restartRule.recordReport(sender, report);
     holds.recordReport(sender, report);
     checkpoints.handleReport(sender, report);
-    supervisor.handleReport(core, sender, report);
+    if (supervisor.handleReport(core, sender, report)) {
+      // A member grants no pre-vote before it has deposed the leader too.
+      sendReports();
+      if (supervisor.isSuccessor()) {
+        core.startPreVote();
+      }
+    }
     core.raiseTerm(restartRule.getLastForbiddenTerm());
 
     // MicroRaft learns no term from a refused pre-vote, so the best log could stay unelectable.

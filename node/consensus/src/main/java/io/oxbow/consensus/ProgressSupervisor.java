@@ -21,7 +21,7 @@ final class ProgressSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(ProgressSupervisor.class);
 
   /** Only a named successor stands for election in this time, which covers its first attempt. */
-  private static final int SUCCESSOR_TICKS = 3;
+  private static final int SUCCESSOR_TICKS = 2;
 
   /** Bounds the elections that pauses shorter than the leader timeout can cause. */
   private static final int EARLY_ELECTION_INTERVAL_TICKS =
@@ -91,9 +91,11 @@ final class ProgressSupervisor {
   }
 
   boolean permitsCandidacy() {
-    return reports.getTickCount() < successorEndTick
-        ? successor.equals(context.name())
-        : monitor.permitsCandidacy();
+    return reports.getTickCount() < successorEndTick ? isSuccessor() : monitor.permitsCandidacy();
+  }
+
+  boolean isSuccessor() {
+    return successor.equals(context.name());
   }
 
   boolean isDeposed(int term) {
@@ -129,6 +131,9 @@ final class ProgressSupervisor {
       deposeLeader(core, core.getTerm(), "it did not answer a probe that its followers answered");
     }
     checkPeers(core, leader);
+    if (reports.getTickCount() == successorEndTick && isDeposed(core.getTerm())) {
+      core.startPreVote();
+    }
     if (core.isLeader() && isLagging && !monitor.hasJustResumed()) {
       resignLeadership(
           core, /* successor= */ "", "it lags behind its followers, with " + monitor.describeLag());
@@ -177,7 +182,9 @@ final class ProgressSupervisor {
         .setDeposedTerm(deposedTerm);
   }
 
-  void handleReport(RaftCore core, String sender, Report report) {
+  /** Returns whether {@code report} has deposed this member's leader. */
+  boolean handleReport(RaftCore core, String sender, Report report) {
+    int previousDeposedTerm = deposedTerm;
     postponeEarlyElection(report.getDeposedTerm());
     if (report.getDeposedTerm() > deposedTerm) {
       deposeLeader(
@@ -186,6 +193,7 @@ final class ProgressSupervisor {
     if (report.getSlowVotersList().contains(context.name())) {
       monitor.recordSlowness();
     }
+    return deposedTerm != previousDeposedTerm;
   }
 
   void handleProbeReply(RaftCore core, String sender, long probeId) {

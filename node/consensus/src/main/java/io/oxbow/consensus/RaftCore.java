@@ -286,6 +286,14 @@ final class RaftCore {
     }
   }
 
+  /** Asks for pre-votes now if there is no leader. The library's timers take up to 450 ms. */
+  void startPreVote() {
+    if (!isRemoved() && node.state().role() == RaftRole.FOLLOWER) {
+      node.runPreVote();
+      finishCall();
+    }
+  }
+
   void raiseTerm(int term) {
     if (term > getTerm() && !isRemoved()) {
       node.toFollower(term);

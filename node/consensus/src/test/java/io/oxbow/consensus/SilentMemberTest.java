@@ -63,10 +63,25 @@ class SilentMemberTest {
       group.simulation.runFor(4_000);
 
       leader.log.resignLeadership(leader.getLeaderTerm(), successor, "the test asks for it");
-      group.simulation.runFor(300);
+      group.simulation.runFor(50);
 
       assertThat(group.findLeader().orElseThrow().getName()).isEqualTo(successor);
     }
+  }
+
+  @Test
+  void successorWithAShorterLogDelaysTheElectionBriefly() {
+    // A member that has voted does not stand for a leader timeout.
+    group.simulation.runFor(1_000);
+    TestMember leader = group.awaitLeader();
+    String successor = group.getFollowers().getFirst();
+    group.simulation.getNetwork().cut(successor, leader.getName());
+    group.commitCommands(1);
+
+    leader.log.resignLeadership(leader.getLeaderTerm(), successor, "the test asks for it");
+    group.simulation.runFor(250);
+
+    assertThat(group.findLeader().orElseThrow().getName()).isNotIn(successor, leader.getName());
   }
 
   /** A split vote would take a further term, and a further 300 ms. */

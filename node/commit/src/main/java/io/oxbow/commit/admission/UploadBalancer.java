@@ -80,18 +80,25 @@ final class UploadBalancer {
     Map<MemberSession, Load> loads = computeLoads(readySessions);
     MemberSession target =
         readySessions.stream()
-            .filter(each -> !slowMembers.getReleasedNames().contains(each.getMemberName()))
+            .filter(each -> !isReleased(each) && !each.isFarBehind())
             .min(Comparator.comparingDouble(each -> getLoad(loads, each).computeCost(1)))
             .orElse(null);
     List<MemberSession> sources = new ArrayList<>(readySessions);
-    sources.sort(Comparator.comparingDouble(each -> -getLoad(loads, each).computeCostAfterLoss()));
+    sources.sort(
+        Comparator.comparing((MemberSession each) -> !isReleased(each))
+            .thenComparingDouble(each -> -getLoad(loads, each).computeCostAfterLoss()));
     for (MemberSession source : sources) {
       if (target == null
-          || !getLoad(loads, source).shouldMoveTo(getLoad(loads, target))
+          || !(isReleased(source) || getLoad(loads, source).shouldMoveTo(getLoad(loads, target)))
           || tryMoveUpload(source, target.getMemberName())) {
         return;
       }
     }
+  }
+
+  /** A released member keeps no backlog upload, since its hints build on an outdated state. */
+  private boolean isReleased(MemberSession session) {
+    return slowMembers.getReleasedNames().contains(session.getMemberName());
   }
 
   /** Prefers the longest backlog, which has probably not had its turn, and so no cached records. */
@@ -136,10 +143,7 @@ final class UploadBalancer {
           session,
           new Load(
               session.countBacklogUploads(),
-              // A released member's hints build on an outdated state.
-              slowMembers.getReleasedNames().contains(session.getMemberName())
-                  ? MAX_PREPARATION_MICROS
-                  : Math.max(session.getPreparationMicros(), defaultMicros),
+              Math.max(session.getPreparationMicros(), defaultMicros),
               slowMembers.isStrained(session.getMemberName())));
     }
     return loads;

@@ -10,7 +10,7 @@
   - It serves a snapshot slowly, while another node gets one through the uplink.
 
   A node that receives another site's snapshot no longer claims the uplink.
-- **Cost.** A closed link loses the message in transit. If both paths are slow, the commit group's snapshot wins, even if the peer site's path is separate and faster.
+- **Cost.** A closed link loses the message in transit. If both paths are slow, the commit group's snapshot wins, unless the peer site's is [much faster](bug-slower-uplink-replaces-snapshot.md).
 - **Tests.** `PeerSiteTrafficTest.linkThatIsNoLongerSelectedDiscardsItsBacklog`, `returningUplinkReplacesASlowSnapshotFromThePeerSite` and `onlyOneSnapshotCrossesAThinUplink`.
 
 Later changes have shifted the seeds, so they were run on release 0.7.0 with the fix, which was switched on when the uplink began to flap. The cells are the seconds until the frame arrived.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.site.SiteSettings;
-import io.oxbow.testkit.ExpectedFailure;
 import io.oxbow.testkit.SimulatedDisk;
 import io.oxbow.testkit.SimulatedNetwork;
 import java.util.ArrayList;
@@ -245,9 +244,7 @@ final class PeerSiteTrafficTest {
     throttleLinks(SECOND_NODES, COMMIT_NODES, 3_000);
     fleet.simulation.runFor(180_000);
 
-    ExpectedFailure.expectFailure(
-        "slower-uplink-replaces-snapshot",
-        () -> assertThat(SECOND_NODES).allMatch(this::holdsOptionalPartition));
+    assertThat(SECOND_NODES).allMatch(this::holdsOptionalPartition);
   }
 
   @Test

@@ -324,6 +324,7 @@ public final class AntiEntropySession {
                     .setClaimsUplink(flags.claimsUplink())
                     .setHasSlowTransfer(flags.hasSlowTransfer())
                     .setHasFasterPath(flags.hasFasterPath())
+                    .setSnapshotBytesPerSecond(handoff.getSourceBytesPerSecond())
                     .addAllSelectedPeers(routing.getSelectedPeerNames())
                     .addAllRouteMoves(routing.getRouteMoves())
                     .addAllUnreachablePeers(

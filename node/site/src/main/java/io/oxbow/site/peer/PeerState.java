@@ -130,6 +130,10 @@ public final class PeerState {
     return status.getReceivingSnapshot();
   }
 
+  long getSnapshotBytesPerSecond() {
+    return status.getSnapshotBytesPerSecond();
+  }
+
   public Position getPosition() {
     return position;
   }

@@ -2,6 +2,7 @@ package io.oxbow.site.peer;
 
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Position;
+import io.oxbow.runtime.LinkProtocol;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +23,9 @@ final class RedundantTransfers {
   /** Nodes that share one transfer finish it within this time of each other. */
   private static final long SHARED_TRANSFER_MILLIS = 2000;
 
+  /** A snapshot from another site goes on if it is this many times as fast as the uplink's. */
+  private static final long MIN_SPEEDUP = 4;
+
   private final SiteRouting routing;
   private final SnapshotHandoff handoff;
 
@@ -36,7 +40,9 @@ final class RedundantTransfers {
 
   private boolean isSnapshotAtPeer;
 
-  /** Whether a node of this site is receiving a snapshot through its own uplink. */
+  /**
+   * Whether a node of this site is receiving a snapshot through its own uplink, at a useful rate.
+   */
   private boolean isSnapshotOnUplink;
 
   RedundantTransfers(SiteRouting routing, SnapshotHandoff handoff) {
@@ -64,9 +70,10 @@ final class RedundantTransfers {
     if (isSnapshotAtPeer) {
       abandonedPosition = position;
     }
+    handoff.measureSource(elapsedMillis);
     isSnapshotOnUplink =
-        linksByPeer.keySet().stream()
-            .anyMatch(peer -> peer.isSameSite() && peer.hasUplink() && peer.isReceivingSnapshot());
+        linksByPeer.entrySet().stream()
+            .anyMatch(entry -> hasCompetingSnapshot(entry.getKey(), entry.getValue()));
     linksByPeer.forEach(
         (peer, link) -> {
           if (!peer.isSameSite() && checkLinkRedundant(peer, link, elapsedMillis)) {
@@ -75,13 +82,26 @@ final class RedundantTransfers {
         });
   }
 
-  private static boolean isAhead(PeerState peer, Position own) {
+  /** A peer of release 0.7.0 reports no rate. */
+  private boolean hasCompetingSnapshot(PeerState peer, MessageLink link) {
+    long bytesPerSecond = peer.getSnapshotBytesPerSecond();
+    return peer.isSameSite()
+        && peer.hasUplink()
+        && (link.hasProtocol(LinkProtocol.RELEASE_0_8)
+            ? bytesPerSecond > 0
+                && bytesPerSecond * MIN_SPEEDUP >= handoff.getSourceBytesPerSecond()
+            : peer.isReceivingSnapshot());
+  }
+
+  /** A peer that still prefetches the new partitions has later commits, but cannot serve those. */
+  private boolean isAhead(PeerState peer, Position own) {
     Position other = peer.getPosition();
     return peer.isSameSite()
         && peer.isHealthy()
         && !peer.isReceivingSnapshot()
         && other.getHistoryId() == own.getHistoryId()
-        && other.getSubscriptionVersion() >= own.getSubscriptionVersion()
+        && other.getSubscriptionVersion()
+            >= Math.max(own.getSubscriptionVersion(), handoff.getTargetSubscriptionVersion())
         && other.getCsn() > own.getCsn();
   }
 

@@ -79,6 +79,8 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
   private final RepairSources repairSources;
   private final Metrics.Counter installedSnapshots;
 
+  private final ReceiveRate sourceRate = new ReceiveRate();
+
   private State state = State.IDLE;
   private @Nullable MessageLink sourceLink;
 
@@ -175,6 +177,21 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
 
   public boolean isSource(MessageLink link) {
     return link.equals(sourceLink);
+  }
+
+  void measureSource(long elapsedMillis) {
+    sourceRate.handleTick(
+        isReceiving() || (state == State.PREFETCHING && !prefetched) ? sourceLink : null,
+        elapsedMillis);
+  }
+
+  /** Returns the rate of the running transfer or prefetch, or 0 if it is unknown. */
+  long getSourceBytesPerSecond() {
+    return sourceRate.getBytesPerSecond();
+  }
+
+  long getTargetSubscriptionVersion() {
+    return target.getSubscriptionVersion();
   }
 
   public RepairSources getRepairSources() {

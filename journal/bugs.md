@@ -17,7 +17,7 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 | Gaps | [replaced disks](bug-gap-loses-write-of-replaced-disks.md), [revocations](bug-gap-omits-unseen-revocation.md), [deletions](bug-gap-omits-deleted-lifting.md), [causes](bug-gap-drops-cause-of-rejection.md), [details](bug-gap-loses-rejection-details.md), [an override's generation](bug-unseen-override-generation-is-reused.md) | A new site disk copies up to 2 GiB from its peers. After an override, no write until two witnesses or the backup directory answer |
 | Conflicts | [a refused scan](bug-refused-scan-commits-later.md), [a mistyped one](bug-refused-call-stops-reads.md), [a lagging node](bug-conflict-binds-after-read.md), [a resend's choice](bug-resend-names-another-choice.md), [its observations](bug-resend-observes-again.md) | Write format 6. A client that sends no `attempt` can get `deferred` at a cut site |
 | Freight | [recalls](bug-recalled-pallet-leaves-unlisted.md), [their audit](bug-recall-audit-is-incomplete.md), [titles](bug-pallet-has-two-titles.md), [reverts](bug-revert-ignores-later-writes.md), [attributes](bug-late-attributes-overwrite.md) | Program format 7, one more record for each pallet, and ids that are unique in the fleet. The speed is not measured |
-| Procedures | [a revert's race](bug-revert-misses-concurrent-writes.md), [deferred picks](bug-deferred-write-takes-later-holding.md), [computed keys](bug-inferred-choice-is-missed.md), [rankings](bug-ranking-call-is-rejected.md), [returns](bug-return-replaces-corrected-receipt.md), [early receipts](bug-shipment-within-partition.md), [expiry at a new owner](bug-expiry-needs-right-of-site.md), [index names](bug-computed-index-name-is-unchecked.md), [unlisted partitions](bug-import-denies-unlisted-partition.md), [hot records](bug-explanation-omits-sites-of-hot-record.md), [dock days](bug-full-dock-day-import.md), [titles in transit](bug-audit-misses-titles-in-transit.md), [imported receipts](bug-import-drops-needed-receipt.md) | Reverts take a final pass, and keep one more record for each that they change. An expiry waits for a new owner's seal. The speed is not measured |
+| Procedures | [a revert's race](bug-revert-misses-concurrent-writes.md), [deferred picks](bug-deferred-write-takes-later-holding.md), [computed keys](bug-inferred-choice-is-missed.md), [rankings](bug-ranking-call-is-rejected.md), kept choices that [overwrote a record](bug-kept-choice-overwrites-record.md), [mixed two](bug-pinned-variable-mixes-records.md) or [miscounted](bug-kept-choice-stores-wrong-count.md), [returns](bug-return-replaces-corrected-receipt.md), [early receipts](bug-shipment-within-partition.md), [expiry at a new owner](bug-expiry-needs-right-of-site.md), [index names](bug-computed-index-name-is-unchecked.md), [unlisted partitions](bug-import-denies-unlisted-partition.md), [hot records](bug-explanation-omits-sites-of-hot-record.md), [dock days](bug-full-dock-day-import.md), [titles in transit](bug-audit-misses-titles-in-transit.md), [imported receipts](bug-import-drops-needed-receipt.md) | Reverts take a final pass, and keep one more record for each that they change. An expiry waits for a new owner's seal. The speed is not measured |
 | Devices | [older nodes](bug-older-node-costs-write.md), [tokens](bug-unverified-token-acts-as-worker.md), [restarts](bug-restart-loses-monotonic-reads.md), [clocks](bug-clock-correction-ages-write.md), [failed scans](bug-device-hides-failed-scans.md), [signed scans](bug-signed-scans-stranded-or-overtaken.md) | One sync in each read that changes the token. An outbox reserves three to four times its size |
 | Revoked tokens and nodes | [a revoked token's scans](bug-revoked-token-scans-commit.md), [a stolen disk's key](bug-stolen-node-passes-revocation.md), [a lost first reply](bug-delivered-rejection-not-listed.md), [erased copies](bug-browser-erase-leaves-records.md) | A credential id with each write in an outbox. A node's revocation voids the outstanding proofs of accept times. A browser's copy is encrypted |
 | Tools | [the mirror's cursor](bug-mirror-cursor-outlives-table.md), [freezing](bug-mirror-prevents-freezing.md), [its exits](bug-mirror-stops-in-ordinary-databases.md), [bulk loads](bug-bulk-import-reads-differently.md), [repeated calls](bug-import-ledger-is-local.md), [upgrade checks](bug-upgrade-checks-miss-old-nodes.md), [built-in names](bug-built-in-hides-stored-procedure.md) | Three commits for each 1,000 imported calls, and a record of each call for 7 days |

@@ -117,6 +117,21 @@ An independent reader (a model) compared each with its form at 0.7.0, and ran th
 
 An independent reader (a model) found `HelloTest`, `LinkTest` and `UpgradeProgressTest` as strict or stricter. The fixes of large reads, redundant transfers, incremental checkpoints, reverts that meet damage and the upgrade's checks only added tests.
 
+### A review of the checks of reverts, choices and handovers
+
+An independent reader (a model) compared each with its earlier form.
+
+| Check | Finding |
+| --- | --- |
+| `ExpiryRightsTest` | As strict. The stock must still be unchanged before the owner's seal |
+| `ArgumentTest`, `UnlistedPartitionTest` | They follow an intended change from a refusal to a rejection, and require the same field |
+| `HandoverTest`, `PhysicalGoodsTest` | Stricter |
+| The checker's `HandoverModel` | As strict, but it restates the pack's rules, so only `PhysicalGoodsTest` can find a mistake in those |
+| `FreightStore.runScheduledCalls`, which the table lacks | Its runs have the catalog's write format, as the scheduler's do, and not always format 5. That is more faithful. The pack's tests no longer run an expiry in format 5, such as its rejection at a new owner before `finalize` |
+| `LogReadsTest.siteIsNamedAfterThousandsOfSeparateChanges`, which the table lacks | Stricter. A site now changes the record before headquarters' 2,001 commits, and must be named. The expected failure required only headquarters, which the newest segment alone would give |
+| `HolderTest`, `LargeDockDayTest`, `OwnedPartitionTest`, `RangeReadLimitsTest`, which the table lacks | Stricter. Expected failures became assertions |
+| `RangeReadLimitsTest.onlyTheSelectingVariableIsPinned` | **It required a bug:** [one record's deletion with another's id](bug-pinned-variable-mixes-records.md). The reader made it require a rejection, as `callThatSelectsInTwoVariablesDoesNotMixTwoRecords`. Nobody else has read that change |
+
 ### A review of the checks of the mirror and the importers
 
 An independent reader (a model) compared each with its form at 0.7.0.

@@ -32,7 +32,7 @@ Most arguments have one form: two runs that a node cannot tell apart need differ
 | A watcher that is slower than its prefix never becomes current | No bounded buffer lets it catch up | |
 | A token shows the verdicts of only eight sessions, so a lagging node can call an older session's write tentative again | A token is a header of bounded size, and a client's sessions are unbounded. Two clients with one token then differ in whether they saw the verdict, and a cut node must acknowledge the resend of the one that did not | Reads still wait for the token's CSN. The client libraries keep a verdict in the outbox, so theirs never reverts |
 | A session keeps 512 ranges of skipped sequences | Each write rewrites the session's record, so it must be bounded. Beyond the bound, a skipped sequence and a used one look alike, and running the copy could double a write | The copy is listed as `duplicate_unverifiable` |
-| A call that ranks records in one expression, without a variable for the one selected, and that also counts them, is rejected after a record is added | The same expression can be a ranking or a count, and no execution on one state gives both the old choice and the new count | `choice_unavailable`, which is listed. `choose` separates the two |
+| A call that ranks records, without a single variable for the one selected, and that also counts them, is rejected after a record is added | The same expression can be a ranking or a count, and no execution on one state gives both the old choice and the new count | `choice_unavailable`, which is listed. `choose` separates the two |
 | At a cut site, a resend that seems older than the retention, and has no known predecessor, stops its session's reads | After a restart, a device cannot tell a corrected clock from a week without power, and the node cannot tell a new write from the copy of an expired one. The view must show the first and must not run the second, so either answer to the read can be wrong | The read gets `session_ahead`. The write commits once |
 | Writes that one opening had queued behind a write that an older site cannot read wait with it | They are in one session, and the application has their ids. The first may commit through another site at any time, so running the others first would break the session's order | The outbox reports the block, and new writes go ahead |
 | A token cannot name the missing writes of some hundred sessions | A header is bounded, and a client's sessions are not. A node that lacks the writes has no shorter name for them, and dropping one would end read-your-writes silently | The request is refused. The outboxes resend their acknowledged writes, which ends it |

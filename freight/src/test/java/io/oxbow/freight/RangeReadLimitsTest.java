@@ -7,10 +7,13 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Role;
 import io.oxbow.engine.write.WriteRequest;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls whose choice or index is not named. Jobs b and c exist. JSON has backticks for quotes. */
 final class RangeReadLimitsTest {
@@ -89,7 +92,7 @@ final class RangeReadLimitsTest {
   }
 
   @Test
-  void onlyTheSelectingVariableIsPinned() throws Exception {
+  void callThatSelectsInTwoVariablesDoesNotMixTwoRecords() throws Exception {
     FreightStore cut =
         predictCall(
             """
@@ -100,9 +103,97 @@ final class RangeReadLimitsTest {
             """);
     admin.assertApplied("put_records", "'records':{'job/d':{'lane':3}}");
 
+    assertThat(admin.commitWrites(cut)).containsExactly("choice_unavailable");
+    assertThat(admin.scanRecords("site", "job/")).containsOnlyKeys("job/b", "job/c", "job/d");
+  }
+
+  /**
+   * A count of 2 is that of the prediction, and one of 1 is that of a run on the last job alone.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'hold/' + last.id                     | jobs != []                           | APPLIED | hold/c
+          'hold/' + string(last.value.lane + 7) | size(jobs) > 0                       | APPLIED | hold/9
+          'hold/' + jobs[size(jobs) - 1].id     | true                                 | choice_unavailable |
+          'hold/' + last.id                     | jobs[size(jobs) - 1].value.lane > 0  | choice_unavailable |
+          """)
+  void countUnderTheSelectedKeyIsThatOfTheTrueRange(
+      String key, String check, String expectedVerdict, @Nullable String expectedKey)
+      throws Exception {
+    FreightStore cut =
+        predictCall(
+            """
+            `let`: [{`jobs`: `scan(partition, 'job/', 100)`}, {`last`: `jobs[size(jobs) - 1]`}],
+            `check`: `%s`,
+            `update`: [{`put`: {`partition`: `partition`, `key`: `%s`, `value`: {`count`: `size(jobs)`}}}]
+            """
+                .formatted(check, key));
+    admin.assertApplied("put_records", "'records':{'job/d':{'lane':3}}");
+
+    assertThat(admin.commitWrites(cut)).containsExactly(expectedVerdict);
+    assertThat(admin.scanRecords("site", "hold/"))
+        .isEqualTo(expectedKey == null ? Map.of() : Map.of(expectedKey, Map.of("count", 3L)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"jobs + []", "jobs == [] ? [] : jobs", "jobs.map(job, job.id)"})
+  void countOfADerivedListIsThatOfTheTrueRange(String list) throws Exception {
+    FreightStore cut =
+        predictCall(
+            """
+            `let`: [{`jobs`: `scan(partition, 'job/', 100)`}, {`last`: `jobs[size(jobs) - 1]`}],
+            `update`: [{`put`: {`partition`: `partition`, `key`: `'hold/' + last.id`, `value`: {`count`: `size(%s)`}}}]
+            """
+                .formatted(list));
+    admin.assertApplied("put_records", "'records':{'job/d':{'lane':3}}");
+
     assertThat(admin.commitWrites(cut)).containsExactly("APPLIED");
-    assertThat(admin.scanRecords("site", "job/")).containsOnlyKeys("job/b", "job/d");
-    admin.assertRecord("site", "queue", "{'count':2,'last_id':'d'}");
+    admin.assertRecord("site", "hold/c", "{'count':3}");
+  }
+
+  /** The prediction writes {@code expectedKey}. Headquarters adds a job that would be selected. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          9 | 'job/x' + string(last.value.lane)  | job/x2  | job/x2 | NEW      | choice_unavailable
+          9 | 'next/' + string(last.value.lane)  | next/2  | job/d  | NEW      | choice_unavailable
+          1 | 'next/' + string(last.value.lane)  | next/1  | job/a  | NEW      | choice_unavailable
+          9 | 'next/' + last.id                  | next/c  | job/d  | NEW      | choice_unavailable
+          9 | 'next/' + string(last.value.lane)  | next/2  | job/d  | ABSENT   | APPLIED
+          9 | 'next/' + string(last.value.lane)  | next/2  | job/d  | EXISTING | APPLIED
+          """)
+  void keptChoiceOverwritesNoRecordThatWasCreatedAfterThePrediction(
+      int limit,
+      String key,
+      String expectedKey,
+      String addedJob,
+      String state,
+      String expectedVerdict)
+      throws Exception {
+    if (state.equals("EXISTING")) {
+      admin.putRecord("site", expectedKey, "{'lane':7}");
+    }
+    FreightStore cut =
+        predictCall(
+            """
+            `let`: [{`jobs`: `scan(partition, 'job/', %d)`}, {`last`: `jobs[size(jobs) - 1]`}],
+            `update`: [{`put`: {`partition`: `partition`, `key`: `%s`, `value`: {`lane`: 0}}}]
+            """
+                .formatted(limit, key));
+    admin.putRecord("site", addedJob, "{'lane':7}");
+    if (state.equals("NEW")) {
+      admin.putRecord("site", expectedKey, "{'lane':7}");
+    }
+
+    assertThat(admin.commitWrites(cut)).containsExactly(expectedVerdict);
+    admin.assertRecord("site", expectedKey, state.equals("NEW") ? "{'lane':7}" : "{'lane':0}");
   }
 
   @Test

@@ -493,12 +493,14 @@ public final class WriteExecutor {
     if (choice == null) {
       return execution;
     }
+    boolean hasDerivedChoices = write.hasFeature(WriteFeature.DERIVED_CHOICES);
     if (stored == null) {
-      context.recordChoice(choice.encode());
+      context.recordChoice(
+          (hasDerivedChoices ? choice.withCreatedKeys(procedure, execution, reader) : choice)
+              .encode());
       return execution;
     }
-    RangeChoice predicted =
-        RangeChoice.decode(stored, write.hasFeature(WriteFeature.DERIVED_CHOICES));
+    RangeChoice predicted = RangeChoice.decode(stored, hasDerivedChoices);
     if (predicted.allows(choice)) {
       return execution;
     }
@@ -509,11 +511,15 @@ public final class WriteExecutor {
       restartWithChoice(catalog, write, reader, predicted, hidesOthers);
       Execution repeated = tryRunProcedure(procedure, write, null);
       RangeChoice kept = candidates.findChoice(write, procedure, repeated);
-      if (kept != null && predicted.isKeptBy(kept)) {
-        if (!hidesOthers || candidates.differsOnlyByChoice(repeated, kept, execution)) {
+      if (kept != null
+          && predicted.isKeptBy(kept)
+          && !predicted.hasTakenKey(repeated, execution, reader)) {
+        if (!hidesOthers
+            || (!(hasDerivedChoices && procedure.storesRangeCount())
+                && candidates.differsOnlyByChoice(repeated, kept, execution))) {
           return repeated;
         }
-        if (write.hasFeature(WriteFeature.DERIVED_CHOICES)) {
+        if (hasDerivedChoices) {
           variables = candidates.listSelectingVariables(procedure, kept);
         }
       }
@@ -523,7 +529,9 @@ public final class WriteExecutor {
       restartWithChoice(catalog, write, reader, predicted, /* hidesOthers= */ false);
       Execution pinned = tryRunProcedure(procedure, write, variable);
       RangeChoice kept = candidates.findChoice(write, procedure, pinned);
-      if (kept != null && predicted.isKeptBy(kept)) {
+      if (kept != null
+          && predicted.isKeptBy(kept)
+          && !predicted.hasTakenKey(pinned, execution, reader)) {
         return pinned;
       }
     }

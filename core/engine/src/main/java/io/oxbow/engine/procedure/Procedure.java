@@ -90,6 +90,7 @@ public final class Procedure {
   private final boolean hasChooseStatement;
   private final Footprint footprint;
   private final @Nullable RangeTaint rangeTaint;
+  private final @Nullable RangeUses rangeUses;
   private final byte @Nullable [] contestedProgram;
 
   private final byte[] encodedProgram;
@@ -138,6 +139,8 @@ public final class Procedure {
     counterNames = linker.getCounterNames().stream().map(Values::fromJava).toList();
     footprint = new Footprint(parameters, program.getField("body").value());
     rangeTaint = keepsRangeChoice ? new RangeTaint(program.getField("body").value()) : null;
+    rangeUses =
+        keepsRangeChoice ? new RangeUses(program.getField("body").value(), outputSlot) : null;
     Object contested = program.getField("contested").value();
     contestedProgram = contested == null ? null : Values.fromJava(contested);
   }
@@ -213,6 +216,11 @@ public final class Procedure {
   /** Returns whether such a call may compute the written {@code key} from a range's records. */
   public boolean mayDeriveKey(String key) {
     return rangeTaint != null && rangeTaint.mayDeriveKey(key);
+  }
+
+  /** Returns whether such a call may store or return the number of a range's records. */
+  public boolean storesRangeCount() {
+    return rangeUses != null && rangeUses.storesCount();
   }
 
   /** Returns whether a call can store a choice, of a range or by {@code choose}. */
@@ -353,14 +361,20 @@ public final class Procedure {
     return Statement.runBlock(body, frame);
   }
 
-  /** Like {@link #run}, with one of the {@link #listVariableSlots} pinned. */
+  /** Like {@link #run}, with one of the {@link #listPinnableSlots} pinned. */
   public Completion runPinned(Frame frame, PinnedVariable variable) {
     return Statement.runBlock(Statement.pinVariable(body, variable), frame);
   }
 
-  /** Returns the slots of the variables that are defined outside loops, in order. */
-  public List<Integer> listVariableSlots() {
-    return Statement.listAssignedSlots(body).filter(slot -> slot != outputSlot).distinct().toList();
+  /**
+   * Returns, in order, the variables outside loops through which alone a call uses records of
+   * ranges.
+   */
+  public List<Integer> listPinnableSlots() {
+    return Statement.listAssignedSlots(body)
+        .filter(slot -> rangeUses != null && rangeUses.isOnlySelector(slot))
+        .distinct()
+        .toList();
   }
 
   /** Returns the reference of the result or the reason after {@link #run}. */

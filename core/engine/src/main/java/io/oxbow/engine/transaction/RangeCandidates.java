@@ -92,7 +92,11 @@ public final class RangeCandidates {
           .forEach(derivedKeys::add);
       keys = selectKeys(_ -> !derivedKeys.isEmpty());
     }
-    return new RangeChoice(keys, !isTruncated && keys.size() == candidates.size(), derivedKeys);
+    return new RangeChoice(
+        keys,
+        !isTruncated && keys.size() == candidates.size(),
+        derivedKeys,
+        /* createdKeys= */ new LinkedHashSet<>());
   }
 
   /**
@@ -113,7 +117,7 @@ public final class RangeCandidates {
             forms.add(ByteBuffer.wrap(MapValues.joinMap(fields)));
           }
         });
-    return procedure.listVariableSlots().stream()
+    return procedure.listPinnableSlots().stream()
         .filter(slot -> forms.contains(wrapValue(frame.getSlot(slot))))
         .limit(MAX_PINNED_VARIABLE_COUNT)
         .map(slot -> new PinnedVariable(slot, frame.copyValue(frame.getSlot(slot))))

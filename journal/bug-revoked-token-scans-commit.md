@@ -9,5 +9,5 @@
   A node that knows the id as revoked or blocked logs a refused call, which is rejected and listed. Any other node stores the id in the write, and `CutoffRule` applies its revocation at the commit. The field needs no proof, since it can only add a revocation.
   The signed delivery stays, since nodes of 0.7.0 refuse the field.
 - **Cost.** After a renewal, writes wait up to two seconds for the signing, and unacknowledged ones take one more request. The id takes about 35 bytes for each write in an outbox, and 20 in a write that has the field, in write format 6. An acknowledged write of a revoked token is blocked at another site until its verdict.
-- **Limit.** A write that a library of 0.7.0 stored has no id. Before the upgrade is finalized, only an upgraded node that knows the revocation applies it.
+- **Limit.** A write that a library of 0.7.0 stored has no id. Before the upgrade is finalized, only an upgraded node that knows the revocation applies it, and a [signed payload omits the field](bug-renewal-strands-signed-scans.md).
 - **Tests.** `ShiftScenarios.writesOfARevokedTokenAreRejectedUnderTheWorkersNextOne`, and `local-copy.test.ts` for the second fix. For the third, `writesOfARevokedTokenWithoutAKeyDoNotCommit` and `writesOfATokenThatWasRevokedDuringACutAreRejected`.

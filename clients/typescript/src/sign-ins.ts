@@ -1,5 +1,5 @@
 import { Notifier, sleep } from "./concurrency.js";
-import { findCredentialId, findSubject, type Credential } from "./credential.js";
+import { findCredentialId, findSubject, readClaims, type Credential } from "./credential.js";
 import { RefusedError } from "./errors.js";
 import { Exchange } from "./exchange.js";
 import type { NodePool } from "./node-pool.js";
@@ -20,6 +20,7 @@ const RENEWAL_MILLIS = 3_600_000;
 
 /** Small enough for a slow link and for any proxy. */
 const MAX_BATCH_LENGTH = 16 << 10;
+const SUBMITTER_FEATURE_VERSION = 3;
 
 /** A node's first signature loads its cryptography, which must not look like a silent node. */
 const SERVICE_TIME_MILLIS = 1000;
@@ -236,6 +237,12 @@ export class SignIns {
 
   async #signChain(key: SigningKey, queue: WriteQueue, chain: ChainState): Promise<SignedBatch[]> {
     const signerId = findCredentialId(key.certificate!);
+    const omittedFields = new Set(this.pool.unsupportedFields);
+    // A signed write cannot be resent without a field that its site refuses.
+    const certificates = [key.certificate!, ...Object.values(key.certificatesBySite ?? {})];
+    if (!certificates.every(supportsSubmitter)) {
+      omittedFields.add("submitted_with");
+    }
     const groups: { writes: PendingWrite[]; texts: string[]; length: number }[] = [];
     for (let sequence = chain.finishedSequence + 1; sequence <= chain.lastSequence; sequence++) {
       const write = queue.writes.get(sequence);
@@ -243,7 +250,7 @@ export class SignIns {
         if (queue.findUnverifiedHash(sequence) !== undefined) {
           break;
         }
-        const text = formatWrite(queue, chain, write, signerId, this.pool.unsupportedFields);
+        const text = formatWrite(queue, chain, write, signerId, omittedFields);
         if ((groups.at(-1)?.length ?? Infinity) + text.length > MAX_BATCH_LENGTH) {
           groups.push({ writes: [], texts: [], length: 0 });
         }
@@ -433,4 +440,9 @@ export class SignIns {
         return false;
       });
   }
+}
+
+/** Returns whether the site of `certificate` reads `submitted_with`. Release 0.7.0 omits the claim. */
+function supportsSubmitter(certificate: string): boolean {
+  return Number(readClaims(certificate)?.feature_version) >= SUBMITTER_FEATURE_VERSION;
 }

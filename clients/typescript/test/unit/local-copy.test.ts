@@ -14,6 +14,7 @@ import {
   answerWrites,
   createProblem,
   createRefusal,
+  createReply,
   createToken,
   waitUntil,
 } from "./mock-site.js";
@@ -232,6 +233,45 @@ for (const signsOut of [true, false]) {
 
     await session.close();
     assert.equal(paths[0], "/v1/writes/signed");
+  });
+}
+
+// The certificates of release 0.7.0 lack the claim.
+for (const featureVersion of [undefined, 2, 3]) {
+  test(`a payload names an earlier token only if its site reads that; featureVersion=${featureVersion}`, async (context) => {
+    const { directory, site } = await createDevice(context);
+    const encodeClaims = (claims: object) =>
+      `e30.${Buffer.from(JSON.stringify({ sub: "ana", ...claims })).toString("base64url")}.signature`;
+    let jti = "first";
+    let payload: string | undefined;
+    site.token = encodeClaims({ jti });
+    site.answerBatch = (writes, { url, body }) => {
+      if (url.pathname === "/v1/signing-keys") {
+        const certificate = encodeClaims({ jti, feature_version: featureVersion });
+        return Response.json({ certificate, site: "site-001" });
+      }
+      if (url.pathname === "/v1/writes/signed") {
+        ({ payload } = JSON.parse(body!) as { payload: string });
+        return Response.json({ accepted_count: 1, durability: "replicated" });
+      }
+      return answerWrites(writes, (write) => createReply(write, "tentative"));
+    };
+    const { session } = await site.openSession({ store: new FileStore(directory) });
+    const write = await session.submitWrite(CALL);
+    await write.acknowledgement;
+    jti = "second";
+    site.token = encodeClaims({ jti });
+    await session.submitWrite(CALL);
+    while (!(await session.hasCertifiedKey())) {
+      await setTimeout(5);
+    }
+
+    await session.signOut();
+    site.token = createToken("bo");
+    await waitUntil(() => payload?.includes('"sequence":2'));
+
+    await session.close();
+    assert.equal(payload!.includes('"submitted_with":"first"'), featureVersion === 3);
   });
 }
 

@@ -16,6 +16,12 @@ public final class Protocol {
   /** The id of the token with which a device took a write, if another token sends it. */
   public static final String SUBMITTER_FIELD = "submitted_with";
 
+  /** The claim of a signing key's certificate with its site's feature version. 0.7.0 omits it. */
+  public static final String FEATURE_VERSION_CLAIM = "feature_version";
+
+  /** From this feature version on, a signed write may have {@link #SUBMITTER_FIELD}. */
+  public static final int SUBMITTER_FEATURE_VERSION = 3;
+
   /** The {@code field} of a 413 that concerns the request line or the headers, not the body. */
   public static final String HEADERS_FIELD = "headers";
 

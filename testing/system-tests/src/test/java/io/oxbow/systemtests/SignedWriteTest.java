@@ -10,6 +10,7 @@ import io.oxbow.api.WriteReply;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.client.View;
+import io.oxbow.client.core.BearerCredential;
 import io.oxbow.cluster.LocalCluster;
 import io.oxbow.engine.write.Role;
 import io.oxbow.server.security.TokenIssuer;
@@ -113,6 +114,24 @@ class SignedWriteTest {
     assertThat(deliver(FIRST_NODE, batch).status()).isEqualTo(200);
     awaitVerdict(token);
     assertThat(readStock()).isEqualTo(5);
+  }
+
+  @Test
+  void revocationOfTheSubmittingTokenRejectsAWriteThatTheNextTokenSigned() throws Exception {
+    String token = cluster.issueToken(worker, SITE);
+    String certificate = certifyKey(FIRST_NODE, token);
+    assertThat(
+            BearerCredential.readClaims(certificate).path(Protocol.FEATURE_VERSION_CLAIM).asInt())
+        .isGreaterThanOrEqualTo(Protocol.SUBMITTER_FEATURE_VERSION);
+    Map<String, ?> arguments =
+        Map.of("credential_id", worker, "all_pending_writes", true, "force", true);
+    cluster.createAdminClient().sendWrite(ProcedureCall.of("revoke", arguments), VERDICT_WAIT);
+    String payload =
+        createPayload(5).replace("\"first\"", "\"submitted_with\":\"" + worker + "\",\"first\"");
+
+    assertThat(deliver(FIRST_NODE, signBatch(certificate, payload)).body().has("code")).isFalse();
+
+    assertThat(awaitVerdict(token).reason().code()).isEqualTo("forbidden");
   }
 
   @Test

@@ -255,10 +255,7 @@ final class BatchSender {
         write.submittedRefusal != null,
         write.findResendAgeMillis(pool.scheduler),
         listing,
-        Objects.equals(submitterId, senderId)
-                || pool.unsupportedFields.contains(Protocol.SUBMITTER_FIELD)
-            ? null
-            : submitterId);
+        Objects.equals(submitterId, senderId) ? null : submitterId);
   }
 
   private Batch takeBatch(BearerCredential credential) throws IOException {

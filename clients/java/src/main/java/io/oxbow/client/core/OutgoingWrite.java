@@ -116,7 +116,7 @@ public record OutgoingWrite(
         submitsOnRefusal,
         fields.contains("resend_age_ms") ? 0 : resendAgeMillis,
         fields.contains(BindingConflicts.POLICY_FIELD) ? Listing.NEVER : listing,
-        submitterId);
+        fields.contains(Protocol.SUBMITTER_FIELD) ? null : submitterId);
   }
 
   public void appendJson(StringBuilder json) {

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.oxbow.api.CertificateReply;
 import io.oxbow.api.Problem;
+import io.oxbow.api.Protocol;
 import io.oxbow.api.SignedWrites;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -250,13 +252,20 @@ final class SignIns {
 
   private void signChain(
       SigningKey key, WriteQueue queue, List<OutgoingWrite> writes, List<SignedBatch> batches) {
+    Set<String> omittedFields =
+        key.canSignSubmitter() && !pool.unsupportedFields.contains(Protocol.SUBMITTER_FIELD)
+            ? Set.of()
+            : Set.of(Protocol.SUBMITTER_FIELD);
     String tokens = String.join(",", queue.tokens.getSnapshot().tokens());
     String header =
         "{\"session_token\":" + new String(Json.encodeValue(tokens), UTF_8) + ",\"writes\":[";
     for (int start = 0, end = 0; start < writes.size(); start = end) {
       StringBuilder payload = new StringBuilder(header);
       do {
-        writes.get(end).appendJson(end == start ? payload : payload.append(','));
+        writes
+            .get(end)
+            .omitFields(omittedFields)
+            .appendJson(end == start ? payload : payload.append(','));
         end++;
       } while (end < writes.size()
           && payload.length() - header.length() + writes.get(end).write().body().length()

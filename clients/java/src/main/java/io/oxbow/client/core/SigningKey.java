@@ -3,6 +3,7 @@ package io.oxbow.client.core;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.oxbow.api.CertificateReply;
+import io.oxbow.api.Protocol;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyPair;
@@ -14,6 +15,7 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +78,17 @@ public record SigningKey(
       others.values().remove(certificate.certificate());
     }
     return others.isEmpty() ? null : others;
+  }
+
+  /**
+   * Returns whether every site that has certified this key reads {@code submitted_with}. A signed
+   * write cannot be resent without a field that its site refuses.
+   */
+  boolean canSignSubmitter() {
+    return certificate != null
+        && Stream.concat(Stream.of(certificate.certificate()), copyCertificates().values().stream())
+            .map(text -> BearerCredential.readClaims(text).path(Protocol.FEATURE_VERSION_CLAIM))
+            .allMatch(version -> version.asInt() >= Protocol.SUBMITTER_FEATURE_VERSION);
   }
 
   private Map<String, String> copyCertificates() {

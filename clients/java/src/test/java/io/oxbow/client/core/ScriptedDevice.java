@@ -18,6 +18,10 @@ final class ScriptedDevice implements SessionObserver {
   final List<WriteReply> verdicts = new ArrayList<>();
   MemoryOutbox outbox = new MemoryOutbox();
   String principal = "ana";
+
+  /** If null, the token is the principal's name. */
+  String bearerToken;
+
   NodePool pool;
   SessionCore core;
 
@@ -41,7 +45,7 @@ final class ScriptedDevice implements SessionObserver {
             List.of("a", "b", "c"),
             site,
             site,
-            () -> new BearerCredential(principal, principal),
+            () -> new BearerCredential(principal, bearerToken == null ? principal : bearerToken),
             NodePool.DEFAULT_FAILOVER_TIMEOUT,
             NodePool.DEFAULT_REQUEST_TIMEOUT);
     core = SessionCore.open("scanner", outbox, pool, random::nextLong, this);

@@ -51,6 +51,9 @@ final class ScriptedSite implements Transport, Scheduler {
 
   String validationScope = "site-001:1";
 
+  /** If not null, the certificate that it issues and accepts instead of its scope. */
+  String certificate;
+
   /** The writes of every attempt that has reached a node. */
   final List<OutgoingWrite> receivedWrites = new ArrayList<>();
 
@@ -197,6 +200,10 @@ final class ScriptedSite implements Transport, Scheduler {
     return () -> subscriptions.remove(subscription);
   }
 
+  private String getCertificate() {
+    return certificate == null ? validationScope : certificate;
+  }
+
   private Response<?> answerRequest(int nodeIndex, Request<?> request, String principal) {
     if (!isReachable) {
       return Response.ofFailure(Response.Kind.NOT_SENT, "cannot connect");
@@ -219,10 +226,10 @@ final class ScriptedSite implements Transport, Scheduler {
       return Response.ofValue(new BatchReply(results), "token");
     }
     if (request instanceof Request.CertifyKey) {
-      return Response.ofValue(new CertificateReply(validationScope, "site"), null);
+      return Response.ofValue(new CertificateReply(getCertificate(), "site"), null);
     }
     if (request instanceof Request.DeliverWrites delivery) {
-      if (!delivery.writes().certificate().equals(validationScope)) {
+      if (!delivery.writes().certificate().equals(getCertificate())) {
         return Response.ofProblem(createProblem(ErrorCode.FORBIDDEN, "certificate"), null);
       }
       deliveries.add(delivery.writes());

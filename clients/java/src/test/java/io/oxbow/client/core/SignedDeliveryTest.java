@@ -1,14 +1,17 @@
 package io.oxbow.client.core;
 
 import static io.oxbow.client.core.ScriptedSite.createProblem;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Problem;
 import java.io.IOException;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order, certificate and age with which the next worker delivers signed writes. */
@@ -112,6 +115,41 @@ class SignedDeliveryTest {
     site.isReachable = true;
     site.runMillis(30_000);
     assertThat(site.deliveries).hasSize(1);
+  }
+
+  /** Feature version 0 stands for a node of release 0.7.0, whose certificates lack that claim. */
+  @ParameterizedTest
+  @CsvSource({"0, 0, false", "2, 2, false", "0, 3, false", "3, 0, false", "3, 3, true"})
+  void payloadNamesAnEarlierTokenOnlyIfEachCertifyingSiteReadsIt(
+      int firstFeatureVersion, int secondFeatureVersion, boolean hasField) throws IOException {
+    device.bearerToken = createToken("first", 0);
+    device.submitWrite("create");
+    site.runMillis(2000);
+    site.certificate = createToken("second", firstFeatureVersion);
+    device.bearerToken = createToken("second", 0);
+    site.runMillis(5000);
+    site.validationScope = "site-002:1";
+    site.certificate = createToken("second", secondFeatureVersion);
+    device.pool.sendRequest(new Request.GetStatus(false), result -> {});
+    site.runMillis(5000);
+    site.deliveries.clear();
+
+    device.core.signOut();
+    device.principal = "bo";
+    device.bearerToken = null;
+    site.runMillis(5000);
+
+    assertThat(site.deliveries).hasSize(1);
+    assertThat(site.deliveries.get(0).payload().contains("\"submitted_with\":\"first\""))
+        .isEqualTo(hasField);
+  }
+
+  private static String createToken(String credentialId, int featureVersion) {
+    String claims =
+        "{\"sub\":\"ana\",\"jti\":\"%s\"%s}"
+            .formatted(
+                credentialId, featureVersion == 0 ? "" : ",\"feature_version\":" + featureVersion);
+    return "e30." + Base64.getUrlEncoder().encodeToString(claims.getBytes(UTF_8)) + ".signature";
   }
 
   private void changeShiftOffline() throws IOException {

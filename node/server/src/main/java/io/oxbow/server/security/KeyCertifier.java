@@ -14,6 +14,7 @@ import com.nimbusds.jose.util.Base64;
 import com.nimbusds.jose.util.X509CertChainUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import io.oxbow.api.Protocol;
 import io.oxbow.engine.catalog.Catalog;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertPathValidator;
@@ -49,6 +50,7 @@ public record KeyCertifier(@Nullable TlsContexts tls, Catalog catalog) {
             .issuer(certificate.site())
             .claim(PUBLIC_KEY_CLAIM, certificate.publicKey())
             .claim(TOKEN_KEY_CLAIM, certificate.tokenKeyId())
+            .claim(Protocol.FEATURE_VERSION_CLAIM, catalog.getFeatureVersion())
             .build();
     try {
       JWSSigner signer;

@@ -381,6 +381,29 @@ final class ExceptionApiTest extends FleetTestBase {
   }
 
   @Test
+  void refusedCallIsRetryableOnceAnOpenVersionAcceptsIt() throws Exception {
+    List<String> codes = List.of(Execution.UNKNOWN_PROCEDURE, Execution.INVALID_ARGUMENT);
+    for (int index = 0; index < codes.size(); index++) {
+      byte[] reason = Execution.createConflict(codes.get(index), "refused", Map.of()).getDetail();
+      addException(createCall(5 + index, "reserve", "P"), Outcome.CONFLICT, reason);
+    }
+    assertThat(fetchJson(supervisor, "?after=4").findValuesAsText("retryable"))
+        .containsExactly("false", "false");
+
+    service.registerProcedure(
+        Map.of("name", "reserve", "parameters", Map.of("pallet_id", Map.of("type", "int"))));
+    assertThat(fetchJson(supervisor, "?after=4").findValuesAsText("retryable"))
+        .containsExactly("false", "false");
+    supervisor.post("/v1/exceptions/6/retry", "{}").assertProblem(ErrorCode.FAILED_PRECONDITION);
+
+    service.registerProcedure(
+        Map.of("name", "reserve", "parameters", Map.of("pallet_id", Map.of("type", "string"))));
+    assertThat(fetchJson(supervisor, "?after=4").findValuesAsText("retryable"))
+        .containsExactly("true", "true");
+    assertThat(supervisor.post("/v1/exceptions/6/retry", "{}").getStatus()).isEqualTo(201);
+  }
+
+  @Test
   void retryNeedsAnObservationForEachOfTheLatestVersions() throws Exception {
     service.registerProcedure(Map.of("name", "reserve", "observe", Map.of("owner", "1")));
     addShortage(5, "stock/A");

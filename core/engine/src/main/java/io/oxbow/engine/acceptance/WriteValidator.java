@@ -241,14 +241,20 @@ public final class WriteValidator {
       return open.getFirst();
     }
     for (ProcedureRecord record : open) {
-      try {
-        new WriteValidator().checkArguments(catalog, call, record.procedure(), null, false);
+      if (acceptsArguments(catalog, record, call)) {
         return record;
-      } catch (WriteRefusedException _) {
-        // An older version may accept them.
       }
     }
     return catalog.getProcedure(call.getProcedure(), WriteRequest.LATEST_VERSION);
+  }
+
+  public static boolean acceptsArguments(Catalog catalog, ProcedureRecord record, Write call) {
+    try {
+      new WriteValidator().checkArguments(catalog, call, record.procedure(), null, false);
+      return true;
+    } catch (WriteRefusedException _) {
+      return false;
+    }
   }
 
   /**

@@ -9,6 +9,7 @@ import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.engine.exception.ExceptionIndex;
 import io.oxbow.engine.exception.ExceptionResolution;
 import io.oxbow.engine.record.ExceptionCause;
+import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Caller;
@@ -130,6 +131,10 @@ public record ExceptionEntry(
       return "its write is itself a retry, of exception " + retriedCsn;
     }
     ProcedureRecord retried = findRetriedVersion();
+    if (List.of(Execution.INVALID_ARGUMENT, Execution.UNKNOWN_PROCEDURE).contains(getCode())
+        && (retried == null || !WriteValidator.acceptsArguments(catalog, retried, write))) {
+      return "no open version of its procedure accepts its arguments; send a new write";
+    }
     if (retried != null
         && (retried.procedure().refusesRetry(getCode())
             || RetryObservations.createAcceptance(catalog, write, retried) == null)) {

@@ -73,6 +73,8 @@ final class MemberSession implements SlowMembers.Member, SiteBalancer.Member {
 
     private boolean hasUnsentWrites;
 
+    private boolean wasInBacklogLane;
+
     /** The writes that the site had sent through the latest block. */
     private long arrivedWriteCount;
 
@@ -96,6 +98,11 @@ final class MemberSession implements SlowMembers.Member, SiteBalancer.Member {
 
     long getArrivedBytes() {
       return arrivedBytes;
+    }
+
+    /** Returns whether it has a backlog, whose last writes take the live lane. */
+    boolean isDraining() {
+      return backlogWriteCount > 0 || (wasInBacklogLane && hasUnsentWrites);
     }
 
     long getBacklogWriteCount() {
@@ -130,7 +137,7 @@ final class MemberSession implements SlowMembers.Member, SiteBalancer.Member {
      * upload that waits for its turn progresses far more slowly than it will.
      */
     OptionalLong limitDrainEstimate(OptionalLong ownMillis) {
-      if (!hasWaited || ownMillis.isEmpty()) {
+      if (!hasWaited || backlogWriteCount == 0 || ownMillis.isEmpty()) {
         return ownMillis;
       }
       OptionalLong fleetMillis = leadership.estimateDrainMillis();
@@ -181,6 +188,7 @@ final class MemberSession implements SlowMembers.Member, SiteBalancer.Member {
       backlogWriteCount = block.getBacklogWriteCount();
       arrivalCsn = hasUnsentWrites ? memberCsn : arrivalCsn;
       hasUnsentWrites = block.getUnsentWriteCount() > 0;
+      wasInBacklogLane = isDraining();
       lastUnsentCount = hasUnsentWrites ? block.getUnsentWriteCount() : lastUnsentCount;
       arrivedWriteCount = block.getTotalWriteCount() - block.getUnsentWriteCount();
       arrivedBytes += block.getPayload().size();

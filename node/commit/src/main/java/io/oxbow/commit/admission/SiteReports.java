@@ -80,7 +80,7 @@ public final class SiteReports {
               .setInBacklogLane(upload.getBacklogWriteCount() > 0)
               .setUploadBytesPerSecond(isConnected ? bytesPerSecond : 0)
               .setBacklogCount(getBacklogCount());
-      if (isConnected && summary.getInBacklogLane()) {
+      if (isConnected && upload.isDraining()) {
         upload
             .limitDrainEstimate(estimator.estimateMillis(nowMillis))
             .ifPresent(summary::setDrainEstimateMillis);

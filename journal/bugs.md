@@ -22,6 +22,7 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 | Revoked tokens and nodes | [a revoked token's scans](bug-revoked-token-scans-commit.md), [a stolen disk's key](bug-stolen-node-passes-revocation.md), [a lost first reply](bug-delivered-rejection-not-listed.md), [erased copies](bug-browser-erase-leaves-records.md) | A credential id with each write in an outbox. A node's revocation voids the outstanding proofs of accept times. A browser's copy is encrypted |
 | Tools | [the mirror's cursor](bug-mirror-cursor-outlives-table.md), [freezing](bug-mirror-prevents-freezing.md), [its exits](bug-mirror-stops-in-ordinary-databases.md), [bulk loads](bug-bulk-import-reads-differently.md), [repeated calls](bug-import-ledger-is-local.md), [upgrade checks](bug-upgrade-checks-miss-old-nodes.md), [built-in names](bug-built-in-hides-stored-procedure.md) | Three commits for each 1,000 imported calls, and a record of each call for 7 days |
 | Replay | [catalog changes](bug-catalog-change-stalls-drain.md), [stock](counter-runs.md), [uploads after a restore](bug-upload-waits-for-replay-after-restore.md), [a healed split](bug-split-heal-stalls-writes.md), [resends](bug-resent-write-waits-for-rebase.md) | A cut site traces its writes on counters. View checkpoints have version 6. More `single_disk` answers after a split |
+| Renewed tokens and the dashboard | [signed scans at a site of 0.7.0](bug-renewal-strands-signed-scans.md), [Retry of an invalid call](bug-invalid-call-offers-retry.md), ["Drains in"](bug-drain-estimate-ends-early.md) | One more claim in a signing key's certificate |
 | Thin uplinks | [copies for a peer site](bug-copies-fill-thin-uplink.md) | The two recorded seeds pass in 120 and 155 s, against a limit of 180 |
 | Imports and admin writes | [simultaneous imports](bug-simultaneous-imports-share-calls.md), [reruns](bug-import-resend-observes-again.md), [calls after a gap](bug-gap-hides-imported-calls.md), [elections](bug-admin-write-fails-during-election.md) | Up to three more commits for each import. A rerun waits for the site of its first run, and an import of calls for the nodes that a gap report misses |
 | Damage | [the end of a log](bug-damage-passes-for-old-disk.md), [the pace of digests](bug-divergence-is-found-late.md) | 20 more bytes in each synced write, and no sync. A site node with over 10 GiB causes more digest reads at the members |
@@ -34,10 +35,6 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 A new tester then attacked each group of fixes. They found about twenty more bugs, most of them caused by a fix, and fixed or listed each. Their own fixes have had no such attack.
 
 No storm has been measured with these fixes, and no upgrade from 0.6.0 under load.
-
-### Open without a test
-
-- The dashboard offers Retry for a call with invalid arguments, which the node then refuses. Its "Drains in" was once empty halfway through a drain, for an unknown cause.
 
 ### Leads
 

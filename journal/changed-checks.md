@@ -70,6 +70,19 @@
 
 An independent reader (a model) read the client libraries' rows, from `DeviceScenarios` to `SiteContext`. The changes of set-up keep their assertions, and `session.test.ts` still compares the whole call and its ordering fields. `WriteIdentityTest` follows an intended change, which another test checks. `SiteContext` is looser than it needs to be: it also ignores such a refusal by a node of this release, which is left to the conformance tests. An ignored refusal cannot hide a lost write from the final audit. That reader reversed the tests of a clock correction.
 
+### A review of the checks of revoked tokens, erased copies and the scanner page
+
+An independent reader (a model) compared each with its earlier form, by reading.
+
+| Check | Finding |
+| --- | --- |
+| `LargeRecordEditor` | **The old one was wrong.** It read other clients' later keys as its own. The new one checks every key that it writes |
+| `check-browser-storage.ts` | Stricter. It searches all files, and first shows that the search finds the key |
+| `check-example.ts`, `check-offline-example.ts` | As strict. A node still refuses one scan, and the results name the same quantities |
+| `SiteContext.recordRefusal` | **Looser,** as its first reader found: it would also miss a node of this release that refuses `submitted_with`. `ShiftScenarios` would not |
+| `DefaultConflictTest`, `ShiftScenarios` and `check-fleet-view.ts`, which the table lacks | Stricter. Expected failures became assertions, and cases were added |
+| `RevocationTimeTest`, which the table lacks | As strict. Its set-up moved into helpers, and cases were added |
+
 ### A review of the checks of write acceptance
 
 An independent reader (a model) compared each with its form at 0.7.0, by reading.

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.LostCatalogChanges;
 import io.oxbow.engine.catalog.LostCatalogChanges.Status;
+import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.engine.catalog.Restores;
 import io.oxbow.fleet.RevocationLog;
 import java.util.Comparator;
@@ -12,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /** Compares a key directory's {@link RevocationLog} with the catalog of a restored history. */
@@ -21,7 +21,7 @@ final class LoggedRevocations {
 
   /**
    * Adds each lost entry to the gap report's {@code changes}, unless a site has reported a later or
-   * blocking change of its record. One blocks only the confirmation of the gap that has lost it.
+   * blocking change of its record. One blocks only the first confirmation after its loss.
    *
    * @param entries in the order of their CSNs
    */
@@ -45,8 +45,7 @@ final class LoggedRevocations {
           || (reported.path("csn").asLong() < lost.csn()
               && !reported.path("blocking").asBoolean())) {
         Status status = getStatus(lost, catalog);
-        boolean isOfLatestGap =
-            Objects.equals(restores.findFork(lost.csn()), restores.findLatest());
+        boolean isBlocking = status.blocksResubmission() && isInLatestGap(lost.csn(), restores);
         changesByKey.put(
             lost.key(),
             changes
@@ -55,7 +54,7 @@ final class LoggedRevocations {
                 .put("csn", lost.csn())
                 .put("is_deletion", isReinstatement(lost))
                 .put("status", status.name().toLowerCase(Locale.ROOT))
-                .put("blocking", status.blocksResubmission() && isOfLatestGap));
+                .put("blocking", isBlocking));
       }
     }
     changes
@@ -66,6 +65,14 @@ final class LoggedRevocations {
                     Comparator.comparingLong((JsonNode change) -> change.path("csn").asLong())
                         .thenComparing(change -> change.path("key").asText()))
                 .toList());
+  }
+
+  /** An unconfirmed gap extends across later restores and overrides. */
+  private static boolean isInLatestGap(long lostCsn, Restores restores) {
+    RestoreRecord latest = restores.findLatest();
+    return restores.listRecords().stream()
+        .filter(restore -> restore.getStartCsn() > lostCsn && !restore.equals(latest))
+        .noneMatch(restore -> restore.authorized() && !restore.isExact());
   }
 
   /** A repeated revocation keeps the options of the earlier one. */

@@ -181,6 +181,23 @@ An independent reader (a model) compared each with its earlier form, by reading.
 | Two exemptions that `ViewOracle` got in 0.7.0 | **Accepted.** A copy that was logged again may wait only while its predecessor is in the view and has not run, and a write may omit its predecessor only if its binding reason is `conflict_reported`. Neither can hide a wrong value, since the reference run still compares each |
 | `RestartRuleOverrideTest.wrongOverrideReusesNoCsnAndTheSiteResubmits`, of 0.7.0 | **Accepted.** It no longer says how a returning member drops the lost write, but requires the stock that shows that it has |
 
+### A review of the checks and limits of gaps
+
+An independent reader (a model) compared each with its earlier form, by reading.
+
+| Check | Finding |
+| --- | --- |
+| `ExactRestoreTest.founderContinuesEachFleetCursorFromTheBackupOn` | **Wrong.** It required `expired` where `ExactRestore` promises a valid cursor, and asked only the restored member. It is now an [expected failure](bug-restore-expires-feed-cursor.md) for both cases |
+| `GapLossTest`'s replaced disks | **Accepted.** The expected stock is the same. The operator must now wait for `has_uncopied_writes`, as the manual says |
+| `GapLossTest`'s revocation | **Narrower, and accepted.** A direct call of `revoke` that no site has seen stays unlisted, since no surviving disk has it |
+| `OneWriteSessionGapTest` | As strict. Without the dropped copy, no write would be lost |
+| The script of the reused generation | As strict. It compares the same CSNs |
+| `BackupScheduleTest`, `ExceptionIdentityTest`, `RecoveryEquivalence` | Stricter. The first two assert their former expected failures and more. The third also replaces a site's disks |
+| `WithheldRejectionRecoveryTest`, `RestorePlanTest`, `LostCatalogChangesTest` | As strict. Set-up moved into helpers, and one signature changed |
+
+The same reader judged six new entries of [limits.md](limits.md). Four stand: headquarters' lost writes, a repeated recall's listings, a backup from before an undo, and an excluded site's `single_disk`. So does the order of a late site's writes.
+A fix is possible for [the order of expired writes](bug-gap-reorders-expired-writes.md) and for [feed cursors](bug-restore-expires-feed-cursor.md), so those two are known issues.
+
 ## Release 0.7.0: the replaced recovery
 
 [Resubmission](resubmission.md) promises less than the former recovery where no witness survives. These tests were carried over with another expectation:

@@ -5,6 +5,7 @@ import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static io.oxbow.simulator.SimulatedCluster.WITNESSES;
+import static io.oxbow.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -107,20 +108,25 @@ final class ExactRestoreTest {
     }
   }
 
-  /** A backup holds no feed, and the other members start from the founder's checkpoint. */
   @Test
-  void founderContinuesEachFleetCursorFromTheBackupOn() {
+  void fleetCursorContinuesAtEveryMember() {
     startFleet(Map.of());
     long earlierCsn = fleet.getStatus("hq-1").csn();
     steps.addStock("hq-2", 1);
     Path backup = steps.takeBackup();
     long laterCsn = steps.addStock("hq-2", 2).csn();
     steps.addStock("hq-2", 3);
+    assertThat(readFleetChanges("hq-1", earlierCsn).value().page().changes()).isNotEmpty();
+    assertThat(readFleetChanges("hq-2", laterCsn).value().page().changes()).isNotEmpty();
 
     steps.destroyAndRestoreGroup(backup);
 
-    assertThat(readFleetChanges(laterCsn).value().page().changes()).isNotEmpty();
-    assertThat(readFleetChanges(earlierCsn).refusal().code()).isEqualTo(ErrorCode.EXPIRED);
+    assertThat(readFleetChanges("hq-1", laterCsn).value().page().changes()).isNotEmpty();
+    for (SimulatedCluster.Answer<FleetChangePage> answer :
+        List.of(readFleetChanges("hq-1", earlierCsn), readFleetChanges("hq-2", laterCsn))) {
+      expectFailure("restore-expires-feed-cursor", () -> assertThat(answer.refusal()).isNull());
+      assertThat(answer.refusal().code()).isEqualTo(ErrorCode.EXPIRED);
+    }
   }
 
   @Test
@@ -437,10 +443,10 @@ final class ExactRestoreTest {
     assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(107);
   }
 
-  private SimulatedCluster.Answer<FleetChangePage> readFleetChanges(long afterCsn) {
+  private SimulatedCluster.Answer<FleetChangePage> readFleetChanges(String member, long afterCsn) {
     List<SimulatedCluster.Answer<FleetChangePage>> answers = new ArrayList<>();
     fleet.cluster.<FleetChangePage>sendRequest(
-        "hq-1",
+        member,
         5000,
         (service, responder) ->
             service

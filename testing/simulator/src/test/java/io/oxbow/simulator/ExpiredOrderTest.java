@@ -6,6 +6,7 @@ import static io.oxbow.simulator.RecoveryCluster.NODE_C;
 import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
+import static io.oxbow.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
@@ -96,6 +97,29 @@ final class ExpiredOrderTest extends RecoveryTestBase {
     expireVerdicts(OTHER_NODE, reservation);
 
     assertReservationIsRecovered();
+  }
+
+  /** The cut site's reservation is accepted first and commits last, as it was predicted. */
+  @Test
+  void writeOfACutSiteKeepsItsPosition() {
+    runbook.waitForCommonStock();
+    fleet.cutSite(OTHER_SITE);
+    WriteRequest lastReservation = createReservation("b", 1, 100);
+    fleet.submitWrite(OTHER_NODE, lastReservation, 0);
+    commitFillers("before", 1);
+    fleet.commitWrite(NODE_A, createReservation("a", 1, 100));
+    WriteRequest receipt = createReceipt("a", 2, 100);
+    fleet.commitWrite(NODE_A, receipt);
+    network.healAll();
+    assertThat(runbook.waitForCommonStock()).isZero();
+    expireVerdicts(NODE_A, receipt);
+    expireVerdicts(OTHER_NODE, lastReservation);
+
+    recoverGroup(600);
+
+    long stock = runbook.waitForCommonStock();
+    assertThat(listWrites().contains("verdict_changed a 1")).isEqualTo(stock > 0);
+    expectFailure("gap-reorders-expired-writes", () -> assertThat(stock).isZero());
   }
 
   /**

@@ -11,12 +11,11 @@ Most arguments have one form: two runs that a node cannot tell apart need differ
 | Damage to a log's last append passes for a torn tail. So can damage to the 16 before it, if a power loss has also torn an append across sectors | A power loss within an append leaves the same bytes. A torn append can destroy both trailers, and only a second disk write for each acknowledgement would keep one | Damage before a later sync mark or trailer stops the node. A peer or an outbox has the writes |
 | A token that names a lost write gets `session_ahead` | A lost disk and a cut-off node look alike, and answering in the second case would break read-your-writes | Resending the write ends it |
 | Losing all five commit disks loses headquarters' unarchived writes, and CSNs change | No copy exists, and the gaps cannot be filled. Reusing a CSN would make old cursors and tokens silently wrong | The report has the missing CSNs and the changed verdicts. Old cursors get `history_forked` |
-| A recovery lacks writes beyond `site.retained_write_bytes`, and the order of expired verdicts | A site's disk is bounded, and the age of the last backup is not | The report has the missing CSNs |
+| A recovery lacks writes beyond `site.retained_write_bytes` | A site's disk is bounded, and the age of the last backup is not | The report has the missing CSNs |
 | A gap names headquarters' lost writes only by a range, and omits a catalog change that neither a site nor the key directory has recorded | No surviving disk has them, so a group that made them and one that did not leave the same evidence. Witnesses or an archive keep them | `lost_csns`, and a line of the report that says so |
-| After a gap, a late site's writes run after newer ones, as can writes whose verdicts have expired | A late site and a destroyed one look alike, so keeping the order means refusing all writes for an unbounded time. The admin chooses that wait. An expired verdict was the only record of its position | Each changed verdict is listed |
+| After a gap, a late site's writes run after newer ones | A late site and a destroyed one look alike, so keeping the order means refusing all writes for an unbounded time. The admin chooses that wait. | Each changed verdict is listed |
 | A repeated recall lists the gap's earlier claims of its pallets | They run after it in the new history, so its `recall place` could not count them. Without the exception, nothing in that history would show that a recalled pallet has left | The exception says truly that the write's node did not know of the recall |
 | A backup from before an undo of release 0.6.0 brings the undone writes back | A backup holds the state at its CSN, and the admin may name one to return to that branch. Only a witness or a retained backup can show, before the group starts, that a later branch exists | With either, the restore refuses |
-| After a restore, a change feed's cursor from before the backup gets `expired`, and a later one continues only at the restored member | A backup holds a state, and no surviving commit disk has the earlier changes. The other members start from that member's checkpoint, like any new disk. Keeping more means putting the feed into backups and checkpoints, which is a feature | `expired`, as beyond any retention. The clients ask every member, and the mirror copies again |
 | Three old commit directories can form a second group | Until a message from the new history arrives, they are in the state of a group after a power loss, which must resume | Sites do not follow a history that they have left |
 | A restarted member needs four of five | Its disk may be an old copy, whose forgotten vote only the other four can rule out. [empty-disk-admission.md](empty-disk-admission.md) has the model, and the weaker rules that it refutes | The status names the wait |
 | An empty site node needs a peer | It cannot tell a new site from one whose other disks hold its acknowledged writes | The status names the wait |

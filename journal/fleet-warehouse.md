@@ -74,7 +74,7 @@ At b6fb96c3, with those fixes. The first site healed in 53 s, half in 76, 90% in
 | Taken by the host | 0, 3, 12, 19 and 33% | 8% (0 to 48) |
 
 The group decided 400,000 to 700,000 verdicts a second, and its last backlog at about 103 s. So the group is still most of the time. With stand-ins it took 70 s, on hosts that took 3% at most; how much of the difference is the hosts' was not separated.
-The last two sites waited up to 10 s more for one node each, on the same machine. Those nodes' CSNs stood still for 40 s before their backlogs had a turn, for a reason that was not found.
+The last two sites waited up to 10 s more for one node each, on the same machine. Those nodes' CSNs stood still for 40 s before their backlogs had a turn, for a reason that [was not found](site-stalls.md#the-csns-that-stood-still).
 
 A cut site's node replayed a median of 350,000 writes, almost its whole tail, which is the next thing to cut at the sites.
 

@@ -63,4 +63,4 @@ Single runs on shared processors, without violations.
 
 - **5,800,000 pallets**, of which 0.5% have bodies: healed in 6.8 s, with a p99 of 31 ms and 317 MiB. The size of the store showed no cost.
 - **A tail of 12,000,000**, before the changes above: restarted in 18 s, healed in 192 s, with 1.1 GB. The p99 was 102 ms for acknowledgements, and 2.7 s for reads in the worst window. Most slow seconds were those of a publication,
-  which led to the change of the sessions' scan. The long reads and a single acknowledgement of 205 ms every few seconds are not explained, and the run was not repeated.
+  which led to the change of the sessions' scan. The long reads and a single acknowledgement of 205 ms every few seconds were [explained later](bug-session-refresh-blocks-the-loop.md), as far as a shorter tail shows. The run was not repeated.

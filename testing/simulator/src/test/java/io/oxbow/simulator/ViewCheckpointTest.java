@@ -15,7 +15,6 @@ import io.oxbow.testkit.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Restarts of a cut node whose tail is long enough for a checkpoint. */
@@ -31,8 +30,7 @@ final class ViewCheckpointTest {
   private final SimulatedNode node = fleet.simulation.getNode(NODE_A);
   private long lastSequence;
 
-  @BeforeEach
-  void saveCheckpoint() {
+  private void saveCheckpoint() {
     fleet.startSite(SITE);
     fleet.cutSite(SITE);
     fleet.killNodes(SimulatedCluster.getNodeNames(SITE).subList(1, 3));
@@ -44,6 +42,7 @@ final class ViewCheckpointTest {
 
   @Test
   void restartExecutesOnlyTheLaterWrites() {
+    saveCheckpoint();
     submitBatch();
     node.kill();
     node.getDisk().crash();
@@ -64,6 +63,7 @@ final class ViewCheckpointTest {
 
   @Test
   void checkpointOfAnEarlierPrefixIsDiscarded() {
+    saveCheckpoint();
     fleet.commitWrite("hq-1", RecoveryCluster.createReceipt("office", 1, 1_000_000));
     fleet.simulation.getNetwork().healAll();
     fleet.waitUntil(() -> fleet.readStock(NODE_A, ReadView.COMMITTED) > 0);
@@ -78,10 +78,11 @@ final class ViewCheckpointTest {
 
   @Test
   void drainWithLongRebaseIntervalsTakesNoCheckpoint() {
+    fleet.commitWrite("hq-1", PartlyContendedDrainTest.createStockIndex());
+    saveCheckpoint();
     while (lastSequence < 48_000) {
       submitBatch();
     }
-    fleet.commitWrite("hq-1", PartlyContendedDrainTest.createStockIndex());
     // Without recent writes, replaying this tail delays the next rebase by over 2 s.
     fleet.simulation.runFor(11_000);
     long checkpointCount = node.getMetrics().getCount("site_view_checkpoints");
@@ -104,6 +105,7 @@ final class ViewCheckpointTest {
 
   @Test
   void damagedPageCostsOnlyTheView() {
+    saveCheckpoint();
     submitBatch();
     node.kill();
     node.getDisk()

@@ -178,6 +178,11 @@ final class Segment implements AutoCloseable {
    * because a stale record that happened to follow a new one would be valid.
    */
   void truncate(long position) {
+    // A power loss can leave zeros at position and the old file size. A trailer above position
+    // would make that damage.
+    if (fileBytes >= getOffset(endPosition) + TRAILER_BYTES) {
+      file.write(getOffset(endPosition), new byte[TRAILER_BYTES]);
+    }
     syncMarks(position);
     endPosition = position;
     syncedPosition = position;

@@ -110,7 +110,8 @@ final class LocalDiskTest {
         }
         assertThat(cursor.hasNext()).isFalse();
         log.truncatePrefix(log.getEndPosition());
-        assertThat(disk.listFiles("log")).hasSize(1);
+        String name = "%016x".formatted(log.getStartPosition());
+        assertThat(disk.listFiles("log")).containsExactly(name + ".last", name + ".log");
         assertThatThrownBy(() -> log.read(0)).isInstanceOf(IllegalArgumentException.class);
       }
     }

@@ -21,6 +21,8 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The segment log under disk faults. The tests are here because this module depends on storage. */
 final class SegmentLogFaultTest {
@@ -80,6 +82,38 @@ final class SegmentLogFaultTest {
             .isInstanceOf(DamagedDataException.class);
       }
     }
+  }
+
+  /** A file system can zero the rest of the last block before the new size is durable. */
+  @ParameterizedTest
+  @ValueSource(longs = {1000, 1 << 20})
+  void powerLossWithinATruncationIsNoDamage(long segmentBytes) {
+    SegmentLogOptions options = new SegmentLogOptions(segmentBytes, 0);
+    String path = "log/0000000000000000.log";
+    long position = SegmentLog.getNextPosition(0, new byte[10]);
+    int offset = 44 + (int) position;
+
+    // Finds the last state in which the file has its old size.
+    SimulatedDisk interrupted = new SimulatedDisk(1);
+    for (int operationCount = 1; ; operationCount++) {
+      SimulatedDisk disk = new SimulatedDisk(1);
+      SegmentLog log = SegmentLog.open(disk, "log", options);
+      for (int recordBytes : new int[] {10, 400, 400, 400, 400}) {
+        log.append(new byte[recordBytes]);
+        log.sync();
+      }
+      disk.crashAfterOperations(operationCount);
+      assertThatThrownBy(() -> log.truncateSuffix(position)).isInstanceOf(SimulatedCrash.class);
+      if (disk.getUsedBytes(path) == offset) {
+        break;
+      }
+      interrupted = disk.copy();
+    }
+    try (DiskFile file = interrupted.openFile(path)) {
+      file.write(offset, new byte[512 - offset]);
+    }
+
+    assertThat(SegmentLog.open(interrupted, "log", options).getEndPosition()).isEqualTo(position);
   }
 
   @Test

@@ -44,7 +44,7 @@
 | `CallSchedulerTest.callOvertakesTheCostlyCallsOfAnotherSite` | Both sites' calls are due in the same millisecond. Those of headquarters are still issued first | The costly ones were due 1 ms earlier. With one more procedure to register, a walk read the clock at exactly that millisecond, so the other calls were rightly not due yet |
 | `ScannerDevice` | It carries a device to the site of a blocked write's partition only if that is a site's. Any other blocked write must resolve where the device is | A delivered write is now blocked at other sites, also in `global`. Seed 3 sent the device to a site of that name, and threw |
 | `SimulationTest`, `OperationAudit`, `WriteLedger` and the checker's `StockModel` | In every fifth seed, scanners also submit a receipt of 0 units. Only that call may be refused as `invalid`, and if it was queued its verdict must be that rejection. The test requires `refused_operations`, which it had dropped for a time, and the new `rejected_invalid_calls`. The draws have their own stream, but the added writes change those seeds' schedules | A scan that is carried to a site without the right is no longer refused on the device, but blocked until the device returns. So none of 69 seeds had a refusal |
-| `ViewOracle` and `ReferenceRun` | The reference run counts a refused call as rejected once the view does, so a write that requires it is rejected there too. Nobody else has read this change | No seed had a refused call. With them, seeds 8, 23 and 33 reported `dependency_rejected`, which is the verdict that such a write gets |
+| `ViewOracle` and `ReferenceRun` | The reference run counts a refused call as rejected once the view does, so a write that requires it is rejected there too | No seed had a refused call. With them, seeds 8, 23 and 33 reported `dependency_rejected`, which is the verdict that such a write gets |
 | `ProgressCheck` | Stricter. It takes the large write's CSN from the ledger only after the answer `expired` | Any reply without a verdict had sufficed, which its reader had noted |
 | `HelloTest`, `LinkTest`, `UpgradeProgressTest` | They expect link protocol 8 and feature version 3. `LinkTest` also requires that a finalized fleet refuses protocol 7 | The release's versions |
 | `WitnessLosses` | It also empties a last witness that the restore refuses, and restores again | A gap restore used to ignore a witness that it could not use |
@@ -153,7 +153,7 @@ An independent reader (a model) compared each with its form at 0.7.0.
 | --- | --- |
 | `ChunkUploaderTest`, `LogReaderTest` and `PostgresServer` | As strict. Code moved into helpers, and no assertion changed. No reproduction script of this area changed |
 | The new tests of these fixes | They can fail. With the fixes taken out, all 14 new system test cases failed, apart from the expected failure, which was not run. So did the new cases of `LogReaderTest` and `ChunkUploaderTest`. Two of `ImportLedgerTest`'s three cases failed with a ledger that ignores other imports |
-| `BulkImportInputTest.bothImportersFindTheSameRows`, changed by that reader | **Looser.** Its row `503,ID` now follows line 50. The guess that accepted it in line 2 [imported other files wrongly](bug-title-is-taken-for-header.md). The refusal of such a row is a limit |
+| `BulkImportInputTest.bothImportersFindTheSameRows`, changed by that reader | **Looser.** Its row `503,ID` now follows line 50. The guess that accepted it in line 2 [imported other files wrongly](bug-title-is-taken-for-header.md). The refusal of such a row is an expected failure |
 
 ### A review of the checks of confirmed hints
 
@@ -197,6 +197,19 @@ An independent reader (a model) compared each with its earlier form, by reading.
 
 The same reader judged six new entries of [limits.md](limits.md). Four stand: headquarters' lost writes, a repeated recall's listings, a backup from before an undo, and an excluded site's `single_disk`. So does the order of a late site's writes.
 A fix is possible for [the order of expired writes](bug-gap-reorders-expired-writes.md) and for [feed cursors](bug-restore-expires-feed-cursor.md), so those two are known issues.
+
+### A review of the checks of logs, imports and invalid calls
+
+An independent reader (a model) compared each with its earlier form, by reading.
+
+| Check | Finding |
+| --- | --- |
+| `ViewOracle` and `ReferenceRun` | **The old form was wrong, and the new one is as strict.** Only a refused call can count as rejected. The reference takes that fact from the product's runner, so it cannot notice a view that omits such a rejection. It could not before either |
+| `StockModel`, `OperationAudit` and `WriteLedger` | As strict. The exemptions match one exact call and the code `invalid`, and the model rejects what it used to apply. They accept a refusal of that call even if it was queued, so only the counter `rejected_invalid_calls` shows that some queued ones get a verdict |
+| `ProgressCheck`, `SegmentLogFaultTest`, `MissingSegmentTest`, `DigestPaceTest`, `ImportAfterGapTest` and the simultaneous imports | Stricter |
+| `LocalDiskTest.readsRecordsWhileAnotherThreadSyncsAndRollsSegments`, changed by that reader | It required one file after a truncation, and failed with the marker. It now requires exactly one segment and its marker, by name |
+| `rerunOnAnotherMachineKeepsAReservation` | **Accepted.** It requires the stock that the expected failure did. The refusal at headquarters is the fix, and its cost is recorded |
+| `cellThatEqualsTheKeyColumnNameIsData` | **Restored as an expected failure,** with its known issue. The product had not changed, and the argument of two readings covers only a row directly below the header. The other reading of this test's file has no rows. The test of the refusal stays, with a file that is ambiguous |
 
 ## Release 0.7.0: the replaced recovery
 

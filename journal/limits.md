@@ -37,7 +37,7 @@ Most arguments have one form: two runs that a node cannot tell apart need differ
 | A token cannot name the missing writes of some hundred sessions | A header is bounded, and a client's sessions are not. A node that lacks the writes has no shorter name for them, and dropping one would end read-your-writes silently | The request is refused. The outboxes resend their acknowledged writes, which ends it |
 | A holding without a site has no owner | Release 0.1.0 did not store who made it, and its log may be truncated. At headquarters, omitting `for_site` asks for a holding that any site may use | A site still acts only on the holding that it saw, if that has an id |
 | A node that is damaged again during four salvages or three rebuilds does not start | Each set-aside copy may be the only one of some write, and the disk is bounded. Going on would have to delete one | The error says to replace the disk, and the copies stay |
-| A CSV row that has the only named column's name within 50 lines is [refused](bug-data-row-is-refused-as-header.md) | `owner,id` above `ID,NUT` is a header and a row, and `Sorted by,SKU` above `sku,name` is a title and a header. They differ only in what the words mean, so any rule imports one of them wrongly | Nothing is loaded, and the error names the option that decides it |
+| A CSV row directly below the header that has the only named column's name is [refused](bug-data-row-is-refused-as-header.md) | `owner,id` above `ID,NUT` is a header and a row, and `Sorted by,SKU` above `sku,name` is a title and a header. They differ only in what the words mean, so any rule imports one of them wrongly | Nothing is loaded, and the error names the option that decides it |
 
 ## The only fix is a feature
 

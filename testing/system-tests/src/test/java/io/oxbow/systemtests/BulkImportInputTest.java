@@ -4,6 +4,7 @@ import static io.oxbow.systemtests.Commands.runForError;
 import static io.oxbow.systemtests.Commands.runForJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,8 +73,22 @@ class BulkImportInputTest {
   }
 
   @Test
-  void ambiguousHeaderIsRefusedUntilASecondColumnIsNamed() throws IOException {
+  void cellThatEqualsTheKeyColumnNameIsData() throws IOException {
     Path file = writeFile("global.csv", "id,owner\nBOLT,AB\nNUT,ID\n").resolve("global.csv");
+    String command = DRY_RUN + " --key item/{id}";
+    assertThat(runForJson(command + " --type owner=text", file).path("record_count").asInt())
+        .isEqualTo(2);
+
+    Commands.Result result = Commands.runCommand(command, file);
+
+    ExpectedFailure.expectFailure(
+        "data-row-is-refused-as-header",
+        () -> assertThat(result.errors()).doesNotContain("both have the column names"));
+  }
+
+  @Test
+  void ambiguousHeaderIsRefusedUntilASecondColumnIsNamed() throws IOException {
+    Path file = writeFile("global.csv", "id,owner\nNUT,ID\nBOLT,AB\n").resolve("global.csv");
     String command = DRY_RUN + " --key item/{id}";
     assertThat(runForJson(command + " --type owner=text", file).path("record_count").asInt())
         .isEqualTo(2);

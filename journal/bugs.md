@@ -39,7 +39,7 @@ No storm has been measured with these fixes, and no upgrade from 0.6.0 under loa
 ### Leads
 
 - A disjoint tail of 4,000,000 writes takes [26 to 29 times the CPU time](counter-runs.md#still-open-a-disjoint-tail-of-4000000) of 400,000, and its view is up to 17 s stale. No test shows it.
-- Two short `torture` runs with seed 5 and three sites failed, on four cores of an overloaded machine. One had 39 stalls and a recall without a verdict after 180 s, and in the other a restarted member stayed 27 s behind. Neither has been repeated on idle cores, so the cause is unknown.
+- `torture --sites 3 --rate 15 --duration 200s --seed 5` [still fails its check of a poor uplink](torture.md#seed-5-with-three-sites), also on idle cores. The cause is unknown.
 - On saturated cores, two upgraded members of a mixed group each stayed unready for 90 s. A member of 0.8.0 ignores the hints of 0.7.0.
 - Most of these fixes have directed tests, but no trigger in the random seeds or in `torture`.
 

@@ -52,3 +52,31 @@ The leader of a storm has no sites and half of a share of the backlog, so its ex
 
 The leader hands over once it has stalled for 15 points more than its best follower for a second. It names that follower, since a random successor is often on the second busiest host.
 Stalls cause no third election within a minute.
+
+## Real processes
+
+Each member had two idle cores, with TLS and witnesses. A run of `bench commit --workload standard` had 24 backlogs and 3,000 live writes/s, and checked every answer. Two runs shared the machine, on separate cores.
+
+| Longest live verdict with 3,500,000 writes, ms | Before | After |
+| --- | --- | --- |
+| `--kill leader` | 1,438 | 904, 910, 1,020 |
+| `--pause leader` | 1,355 | 892, 834, 814 |
+| `--pause follower` | 3,441 | 1,057, 1,054, 1,121 |
+| `--kill follower` | 638 | 570 |
+
+The first figure after the change is from a development build.
+
+| 12,000,000 writes | Heal time without a fault, s | With `--slow leader`, s | Longest live verdict then, ms |
+| --- | --- | --- | --- |
+| Before | 44.9, 36.8, 33.1 | 47.2, 39.5, 36.9 | 428, 350, 349 |
+| The first version of the handover | 34.4, 36.9, 36.3 | 41.8, 43.4, 40.7 | 618, 796, 837 |
+| The final one | 39.0, 34.7 | 43.4, 39.3 | 339, 422 |
+
+**The target of 10% is missed, at 11 and 13%, and these runs show no gain from the handover.** With two cores, the stopped leader's execution delay rose so far that the old rule replaced it too.
+The new rule is for a leader with spare cores, which this machine could not provide. The old rule also replaced a leader without any fault in two of the three runs before, and in none of the five after.
+
+The first version was worse than none. The likely cause is that a successor whose first pre-vote failed, and the members that had waited for it, tried again only after 300 to 450 ms. It now stands at once, and the others after 200 ms.
+A released member also kept its last backlog upload, and now loses it. The two changes were measured together.
+
+What stands in the way: the rate stays about a tenth lower long after the handover, since the slow member prepares nothing and the other four have no spare processor. `--slow follower`, which causes no election,
+cost 5 and 17% with 5,000,000 writes, in one run before the change and one of the first version. `--slow` also takes more than half of the time, by the stall meter. Skipping lagging verifiers was not measured by itself, nor with cold records.

@@ -81,7 +81,7 @@ shows with the next write. Health covers only the links between members: a site 
 On a slow link, heartbeats wait behind batches. A follower therefore counts the arriving bytes of the leader's message as
 a heartbeat, and answers them.
 
-A leader loses its term in four cases:
+A leader loses its term in four cases, and in [three later ones](member-failover.md):
 
 - No quorum of voters has responded for a leader timeout.
 - It is lagging or [cannot keep up with a drain](../docs/internals/commit-group.md#admission), and the other members that are not lagging form a quorum.

@@ -135,3 +135,14 @@ A run fails on any finding of [the checker](../docs/reference/torture.md#the-che
 | Reads across partitions | The total of stock that moves between partitions differs, or a site sees a partition that it may not read |
 | Choices | `reserve_oldest_pallet` takes another pallet than the oldest |
 | Expiry | An expired reservation is not returned exactly once, or is returned after its site picked it |
+
+## Seed 5 with three sites
+
+`torture --sites 3 --rate 15 --duration 200s --seed 5` had failed twice on a busy machine. It was repeated once on four cores of that machine, and once on 16 idle ones.
+
+| Failure | On four cores | On idle cores | Cause |
+| --- | --- | --- | --- |
+| `AlwaysWritable`, and a recall without a verdict | 101 stalls, and the recall | None | Saturation. The driver's own timers were 1 to 2 s late from the start, and the idle run used 2,335 s of CPU time in about 400 s |
+| A restarted member stayed behind | Still behind after 120 s | The run met no such failure | Probably the same. It restarts just before a batch of costly calls, which it must execute with a cold JVM |
+| `SerialExecution` and `IdenticalPrefix` | 32 | None, with the corrected checker | The model [did not know the rejection `forbidden`](changed-checks.md#release-080) |
+| `Progress`: 180,000 bytes took over 6 periods of 5 s at 256 kbit/s | Failed | **Failed** | **Unknown.** It failed before [the changes of failover](member-failover.md) too |

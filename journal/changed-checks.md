@@ -4,6 +4,7 @@
 
 | Check | Change | Why |
 | --- | --- | --- |
+| `TailMergeTest.nodesThatNeverSplit...` and `tokenWithNewWritesOfTwoNodes...`, without concurrent writes | **Looser.** One request may be forwarded before node A has its first block of the other tail. After that none may be, and every answer is checked as before | A node names its view only once it is merging. A trace showed node B with its first block 100 ms before node A, and one read forwarded in between, with the right answer. The old schedule had no request in that window |
 | `CounterShifterTest`, `HotKeyDrainTest` | The first required fewer executions than half of the view's replays, and now than half of the textbook view's. The second required 0.5 to 2 replays for each write, and now fewer than 0.5 | A shift now counts once for a [run](counter-runs.md) of up to 64 writes. The limit on `HotKeyDrainTest`'s executions is unchanged |
 | `PartlyContendedDrainTest`, `ViewCheckpointTest.drainWithLongRebaseIntervalsTakesNoCheckpoint` | They register an index on the stock. The two tests of a delayed full replay also register a guard | They test the pacing of many replays. An unindexed counter is now shifted in runs, and a revocation replays nothing |
 | `PartlyContendedDrainTest.rebaseTakesAllBatchesOfAFullQueue` | **Looser.** The limit on the mean replays is 15,000, and was 12,000 | The index's commit shifts the seeds' timing: their mean is 12,467, with and without the counter runs. Without either, seeds 1 to 6 gave 10,523 and seeds 7 to 12 gave 12,314, so the old limit lay within the spread. The test's bug gave a mean of 22,789 |

@@ -60,7 +60,9 @@ final class TailMergeTest extends SessionTestBase {
       acceptConcurrentWrites();
     }
 
+    long earlyCount = 0;
     for (long sequence = 1; sequence <= 40; sequence++) {
+      boolean isEarly = isFirstNodeUnawareOfMerge();
       scanner.logWrite(
           NODE_A,
           WriteRequest.createCall(
@@ -79,10 +81,13 @@ final class TailMergeTest extends SessionTestBase {
                       responder));
       assertThat(Values.toJavaMap(record.value())).containsEntry("available", sequence);
       assertThat(record.tentative()).isTrue();
+      earlyCount =
+          isEarly ? cluster.getSimulation().getCounterTotal("site_forwarded_reads") : earlyCount;
       cluster.getSimulation().runFor(100);
     }
 
-    assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_reads"))
+    assertThat(earlyCount).isLessThanOrEqualTo(1);
+    assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_reads") - earlyCount)
         .matches(count -> hasConcurrentWrites ? count > 5 : count == 0);
   }
 
@@ -95,20 +100,25 @@ final class TailMergeTest extends SessionTestBase {
     }
 
     List<ErrorCode> refusalCodes = new ArrayList<>();
+    long earlyCount = 0;
     for (long sequence = 1; sequence <= 20; sequence++) {
+      boolean isEarly = isFirstNodeUnawareOfMerge();
       scanner.logWrite(NODE_A, createReceipt("first", sequence, 1));
       scanner.logWrite(NODE_B, createReceipt("second", sequence, 1));
       SimulatedCluster.Answer<RecordResult> answer = requestStock(NODE_B);
       if (answer.refusal() != null) {
         refusalCodes.add(answer.refusal().code());
       }
+      earlyCount =
+          isEarly ? cluster.getSimulation().getCounterTotal("site_forwarded_writes") : earlyCount;
       cluster.getSimulation().runFor(200);
     }
     cluster.getSimulation().runFor(10_000);
 
     assertThat(readStock(NODE_B)).isEqualTo(SIDE_WRITE_COUNT + 40L);
     assertThat(refusalCodes).isEmpty();
-    assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_writes"))
+    assertThat(earlyCount).isLessThanOrEqualTo(1);
+    assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_writes") - earlyCount)
         .matches(count -> hasConcurrentWrites ? count > 0 : count == 0);
   }
 
@@ -247,6 +257,12 @@ final class TailMergeTest extends SessionTestBase {
         .setQueryReply(reply.getQueryReply().toBuilder().setPayload(ByteString.copyFrom(refusal)))
         .build()
         .toByteArray();
+  }
+
+  /** Until its first block of the other tail, node A names no view, and node B may forward. */
+  private boolean isFirstNodeUnawareOfMerge() {
+    return cluster.findService(NODE_A).getStatus().tentativeCount()
+        < SIDE_WRITE_COUNT / 2 + BATCH_WRITE_COUNT;
   }
 
   private void waitUntilMerging() {

@@ -3,6 +3,8 @@ package io.oxbow.commit.hints;
 import com.google.protobuf.ByteString;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.EventLoop;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +21,10 @@ final class Verifiers {
   static final long TIMEOUT_MILLIS = 400;
 
   /** Faster verifiers are alike. */
-  private static final double MIN_DELAY_MILLIS = 40;
+  private static final double MIN_DELAY_MILLIS = 15;
 
-  /** A verifier gets no work while its delay exceeds this multiple of the least. */
-  private static final double MAX_DELAY_RATIO = 3;
+  /** A verifier gets no work while its delay exceeds the least by this much. */
+  private static final double MAX_EXCESS_DELAY_MILLIS = 100;
 
   /** A verifier's delay is an average over about this many confirmations. */
   private static final double DELAY_SAMPLE_COUNT = 8;
@@ -40,6 +42,10 @@ final class Verifiers {
           MIN_DELAY_MILLIS, delayMillis * StrictMath.exp(-ageMillis / DELAY_DECAY_MILLIS));
     }
 
+    double getWeight() {
+      return 1 / (getDelayMillis() * getDelayMillis());
+    }
+
     void setDelayMillis(double delayMillis) {
       this.delayMillis = delayMillis;
       sampleMillis = clock.getMonotonicMillis();
@@ -53,8 +59,8 @@ final class Verifiers {
   private final Map<String, Verifier> verifiersByName = new HashMap<>();
   private final Map<String, String> verifierNamesBySet = new HashMap<>();
   private final Map<ByteString, Wait> waitsByDigest = new HashMap<>();
-  private int assignmentCount;
-  private int batchCount;
+  private final Map<String, Double> setCreditsByName = new HashMap<>();
+  private final Map<String, Double> valueCreditsByName = new HashMap<>();
 
   Verifiers(Clock clock, EventLoop loop) {
     this.clock = clock;
@@ -77,7 +83,7 @@ final class Verifiers {
     }
     String name = verifierNamesBySet.getOrDefault(replicaSet, "");
     if (!names.contains(name)) {
-      name = names.get(Math.floorMod(assignmentCount++, names.size()));
+      name = selectMember(names, setCreditsByName);
       verifierNamesBySet.put(replicaSet, name);
     }
     Wait wait = new Wait(getVerifier(name), clock.getMonotonicMillis(), end);
@@ -108,12 +114,27 @@ final class Verifiers {
   /** Returns the verifier of a batch of values, or an empty name if there is none. */
   String selectValueVerifier(List<String> memberNames) {
     List<String> names = listFastMembers(memberNames);
-    return names.isEmpty() ? "" : names.get(Math.floorMod(batchCount++, names.size()));
+    return names.isEmpty() ? "" : selectMember(names, valueCreditsByName);
   }
 
   /** Records that the records of {@code memberName} are too old to confirm much. */
   void recordLag(String memberName) {
     getVerifier(memberName).setDelayMillis(TIMEOUT_MILLIS);
+  }
+
+  /**
+   * A smooth weighted round robin. Verification gets only a member's spare processor time, so a
+   * delay shows how busy the member is, and the weight is its inverse square.
+   */
+  private String selectMember(List<String> names, Map<String, Double> creditsByName) {
+    double totalWeight = names.stream().mapToDouble(name -> getVerifier(name).getWeight()).sum();
+    names.forEach(
+        name ->
+            creditsByName.merge(name, getVerifier(name).getWeight() / totalWeight, Double::sum));
+    String selectedName =
+        Collections.max(names, Comparator.comparing(name -> creditsByName.getOrDefault(name, 0.0)));
+    creditsByName.merge(selectedName, -1.0, Double::sum);
+    return selectedName;
   }
 
   private List<String> listFastMembers(List<String> memberNames) {
@@ -123,7 +144,8 @@ final class Verifiers {
             .min()
             .orElse(0);
     return memberNames.stream()
-        .filter(name -> getVerifier(name).getDelayMillis() <= MAX_DELAY_RATIO * minDelayMillis)
+        .filter(
+            name -> getVerifier(name).getDelayMillis() <= minDelayMillis + MAX_EXCESS_DELAY_MILLIS)
         .toList();
   }
 

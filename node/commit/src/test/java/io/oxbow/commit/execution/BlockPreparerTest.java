@@ -189,7 +189,7 @@ final class BlockPreparerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 5", "25000, 4", "250000, 3"})
+  @CsvSource({"0, 5", "30000, 4", "250000, 3"})
   void fewerBlocksArePreparedAtOnceWhileOrderedCommandsWait(int delayMicros, int expectedCount) {
     executionDelayMicros = delayMicros;
     for (int seed = 0; seed < 10; seed++) {

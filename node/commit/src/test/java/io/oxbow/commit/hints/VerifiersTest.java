@@ -22,9 +22,18 @@ final class VerifiersTest {
   @Test
   void eachReplicaSetKeepsItsVerifier() {
     for (int count = 0; count < 3; count++) {
-      assertThat(range(0, 4).mapToObj(index -> confirmHint("site-" + index, 30 + 20 * index)))
+      assertThat(range(0, 4).mapToObj(index -> confirmHint("site-" + index, 10 + 20 * index)))
           .containsExactlyElementsOf(MEMBERS);
     }
+  }
+
+  @Test
+  void aSlowerVerifierGetsFewerReplicaSets() {
+    String slow = confirmHint("site", 0);
+    range(0, 20).forEach(_ -> confirmHint("site", 60));
+
+    assertThat(range(0, 40).mapToObj(index -> confirmHint("site-" + index, 0)).filter(slow::equals))
+        .hasSizeBetween(1, 5);
   }
 
   @Test
@@ -60,7 +69,7 @@ final class VerifiersTest {
   }
 
   private List<String> listValueVerifiers() {
-    return range(0, 8).mapToObj(_ -> verifiers.selectValueVerifier(MEMBERS)).toList();
+    return range(0, 200).mapToObj(_ -> verifiers.selectValueVerifier(MEMBERS)).toList();
   }
 
   private String confirmHint(String replicaSet, long delayMillis) {

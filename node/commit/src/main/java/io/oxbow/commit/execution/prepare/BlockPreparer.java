@@ -425,8 +425,8 @@ public final class BlockPreparer {
         (executionDelayMicros.getAsInt() - MIN_THROTTLING_DELAY_MICROS)
             / (MAX_THROTTLING_DELAY_MICROS - MIN_THROTTLING_DELAY_MICROS);
     double share =
-        MAX_RUNNING_SHARE
-            - (MAX_RUNNING_SHARE - MIN_RUNNING_SHARE) * Math.clamp(throttledShare, 0, 1);
+        Math.clamp(
+            1 - (1 - MIN_RUNNING_SHARE) * throttledShare, MIN_RUNNING_SHARE, MAX_RUNNING_SHARE);
     return (int) Math.ceil(share * maxRunningCount);
   }
 

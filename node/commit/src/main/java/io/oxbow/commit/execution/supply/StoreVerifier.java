@@ -74,7 +74,9 @@ public final class StoreVerifier implements BaseVerifier {
         state,
         new StoreFetcher(
             state, environment.createWorkerPool("commit-verify-fetch", threadCount), threadCount),
-        environment.createBackgroundPool("commit-verify", settings.workerThreadCount()),
+        state.useStore(store -> store.getKeyValueStore().overlapsReads())
+            ? environment.createIdlePool("commit-verify", settings.workerThreadCount())
+            : environment.createBackgroundPool("commit-verify", settings.workerThreadCount()),
         environment.createWorkerPool("commit-audit", VALUE_THREAD_COUNT),
         environment.getMetrics());
   }

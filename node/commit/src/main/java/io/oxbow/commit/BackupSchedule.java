@@ -70,6 +70,7 @@ final class BackupSchedule {
   private final Components components;
   private final Metrics.Counter failures;
   private Supplier<@Nullable Path> directorySupplier = () -> null;
+  private @Nullable EventLoop generationLoop;
   private boolean isStepRunning;
   private long nextAttemptMillis = Long.MIN_VALUE;
 
@@ -134,10 +135,18 @@ final class BackupSchedule {
                     directory, override.generation(), override.historyId());
               };
           var _ =
-              CompletableFuture.runAsync(writeRecord, backupLoop)
+              CompletableFuture.runAsync(writeRecord, getGenerationLoop())
                   .whenCompleteAsync((_, failure) -> finishRecord(result, failure), loop);
         });
     return result;
+  }
+
+  /** Admission waits for this loop, and a backup can occupy {@link #backupLoop} for hours. */
+  private EventLoop getGenerationLoop() {
+    if (generationLoop == null) {
+      generationLoop = environment.createLoop("commit-backup-generation");
+    }
+    return generationLoop;
   }
 
   private void finishRecord(CompletableFuture<Boolean> result, @Nullable Throwable failure) {

@@ -435,6 +435,21 @@ final class RestorePlanTest {
   }
 
   @Test
+  void overrideWithoutWitnessesDoesNotWaitForARunningBackup() throws IOException {
+    startFleetWithSchedule();
+    for (String member : COMMIT_NODES) {
+      fleet.simulation.getNode(member).setLoopDelayMillis("commit-backup-schedule", 3_600_000);
+    }
+    overrideWithoutWitnesses();
+    fleet.simulation.getNetwork().healAll();
+    fleet.submitWrite(NODE_A, RecoveryCluster.createReceipt("waiting", 1, 30), 0);
+
+    fleet.simulation.runFor(20_000);
+
+    assertThat(fleet.getStatus(NODE_A).tentativeCount()).isZero();
+  }
+
+  @Test
   void generationOfAnOverrideThatLeftNoEvidenceIsNotUsedAgain() {
     startFleet();
     SimulatedCluster.SITES.forEach(fleet::cutSite);

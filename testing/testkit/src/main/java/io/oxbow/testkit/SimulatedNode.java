@@ -3,6 +3,8 @@ package io.oxbow.testkit;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.LinkProtocol;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ public final class SimulatedNode {
   private boolean diskBlocked;
   private long wallClockOffsetMillis;
   private long backgroundDelayMillis;
+  private final Map<String, Long> delayMillisByLoop = new HashMap<>();
   private long workerDelayMillis;
   private long lowPriorityDelayMillis;
   private long yieldMillis;
@@ -141,6 +144,11 @@ public final class SimulatedNode {
     backgroundDelayMillis = delayMillis;
   }
 
+  /** Adds {@code delayMillis} to every task of the loop {@code name}, as long work there does. */
+  public void setLoopDelayMillis(String name, long delayMillis) {
+    delayMillisByLoop.put(name, delayMillis);
+  }
+
   /** Adds {@code delayMillis} to every task of a pool of normal priority, and to no loop's. */
   public void setWorkerDelayMillis(long delayMillis) {
     workerDelayMillis = delayMillis;
@@ -186,6 +194,10 @@ public final class SimulatedNode {
 
   long getLowPriorityDelayMillis() {
     return lowPriorityDelayMillis;
+  }
+
+  long getLoopDelayMillis(String name) {
+    return delayMillisByLoop.getOrDefault(name, 0L);
   }
 
   long getBackgroundDelayMillis() {

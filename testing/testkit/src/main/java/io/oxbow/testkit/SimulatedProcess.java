@@ -84,7 +84,8 @@ public final class SimulatedProcess implements Environment, Clock {
 
   @Override
   public EventLoop createLoop(String name) {
-    return new SimulatedLoop(this, this::drawBackgroundDelayNanos);
+    return new SimulatedLoop(
+        this, () -> drawBackgroundDelayNanos() + node.getLoopDelayMillis(name) * NANOS_PER_MILLI);
   }
 
   @Override

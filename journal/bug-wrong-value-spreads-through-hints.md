@@ -18,7 +18,7 @@
   - Two members with the same wrong record can [confirm each other](bug-two-members-confirm-wrong-record.md).
   - A preparer that [computes a wrong result from right values](bug-wrong-hinted-result-is-installed.md) is found only by an audit, which is still one hint in 256. Only `pipeline.hint_audit_interval=1` closes that, at the cost of five executions.
   - A member of release 0.7.0 still trusts every hint.
-  - The diverged member serves its own wrong results for the few seconds of its vote. A site that took them repairs itself when its own digests reach that range.
+  - The diverged member serves its own wrong results for the few seconds of its vote. A [site that took them](bug-diverged-member-feeds-sites.md) repairs itself when its own digests reach that range.
 - **Tests.** `RepairTest.stopsOnlyTheDivergedMemberThatReceivesAnUpload` covers hints on cached and cold keys, and supplied values. Before the fix it found 509 in place of 501, and 10 in place of 2.
   `MemberAgreementTest` compares a member that uses hints, supplied values and provisional passes with one final pass. Its seeds mix both command versions, hints without checksums, a lagging verifier and wrong records at the preparer.
   Every simulator seed now loses, delays and damages confirmations too, and fails on any reported difference.

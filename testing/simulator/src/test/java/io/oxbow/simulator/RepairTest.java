@@ -23,6 +23,7 @@ import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.StoreOptions;
 import io.oxbow.storage.UnusableDirectoryException;
+import io.oxbow.testkit.ExpectedFailure;
 import io.oxbow.testkit.SimulatedNode;
 import io.oxbow.testkit.Simulation;
 import java.util.ArrayList;
@@ -150,12 +151,7 @@ class RepairTest {
     List<String> names = SimulatedCluster.getNodeNames(SITE);
     alterStockOnAllSiteNodes();
 
-    // Restarts each stopped node, as a service manager does.
-    for (long millis = 0; millis < ROTATION_MILLIS; millis += 2000) {
-      simulation.runFor(2000);
-      names.forEach(cluster::startNode);
-    }
-    simulation.runUntil(() -> names.stream().allMatch(cluster::isReady), 30_000);
+    restartNodesForOneRotation(names);
 
     assertThat(failures)
         .hasSizeGreaterThanOrEqualTo(names.size())
@@ -258,6 +254,11 @@ class RepairTest {
     recordFailures(member);
     simulation.runFor(2L * CommitSettings.DEFAULTS.pipeline().durableMillis());
     List<String> siteNames = SimulatedCluster.getNodeNames(SITE);
+    List<Throwable> siteFailures = new ArrayList<>();
+    for (String name : siteNames) {
+      cluster.getCsnMonitor().recordDiskLoss(name);
+      recordFailures(simulation.getNode(name), siteFailures);
+    }
     simulation.getNetwork().isolate(siteNames);
     receiveBolts(writeCount);
     List<String> others =
@@ -280,6 +281,10 @@ class RepairTest {
     assertThat(simulation.getCounterTotal("commit_used_hints") > 0).isEqualTo(writeCount > 1);
     assertThat(readStock("hq-1")).containsEntry("available", writeCount + 1L);
     assertThat(failures).singleElement().asString().contains("partition site-001");
+    Map<String, Object> siteStock = readStock(NODE);
+    ExpectedFailure.expectFailure(
+        "diverged-member-feeds-sites",
+        () -> assertThat(siteStock).containsEntry("available", writeCount + 1L));
     simulation.getNetwork().healAll();
     cluster.startNode("hq-2");
     simulation.runFor(20_000);
@@ -287,6 +292,13 @@ class RepairTest {
     assertThat(SimulatedCluster.COMMIT_NODES)
         .allSatisfy(
             name -> assertThat(readStock(name)).containsEntry("available", writeCount + 1L));
+    restartNodesForOneRotation(siteNames);
+    assertThat(siteNames)
+        .allSatisfy(
+            name -> assertThat(readStock(name)).containsEntry("available", writeCount + 1L));
+    assertThat(siteFailures)
+        .hasSizeLessThanOrEqualTo(siteNames.size())
+        .allSatisfy(failure -> assertThat(failure).hasMessageContaining("partition site-001"));
     assertThat(failures).hasSize(1);
   }
 
@@ -311,12 +323,25 @@ class RepairTest {
     assertThat(failures).singleElement().asString().contains("partition " + partition);
   }
 
+  /** Restarts each stopped node, as a service manager does. */
+  private void restartNodesForOneRotation(List<String> names) {
+    for (long millis = 0; millis < ROTATION_MILLIS; millis += 2000) {
+      simulation.runFor(2000);
+      names.forEach(cluster::startNode);
+    }
+    simulation.runUntil(() -> names.stream().allMatch(cluster::isReady), 30_000);
+  }
+
   /** Does what the server does when its node stops. A failure of any other node fails the test. */
   private void recordFailures(SimulatedNode target) {
+    recordFailures(target, failures);
+  }
+
+  private static void recordFailures(SimulatedNode target, List<Throwable> recordedFailures) {
     target.setFailureHandler(
         failure -> {
           DamageMarker.recordFailure(target.getDisk(), failure);
-          failures.add(failure);
+          recordedFailures.add(failure);
         });
   }
 

@@ -6,6 +6,7 @@ import static io.oxbow.systemtests.Commands.runForJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.cluster.LocalCluster;
+import io.oxbow.testkit.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,15 @@ final class ImportAfterGapTest {
           () -> runCommand(load, second, directory).errors().contains("on the lines 2."));
       Files.writeString(second, "sku,quantity\nnew,1\n");
       runForJson(load + " --site site-001", second, directory);
+
+      runForJson(
+          "write put_site --args %s --wait 60s --timeout 120s --dir %s",
+          "{\"site\":\"new-site\",\"subscriptions\":[\"global\"],\"writable_partitions\":[]}",
+          directory);
+      Files.writeString(second, "sku,quantity\nlater,1\n");
+      Commands.Result later = runCommand(load, second, directory);
+      ExpectedFailure.expectFailure(
+          "ended-gap-refuses-imports", () -> assertThat(later.exitCode()).isZero());
     }
   }
 }

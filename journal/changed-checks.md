@@ -4,6 +4,7 @@
 
 | Check | Change | Why |
 | --- | --- | --- |
+| `ScannerDevice.drainOutbox`, in every simulated run | After the faults, it no longer restarts a client whose blocked write names the partition of the site where the device already is. Such a client must now drain without a restart. Seeds, limits and checks are unchanged | [The restarts never ended](bug-simulated-device-restarts-forever.md), and failed seed 7 |
 | `TailMergeTest.nodesThatNeverSplit...` and `tokenWithNewWritesOfTwoNodes...`, without concurrent writes | **Looser.** One request may be forwarded before node A has its first block of the other tail. After that none may be, and every answer is checked as before | A node names its view only once it is merging. A trace showed node B with its first block 100 ms before node A, and one read forwarded in between, with the right answer. The old schedule had no request in that window |
 | `CounterShifterTest`, `HotKeyDrainTest` | The first required fewer executions than half of the view's replays, and now than half of the textbook view's. The second required 0.5 to 2 replays for each write, and now fewer than 0.5 | A shift now counts once for a [run](counter-runs.md) of up to 64 writes. The limit on `HotKeyDrainTest`'s executions is unchanged |
 | `PartlyContendedDrainTest`, `ViewCheckpointTest.drainWithLongRebaseIntervalsTakesNoCheckpoint` | They register an index on the stock. The two tests of a delayed full replay also register a guard | They test the pacing of many replays. An unindexed counter is now shifted in runs, and a revocation replays nothing |

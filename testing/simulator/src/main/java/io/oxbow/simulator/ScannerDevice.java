@@ -170,8 +170,9 @@ final class ScannerDevice implements Participant {
         first.blockingProblem() == null
             ? ""
             : Objects.requireNonNull(first.write().toBody().args()).path("partition").asText();
-    // A blocked write to a shared partition must get its verdict wherever the device is.
-    if (SimulatedCluster.SITES.contains(blockedPartition)) {
+    // A blocked write to a shared partition must get its verdict wherever the device is. So must
+    // one at its partition's site: restarts there would preempt the lookup of an expired verdict.
+    if (SimulatedCluster.SITES.contains(blockedPartition) && !blockedPartition.equals(site)) {
       site = blockedPartition;
       restartScanner();
     } else if (!first.write().principal().equals(principal)) {

@@ -9,6 +9,7 @@ import io.oxbow.api.Problem;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,6 +72,28 @@ class SignedDeliveryTest {
     site.isReachable = true;
     site.runMillis(3000);
     assertThat(site.deliveries).hasSize(1);
+  }
+
+  @Test
+  void writeDeliveredToAnotherSiteLeavesTheOutboxAfterItsVerdictHasExpired() throws IOException {
+    changeShiftOffline();
+    StoredWrite delivered = device.core.listPendingWrites().get(0).write();
+    site.isReachable = true;
+    site.runMillis(3000);
+    site.commitWrites(
+        Map.of(List.of("ana", delivered.session(), delivered.sequence()), delivered.toBody()));
+    site.hasExpiredVerdicts = true;
+    site.validationScope = "site-002:1";
+    device.learnValidationScopes();
+    site.receivedWrites.clear();
+
+    device.principal = "ana";
+    site.runMillis(10_000);
+
+    assertThat(site.receivedWrites).isEmpty();
+    assertThat(device.errors).contains("forbidden");
+    assertThat(device.events).containsExactly("1 unknown expired");
+    assertThat(device.core.getPendingCount()).isZero();
   }
 
   @ParameterizedTest

@@ -8,6 +8,7 @@
   A batch is proposed whole once more at the end, for its results. After a refusal it is no longer split, since later writes may depend on that.
 - **Rejected.** A command that continues an earlier one's block needs that block in the replicated state, and in every replay of the write log.
 - **Result.** The same upload adds 339 KB to the Raft log.
-- **Limit.** The leader learns a cost only from an execution. So the blocks that are in flight at the first interruption are logged twice, and a batch three times.
-- **Tests.** `CostlyBacklogTest`, and `CostlyBatchTest.blockOfCostlyWritesIsLoggedOnce`.
+- **Still open.** The leader learns a cost only from an execution. So the blocks that are in flight at the first interruption are logged twice, and a batch three times.
+  A batch with a refusal is logged again after each budget: one refused write before 60 costly calls made 1,220 proposed writes. Its parts would have to carry the refused sessions, which needs a change of the command format.
+- **Tests.** `CostlyBacklogTest`, and `CostlyBatchTest.blockOfCostlyWritesIsLoggedOnce`. The first has an expected failure for each of the three open cases.
 - **Cost.** Command version 5, with `Block.has_partial_entry`. Until the upgrade is finalized, blocks are repeated whole. A part has no hint, and the leader decodes a split block on its main loop.

@@ -35,12 +35,13 @@ The host delayed the first pair most, and a limit of 115 s ended the backlogs th
 | 1,500 moves of 100 KB pallets into a shared partition | 1.12, 0.81 | 0.44, 0.35, 0.50 | 4,600-5,100 | 4,200-4,900 |
 | 1,000 costly calls | 0.12, 0.11 | 0.11, 0.10, 0.11 | 15,000-15,700 | 13,600-14,900 |
 
-**What stands in the way.** A duplicate still takes four to seven times the CPU time of a new write, so such a heal is no faster than before. In a profile with a smaller charge, four fifths of the worker's samples were in the look-ups, and over half of those in RocksDB's seeks.
+**Still open.** A duplicate still takes four to seven times the CPU time of a new write, so such a heal is no faster than before. In a profile with a smaller charge, four fifths of the worker's samples were in the look-ups, and over half of those in RocksDB's seeks.
 Each look-up opens two iterators, and small commands add their fixed costs. Answers that outlast a command would save most seeks for long sessions; that was not built. The two remaining misses were not profiled.
 
 ## Tests
 
 `DuplicateBacklogTest` counts the seeks on the executor loop. `ChangeCursorTest` compares cursors with a sorted map, and counts the changes that they visit. `CostlyBacklogTest` has the charges.
+Its `duplicatesDrainAboutAsFastAsNewWrites` is an expected failure: 4,000 duplicates take 860 ms of simulated time, and new writes 260 ms. That shows the costly lane's round trips, but neither the CPU time nor the two misses of 0.5 s, since execution takes no simulated time.
 A third of the simulator's seeds send costly batches to three nodes each (`CostlyBatchSender`).
 
 ## Cost

@@ -14,7 +14,7 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 | Wrong records | [hints](bug-wrong-value-spreads-through-hints.md), [repairs](bug-repair-copies-diverged-peer.md) | **The members' store reads doubled** in `bench commit --workload cold`. Its heal took 9% longer, in three noisy pairs on three shared cores |
 | Witnesses | [commits without them](bug-commits-without-witnesses.md), [outdated files](bug-outdated-topology-drops-witnesses.md), [a restore's wait for sites](bug-restore-misses-site-positions.md) | No verdict and no `latest` read while two are down, until an admin suspends the protection |
 | Restores | [repeated restores](bug-repeated-restore-loses-commits.md), [the drill](bug-drill-passes-where-restore-refuses.md), [the schedule](bug-schedule-destroys-good-backups.md), [branches](bug-restore-confuses-override-branches.md) | An empty backup or archive directory needs an admin's file |
-| Gaps | [replaced disks](bug-gap-loses-write-of-replaced-disks.md), [revocations](bug-gap-omits-unseen-revocation.md) (also [after a second restore](bug-second-restore-unblocks-revocation.md)), [deletions](bug-gap-omits-deleted-lifting.md), [causes](bug-gap-drops-cause-of-rejection.md), [details](bug-gap-loses-rejection-details.md), [an override's generation](bug-unseen-override-generation-is-reused.md) (also [beside a backup](bug-override-waits-for-backup.md)) | A new site disk copies up to 2 GiB from its peers. After an override, no write until two witnesses or the backup directory answer |
+| Gaps | [replaced disks](bug-gap-loses-write-of-replaced-disks.md), [revocations](bug-gap-omits-unseen-revocation.md) (also [after a second restore](bug-second-restore-unblocks-revocation.md)), [deletions](bug-gap-omits-deleted-lifting.md), [causes](bug-gap-drops-cause-of-rejection.md), [details](bug-gap-loses-rejection-details.md), [amended verdicts](bug-amended-verdict-truncates-run.md), [an override's generation](bug-unseen-override-generation-is-reused.md) (also [beside a backup](bug-override-waits-for-backup.md)) | A new site disk copies up to 2 GiB from its peers. After an override, no write until two witnesses or the backup directory answer |
 | Conflicts | [a refused scan](bug-refused-scan-commits-later.md), [a mistyped one](bug-refused-call-stops-reads.md), [a lagging node](bug-conflict-binds-after-read.md), [a resend's choice](bug-resend-names-another-choice.md), [its observations](bug-resend-observes-again.md) | Write format 6. A client that sends no `attempt` can get `deferred` at a cut site |
 | Freight | [recalls](bug-recalled-pallet-leaves-unlisted.md), [their audit](bug-recall-audit-is-incomplete.md), [titles](bug-pallet-has-two-titles.md), [reverts](bug-revert-ignores-later-writes.md), [attributes](bug-late-attributes-overwrite.md) | Program format 7, one more record for each pallet, and ids that are unique in the fleet. The speed is not measured |
 | Procedures | [a revert's race](bug-revert-misses-concurrent-writes.md), [deferred picks](bug-deferred-write-takes-later-holding.md), [computed keys](bug-inferred-choice-is-missed.md), [rankings](bug-ranking-call-is-rejected.md), kept choices that [overwrote a record](bug-kept-choice-overwrites-record.md), [mixed two](bug-pinned-variable-mixes-records.md) or [miscounted](bug-kept-choice-stores-wrong-count.md), [returns](bug-return-replaces-corrected-receipt.md), [early receipts](bug-shipment-within-partition.md), [expiry at a new owner](bug-expiry-needs-right-of-site.md), [index names](bug-computed-index-name-is-unchecked.md), [unlisted partitions](bug-import-denies-unlisted-partition.md), [hot records](bug-explanation-omits-sites-of-hot-record.md), [dock days](bug-full-dock-day-import.md), [titles in transit](bug-audit-misses-titles-in-transit.md), [imported receipts](bug-import-drops-needed-receipt.md) | Reverts take a final pass, and keep one more record for each that they change. An expiry waits for a new owner's seal. The speed is not measured |
@@ -41,6 +41,7 @@ No storm has been measured with these fixes, and no upgrade from 0.6.0 under loa
 - `torture --restores 10 --sites 3 --seed 137310318117537` did not finish on three saturated cores. Twice a site node on an old disk, with over 10,000 tentative writes, was not ready within 120 s, after two or three exact restores. No history was checked, and it has not been repeated on idle cores.
 - A disjoint tail of 4,000,000 writes takes [26 to 29 times the CPU time](counter-runs.md#still-open-a-disjoint-tail-of-4000000) of 400,000, and its view is up to 17 s stale. No test shows it.
 - `torture --sites 3 --rate 15 --duration 200s --seed 5` [still fails its check of a poor uplink](torture.md#seed-5-with-three-sites), also on idle cores. The cause is unknown.
+- Two costly backlogs [delay other sites' verdicts by up to 0.62 s](bug-duplicates-are-not-charged.md#measurements), where the target is 0.5 s. That delay has no test: neither was profiled, so no count is known that could stand for wall time.
 - On saturated cores, two upgraded members of a mixed group each stayed unready for 90 s. A member of 0.8.0 ignores the hints of 0.7.0.
 - Most of these fixes have directed tests, but no trigger in the random seeds or in `torture`.
 

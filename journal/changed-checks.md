@@ -214,6 +214,17 @@ An independent reader (a model) compared each with its earlier form, by reading.
 | `rerunOnAnotherMachineKeepsAReservation` | **Accepted.** It requires the stock that the expected failure did. The refusal at headquarters is the fix, and its cost is recorded |
 | `cellThatEqualsTheKeyColumnNameIsData` | **Restored as an expected failure,** with its known issue. The product had not changed, and the argument of two readings covers only a row directly below the header. The other reading of this test's file has no rows. The test of the refusal stays, with a file that is ambiguous |
 
+### A review of the checks of costly backlogs
+
+An independent reader (a model) compared each with its earlier form.
+
+| Check | Finding |
+| --- | --- |
+| `WriteLedger` | **The old one was wrong, and its replacement was looser than it needed to be.** The audit of titles may read a partition that the copy's site may not. But the exemption also covered the `already_exists` rejections that precede the audit. It no longer applies once such a complete reason is known for that CSN. It would still miss a needless withholding of the audit's reason, or of one whose withheld form arrives first. The code is always compared |
+| `DuplicateBacklogTest` | **Its replacement was weaker.** It set no bound on a command's duplicates, although later commands wait for the worker's seeks too. It bounds them again, but at 120: the largest command has 108, which misses the old expected failure's 100 |
+| `LargeEffectsTest` | As strict. It still fixes the number of commands, and checks the verdicts |
+| `CostlyBatchTest` and `LogReadsTest`, which the table lacks | Stricter. Expected failures became assertions |
+
 ## Release 0.7.0: the replaced recovery
 
 [Resubmission](resubmission.md) promises less than the former recovery where no witness survives. These tests were carried over with another expectation:

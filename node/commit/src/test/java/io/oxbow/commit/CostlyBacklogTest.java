@@ -13,8 +13,10 @@ import io.oxbow.replication.BlockBuilder;
 import io.oxbow.replication.Entry;
 import io.oxbow.replication.Verdict;
 import io.oxbow.runtime.ByteWriter;
+import io.oxbow.service.Refusal;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +63,9 @@ final class CostlyBacklogTest {
     assertThat(getCsn() - startCsn).isEqualTo(writeCount);
     // The first proposal shows the cost.
     assertThat(countProposedWrites()).isLessThan(2L * writeCount);
+    ExpectedFailure.expectFailure(
+        "costly-block-is-logged-repeatedly",
+        () -> assertThat(countProposedWrites()).isEqualTo(writeCount));
   }
 
   @Test
@@ -96,6 +101,41 @@ final class CostlyBacklogTest {
     assertThat(countProposedWrites()).isLessThanOrEqualTo(3 * 60);
     group.waitUntilReady();
     assertThat(readCallCount()).isEqualTo(60);
+    ExpectedFailure.expectFailure(
+        "costly-block-is-logged-repeatedly",
+        () -> assertThat(countProposedWrites()).isLessThan(2 * 60));
+  }
+
+  @Test
+  void costlyBatchWithARefusalIsProposedAtMostThreeTimes() {
+    startGroup(6);
+    List<WriteRequest> batch = new ArrayList<>();
+    batch.add(WriteRequest.createCall("gap", 2, "count_call", Map.of("is_costly", false)));
+    LongStream.rangeClosed(1, 60).forEach(sequence -> batch.add(createCall(sequence, true)));
+
+    List<WriteResult> results = group.submit("hq-2", TestGroup.ADMIN, batch).value();
+
+    assertThat(results.getFirst()).isInstanceOf(Refusal.class);
+    assertThat(results.subList(1, 61)).hasOnlyElementsOfType(WriteStatus.class);
+    group.waitUntilReady();
+    assertThat(readCallCount()).isEqualTo(60);
+    ExpectedFailure.expectFailure(
+        "costly-block-is-logged-repeatedly",
+        () -> assertThat(countProposedWrites()).isLessThanOrEqualTo(3L * batch.size()));
+  }
+
+  /** Execution takes no simulated time, so this counts only the costly lane's round trips. */
+  @Test
+  void duplicatesDrainAboutAsFastAsNewWrites() {
+    ScriptedSite site = startGroup(7);
+    ScriptedSite otherSite = group.addSite("site-2");
+
+    long newMillis = measureDrainMillis(site);
+    long duplicateMillis = measureDrainMillis(otherSite);
+
+    assertThat(readCallCount()).isEqualTo(4_000);
+    ExpectedFailure.expectFailure(
+        "duplicates-are-not-charged", () -> assertThat(duplicateMillis).isLessThan(2 * newMillis));
   }
 
   @Test
@@ -184,6 +224,18 @@ final class CostlyBacklogTest {
     group.waitUntilReady();
     initialProposedCount = group.simulation.getCounterTotal("commit_proposed_writes");
     return site;
+  }
+
+  private long measureDrainMillis(ScriptedSite site) {
+    group.waitUntil(() -> site.getUploadMember() != null);
+    long startMillis = group.simulation.getNowMillis();
+    for (int sequence = 1; sequence <= 4_000; sequence += 200) {
+      site.addEntry(createCalls(site, sequence, 200, /* costlyPeriod= */ Integer.MAX_VALUE));
+    }
+    site.waitUntilDrained();
+    long drainMillis = group.simulation.getNowMillis() - startMillis;
+    group.waitUntilReady();
+    return drainMillis;
   }
 
   private long countProposedWrites() {

@@ -268,9 +268,19 @@ final class WriteLedger {
       boolean isUnreadable =
           Verdict.isWithheld(status.outcome(), status.detail())
               && write.getOperation().procedure().equals("create_pallet")
-              && "already_exists".equals(Recorder.getDetail(status).get("code"));
+              && "already_exists".equals(Recorder.getDetail(status).get("code"))
+              && !hasReasonWithoutAudit(write, status.csn());
       recorder.recordVerdict(status, isRetryResponse, isUnreadable);
     }
+  }
+
+  /** Returns whether the write's known verdict at {@code csn} is complete, and not the audit's. */
+  private static boolean hasReasonWithoutAudit(SentWrite write, long csn) {
+    WriteStatus known = write.verdict;
+    return known != null
+        && known.csn() == csn
+        && !Verdict.isWithheld(known.outcome(), known.detail())
+        && !String.valueOf(Recorder.getDetail(known).get("message")).contains("has a title in");
   }
 
   private void recordRefusal(String node, SentWrite write, Refusal refusal) {

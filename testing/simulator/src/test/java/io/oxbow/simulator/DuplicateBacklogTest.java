@@ -24,6 +24,9 @@ final class DuplicateBacklogTest {
   /** Half as many duplicates, since each asks two replica sets. */
   private static final int MAX_COMMAND_LOOKUP_COUNT = 100;
 
+  /** Later commands also wait for the worker's seeks. The step budget pays for about 100. */
+  private static final int MAX_COMMAND_DUPLICATE_COUNT = 120;
+
   private final RecoveryCluster fleet = new RecoveryCluster(1, SITE, RecoveryCluster.OTHER_SITE);
 
   @Test
@@ -38,14 +41,17 @@ final class DuplicateBacklogTest {
 
     fleet.simulation.getNetwork().healAll();
     List<Long> countsByCommand = new ArrayList<>();
+    List<Long> duplicateCountsByCommand = new ArrayList<>();
     while (countDuplicates() < SESSION_COUNT) {
       long previousCount = countDuplicates();
       long previousLookupCount = countSerialLookups();
       fleet.simulation.runUntil(() -> countDuplicates() > previousCount, TIMEOUT_MILLIS);
       countsByCommand.add(countSerialLookups() - previousLookupCount);
+      duplicateCountsByCommand.add(countDuplicates() - previousCount);
     }
     assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(SESSION_COUNT);
     assertThat(countsByCommand).allMatch(count -> count <= MAX_COMMAND_LOOKUP_COUNT);
+    assertThat(duplicateCountsByCommand).allMatch(count -> count <= MAX_COMMAND_DUPLICATE_COUNT);
   }
 
   private void submitReceipts(String node) {

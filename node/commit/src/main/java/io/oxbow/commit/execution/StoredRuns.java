@@ -137,6 +137,13 @@ final class StoredRuns {
     return answer.run();
   }
 
+  /** Like {@link #findRun}, but reads the store, and never returns only a part of the run. */
+  @Nullable VerdictRun readWholeRun(String replicaSet, SessionKey session, long sequence) {
+    Lookups lookups = getLookups(replicaSet, session);
+    serialLookupCount++;
+    return state.readHeldView(view -> readAnswer(view, lookups, sequence)).run();
+  }
+
   private Lookups getLookups(String replicaSet, SessionKey session) {
     return lookupsByKey.computeIfAbsent(new Key(replicaSet, session), Lookups::new);
   }

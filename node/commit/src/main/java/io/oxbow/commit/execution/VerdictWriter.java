@@ -266,7 +266,7 @@ final class VerdictWriter {
   boolean tryAddDetails(
       String replicaSet, PendingWrite pending, SessionRecord record, Verdict complete, long csn) {
     Source source = new Source(replicaSet, new SetRecords(replicaSet), 0);
-    VerdictRun stored = findRun(replicaSet, pending);
+    VerdictRun stored = findWholeRun(replicaSet, pending);
     if (stored == null) {
       OpenRun run = extendRun(source, pending.session, pending.sequence, complete, csn);
       run.isExplicit = true;
@@ -441,7 +441,18 @@ final class VerdictWriter {
     return run;
   }
 
-  /** Returns the run of {@code replicaSet} that holds the write's sequence, in this command too. */
+  /** Like {@link #findRun}, but with all verdicts of the run, which its replacement must keep. */
+  private @Nullable VerdictRun findWholeRun(String replicaSet, PendingWrite pending) {
+    OpenRun open = findOpenRun(replicaSet, pending.session, pending.sequence);
+    return open == null
+        ? storedRuns.readWholeRun(replicaSet, pending.session.key, pending.sequence)
+        : VerdictRun.decode(open.lastSequence, open.builder.build());
+  }
+
+  /**
+   * Returns the run of {@code replicaSet} that holds the write's sequence, in this command too. It
+   * may lack the other sequences, and members may differ in which ones.
+   */
   @Nullable VerdictRun findRun(String replicaSet, PendingWrite pending) {
     SessionProgress session = pending.session;
     long sequence = pending.sequence;

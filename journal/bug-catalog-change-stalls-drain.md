@@ -37,6 +37,12 @@ A rebase tests each write against the difference of the two catalogs, and runs o
 The filter needs the write, its rows, and three bits for the rare uses that those do not show (`CatalogUse`). The bits fit in the write's node.
 
 - **Cost.** The test reads every write of the tail once, and for a recall or an index its rows too. The site shows no new verdict meanwhile. View checkpoints have version 6, so the first start after the upgrade executes the tail.
-- **What remains.** A guard, a change of the site's own rights and the end of an upgrade replay everything. So does any change for a tail of imports. `FullReplayDelay` still postpones such a replay, and with it the verdicts. It estimates the affected writes from a sample of 128.
 - **Test.** `WarehouseReplayTest` counts the replays for each kind of change, and compares the view with textbook replay under random changes. `CatalogReplayTest.revocationOfAnotherPrincipalReplaysNoWrite` failed before.
   `PartlyContendedDrainTest` checks that verdicts flow. The simulator's view oracle checks the filter among its other faults.
+
+## Still open
+
+A guard, a change of the site's own rights and `finalize` affect every write. So does any change for a tail of imports, and an index or a recall can affect much of a tail.
+`FullReplayDelay` still postpones such a replay, and with it the verdicts. It estimates the affected writes from a sample of 128. A tail that drains slowly is replayed whole instead.
+
+`PartlyContendedDrainTest.verdictsFlowAfterANewGuard` is expected to fail. Its site shows the first verdict when 2,833 of 60,000 writes are left, and replays those. The other triggers have no such test.

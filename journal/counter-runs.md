@@ -64,6 +64,7 @@ The staleness fell from 6.1 s to between 0.44 and 0.67 s. The last 1% of the tai
 
 It takes 26 to 29 times the CPU time of 400,000, against a limit of 12, and no write is replayed. Its view has 3.3 GB and a cache of 418 MB. One run loaded 1,444,000 pages, seven times the view's size.
 Reading and writing those was the largest item of its profile, followed by `HashIndex.find`. Which accesses load the pages was not found.
+It has no expected failure: tests do not assert speed, and a count of page loads with a small cache was not tried.
 
 ## Checks
 

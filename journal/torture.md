@@ -146,3 +146,5 @@ A run fails on any finding of [the checker](../docs/reference/torture.md#the-che
 | A restarted member stayed behind | Still behind after 120 s | The run met no such failure | Probably the same. It restarts just before a batch of costly calls, which it must execute with a cold JVM |
 | `SerialExecution` and `IdenticalPrefix` | 32 | None, with the corrected checker | The model [did not know the rejection `forbidden`](changed-checks.md#release-080) |
 | `Progress`: 180,000 bytes took over 6 periods of 5 s at 256 kbit/s | Failed | **Failed** | **Unknown.** It failed before [the changes of failover](member-failover.md) too |
+
+That last failure, of `PoorUplinkCheck`, is still open. No test reproduces it, so it has no expected failure.

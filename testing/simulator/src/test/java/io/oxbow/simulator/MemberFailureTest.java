@@ -2,8 +2,12 @@ package io.oxbow.simulator;
 
 import static io.oxbow.simulator.SimulatedCluster.COMMIT_NODES;
 import static io.oxbow.simulator.SimulatedCluster.SITES;
+import static io.oxbow.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oxbow.engine.record.RecordKey;
+import io.oxbow.service.ReadView;
+import io.oxbow.service.RecordResult;
 import io.oxbow.service.WriteResult;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
@@ -14,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -71,6 +76,40 @@ final class MemberFailureTest {
       }
     }
     assertThat(simulation.getCounterTotal("consensus_elections_won")).isOne();
+  }
+
+  /** Each member is paused in turn, so one of them has the site node's query link. */
+  @Test
+  void latestReadAvoidsAPausedMember() {
+    List<String> blockingMembers = new ArrayList<>();
+    for (String member : COMMIT_NODES) {
+      assertThat(isLatestReadServed()).as("before the pause of %s", member).isTrue();
+      simulation.getNode(member).pause();
+      if (!isLatestReadServed()) {
+        blockingMembers.add(member);
+      }
+      simulation.getNode(member).resume();
+      simulation.runFor(4_000);
+    }
+
+    expectFailure(
+        "latest-read-waits-for-paused-member", () -> assertThat(blockingMembers).isEmpty());
+  }
+
+  /** Returns whether a {@code latest} read succeeds within {@code MAX_VERDICT_MILLIS}. */
+  private boolean isLatestReadServed() {
+    RecordKey key = RecordKey.of("global", "stock/bolt");
+    List<SimulatedCluster.Answer<RecordResult>> answers = new ArrayList<>();
+    long startMillis = simulation.getNowMillis();
+    fleet.cluster.<RecordResult>sendRequest(
+        RecoveryCluster.NODE_A,
+        RecoveryCluster.TIMEOUT_MILLIS,
+        (service, responder) ->
+            service.getRecord(NodePair.CONTEXT, key, ReadView.LATEST, responder),
+        answers::add);
+    simulation.runUntil(() -> !answers.isEmpty(), RecoveryCluster.TIMEOUT_MILLIS);
+    return answers.getFirst().value() != null
+        && simulation.getNowMillis() - startMillis < MAX_VERDICT_MILLIS;
   }
 
   /** Returns the longest verdict from the failure of {@code member} until after its return. */

@@ -4,6 +4,7 @@ import static io.oxbow.simulator.RecoveryCluster.NODE_A;
 import static io.oxbow.simulator.RecoveryCluster.NODE_B;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
+import static io.oxbow.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.write.WriteRequest;
@@ -70,6 +71,21 @@ final class PartlyContendedDrainTest {
 
     assertThat(fleet.getStatus(NODE_A).tentativeCount()).isGreaterThan(writeCount / 2);
     assertThat(getReplayCount(fleet, NODE_A)).isZero();
+  }
+
+  @Test
+  void verdictsFlowAfterANewGuard() {
+    int writeCount = SIZE_FACTOR * SHORT_WRITE_COUNT;
+    RecoveryCluster fleet = createBacklog(writeCount);
+    registerGuard(fleet);
+
+    fleet.simulation.getNetwork().healAll();
+    fleet.simulation.runUntil(() -> fleet.getStatus(NODE_A).tentativeCount() < writeCount, 60_000);
+
+    long tentativeCount = fleet.getStatus(NODE_A).tentativeCount();
+    expectFailure(
+        "catalog-change-stalls-drain",
+        () -> assertThat(tentativeCount).isGreaterThan(writeCount / 2));
   }
 
   /** The index affects two thirds of the writes. */

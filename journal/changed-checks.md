@@ -4,6 +4,7 @@
 
 | Check | Change | Why |
 | --- | --- | --- |
+| `BlockPreparerTest` | `aLinkGetsNoLookaheadWhileOtherLinksKeepTheGroupBusy` is replaced by `theEarliestLinksAreServedAheadUntilTheirChainsAreLong`. `fewerBlocksArePreparedAtOnceWhileOrderedCommandsWait` expects 5, 4 and 3 preparations at delays of 0, 30 and 250 ms, where it expected 8, 5 and 3 at 0, 25 and 250 ms | The earliest links are now prepared several blocks ahead, and at most five eighths of the threads prepare, so that few sites share the block cache |
 | `ScannerDevice.drainOutbox`, in every simulated run | After the faults, it no longer restarts a client whose blocked write names the partition of the site where the device already is. Such a client must now drain without a restart. Seeds, limits and checks are unchanged | [The restarts never ended](bug-simulated-device-restarts-forever.md), and failed seed 7 |
 | `TailMergeTest.nodesThatNeverSplit...` and `tokenWithNewWritesOfTwoNodes...`, without concurrent writes | **Looser.** One request may be forwarded before node A has its first block of the other tail. After that none may be, and every answer is checked as before | A node names its view only once it is merging. A trace showed node B with its first block 100 ms before node A, and one read forwarded in between, with the right answer. The old schedule had no request in that window |
 | `CounterShifterTest`, `HotKeyDrainTest` | The first required fewer executions than half of the view's replays, and now than half of the textbook view's. The second required 0.5 to 2 replays for each write, and now fewer than 0.5 | A shift now counts once for a [run](counter-runs.md) of up to 64 writes. The limit on `HotKeyDrainTest`'s executions is unchanged |
@@ -224,6 +225,22 @@ An independent reader (a model) compared each with its earlier form.
 | `DuplicateBacklogTest` | **Its replacement was weaker.** It set no bound on a command's duplicates, although later commands wait for the worker's seeks too. It bounds them again, but at 120: the largest command has 108, which misses the old expected failure's 100 |
 | `LargeEffectsTest` | As strict. It still fixes the number of commands, and checks the verdicts |
 | `CostlyBatchTest` and `LogReadsTest`, which the table lacks | Stricter. Expected failures became assertions |
+
+### A review of the checks of replays, merges and preparers
+
+An independent reader (a model) compared each with its earlier form, and ran two with planted bugs.
+
+| Check | Finding |
+| --- | --- |
+| `TailMergeTest` | **Looser, and the exempted request shows a fault.** Forwarding it is correct, but if node A dies then, node B refuses the scanner's reads. That is a new case of [a known issue](bug-tail-merge-refuses-reads.md), and now has an expected failure. The old check passed only by its schedule, and the exemption is limited to one request |
+| `ViewCheckpointTest` | As strict. Its assertions are unchanged, and it fails when the checkpointer watches the published prefix in place of the commit log |
+| `BlockPreparerTest` | As strict, for an intended change of policy. The new test fails without the limit on a chain. The counts are still exact, and still have three levels |
+| `PartlyContendedDrainTest.rebaseTakesAllBatchesOfAFullQueue` | **Looser, for the second time in this release. Accepted.** The limit is still far below the recorded mean of its bug, but a rise of a fifth now passes. The reader did not repeat the measurements |
+| `CounterShifterTest`, `HotKeyDrainTest` | They follow the new unit of the count. The first has a larger baseline, and gains a limit on the replays. The second has a lower upper limit |
+| The history checker's `forbidden` verdicts | The old check was wrong. The exemption needs the driver's own record of a first attempt at a site without the right, and that exact reason. It allows the rejection and does not require it. The change is in `CommitOrderCheck` |
+| `VerdictStreamTest`, `UplinkProgressTest` | Stricter. Expected failures became assertions, with the same workloads and limits |
+| `RangeReadLimitsTest.callThatSelectsInTwoVariablesDoesNotMixTwoRecords` | The old test was wrong: no serial execution deletes job c and stores the id d. The new one requires the rejection, and that all three jobs remain |
+| `ScannerDevice.drainOutbox` | It corrects the simulator, and the outbox must still drain. No seed now restarts a blocked client at its own site after the faults |
 
 ## Release 0.7.0: the replaced recovery
 

@@ -141,6 +141,20 @@ final class TailMergeTest extends SessionTestBase {
   }
 
   @Test
+  void scannerWhoseFirstNodeDiesReadsAWriteThatPrecededThatNodesMerge() {
+    acceptTailsAndRejoin(SIDE_WRITE_COUNT / 2);
+    SimulatedNetwork network = cluster.getSimulation().getNetwork();
+    network.setBandwidth(NODE_C, NODE_A, SLOW_BYTES_PER_SECOND / 100);
+    network.setBandwidth(NODE_C, NODE_B, SLOW_BYTES_PER_SECOND);
+    waitUntilMerging();
+    assertThat(isFirstNodeUnawareOfMerge()).isTrue();
+
+    SimulatedCluster.Answer<RecordResult> answer = readAfterFirstNodeDies();
+    ExpectedFailure.expectFailure(
+        "tail-merge-refuses-reads", () -> assertThat(answer.refusal()).isNull());
+  }
+
+  @Test
   void nodeThatWasSplitOffAcknowledgesWritesWhileItsTailIsSent() {
     acceptTailsAndRejoin(SIDE_WRITE_COUNT);
     for (String node : List.of(NODE_A, NODE_B)) {

@@ -14,6 +14,6 @@
   of its writes, so the receiver appends them ahead of the merged ones, as it does its own (`PeerViews`). A node does not name a view in which a write follows one that only its running rebase has.
 - **What remains.** A view takes only writes that sort after its last. If two nodes accept writes at the same moment, one of them cannot append the other's until the merge ends, and forwards the reads as before.
   If that other node then dies, its clients' reads are refused until the merge ends. Inline writes, built-in procedures and retries of exceptions are not forwarded.
-  One writer is enough if its peer begins to merge first: until a node has its first block of the other tail, it names no view. An independent reader (a model) found that case in [a loosened check](changed-checks.md). No fix was attempted.
+  One writer is enough if its peer begins to merge first: until a node has its first block of the other tail, it names no view. An independent reader (a model) found that case in [a loosened check](changed-checks.md). It shows in the simulator. Seven attempts on real processes missed the short interval, in which one node merges and the other does not. No fix was attempted.
 - **Test.** `TailMergeTest.tokenWithNewWritesOfTwoNodesIsServedDuringTheMerge`, `writeIsAcceptedOnceAlthoughThePeerThatTookItDoesNotAnswer` and `scannerWhoseFirstNodeDiesReadsDuringTheMerge`.
   `scannerWhoseFirstNodeDiesReadsAlthoughBothNodesHaveAcceptedWrites` is expected to fail; its fix needs the second view. `scannerWhoseFirstNodeDiesReadsAWriteThatPrecededThatNodesMerge` is expected to fail too.

@@ -5,8 +5,8 @@
   One live write did the same through a supplied value. If an audit did see the difference, it stopped the healthy auditor.
 - **Cause.** A member checked a hint's base by its version, or by the absence of a later change, and never by its value. Supplied values were only sampled. Each member drew its audits alone, so an auditor was always in the minority.
 - **Fix.** No member takes a record on one other member's word.
-  - A hint carries a CRC-32C of each base value. Its preparer names a second member, in rotation, which reads the same records and sends the others a confirmation (`StoreVerifier`). That lists the keys on which it found anything else.
-  - A member compares those keys with its own records, and all keys if the confirmation is late. It executes the components that differ. So a confirmation, like a hint, is never awaited.
+  - A hint carries a CRC-32C of each base value. Its preparer names a second member, which reads the same records and sends the others a confirmation (`StoreVerifier`). That lists the keys on which it found anything else.
+  - A member compares those keys with its own records, and all keys if the confirmation is late. It executes the components that differ. So no ordered command awaits a confirmation.
   - Supplied values go to a second member, which passes on those that it holds too.
   - The preparer draws the audits, so all members execute the same block, and each keeps its own result.
   - A difference stops nobody by itself. Every member is told to compare the record with the group (`RangeVote`), and one that differs from a majority stops.
@@ -43,5 +43,4 @@ The heal took 9% longer on average, and between 10% less and 19% more in single 
 
 `store_reads` leaves the verifier's reads out, and still doubled. So members often read bases themselves, and the group made about three times the reads in all.
 In a further run, `commit_unconfirmed_hints` showed why: on these saturated cores, the confirmations of about a quarter of the drain's hints were late. In the simulator's drains about 0.3% were.
-The preparer could hold a block until its confirmation has arrived. That was not tried.
-The full storm on separate machines was not repeated. Its cold reads reach the disk, so it may lose more.
+On five machines, whose cold reads reach the disk, it about doubled the full storm's heal time. A block now waits for its confirmation, and a replica set keeps its verifier. [storm-0.8.md](storm-0.8.md) has the cost that remains.

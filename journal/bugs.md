@@ -11,7 +11,7 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 | Inputs that stopped nodes | [catalog changes](bug-catalog-changes-exhaust-members.md), [expiry](bug-exception-expiry-exhausts-members.md), [range bounds](bug-long-range-bound-stops-site.md), [similar keys](bug-similar-keys-stop-json-parsers.md), [large reads](bug-large-reads-exhaust-site-node.md), [a checkpoint without room](bug-incremental-checkpoint-fills-disk.md) | Up to 0.1 µs for each parsed write. An incremental checkpoint needs three times its size free |
 | Stale answers | [a cut member](bug-stale-member-reports-fleet-state.md), [a recall's CSN](bug-latest-read-omits-recall.md) | A read index for each such request, which fails while the group cannot commit |
 | Final refusals | [forwarded writes](bug-forwarded-write-refused-but-committed.md), [linked writes](bug-linked-write-passes-refused-predecessor.md) | More `outcome_unknown`. Command version 5 |
-| Wrong records | [hints](bug-wrong-value-spreads-through-hints.md), [repairs](bug-repair-copies-diverged-peer.md) | **The members' store reads doubled** in `bench commit --workload cold`. Its heal took 9% longer, in three noisy pairs on three shared cores |
+| Wrong records | [hints](bug-wrong-value-spreads-through-hints.md), [repairs](bug-repair-copies-diverged-peer.md) | The members read each cold record twice. At first that about doubled the heal time of the storm on five machines. **It is [still 14% longer](storm-0.8.md)** than with 0.7.0, in one run against three |
 | Witnesses | [commits without them](bug-commits-without-witnesses.md), [outdated files](bug-outdated-topology-drops-witnesses.md), [a restore's wait for sites](bug-restore-misses-site-positions.md) | No verdict and no `latest` read while two are down, until an admin suspends the protection |
 | Restores | [repeated restores](bug-repeated-restore-loses-commits.md), [the drill](bug-drill-passes-where-restore-refuses.md), [the schedule](bug-schedule-destroys-good-backups.md), [branches](bug-restore-confuses-override-branches.md) | An empty backup or archive directory needs an admin's file |
 | Gaps | [replaced disks](bug-gap-loses-write-of-replaced-disks.md), [revocations](bug-gap-omits-unseen-revocation.md) (also [after a second restore](bug-second-restore-unblocks-revocation.md)), [deletions](bug-gap-omits-deleted-lifting.md), [causes](bug-gap-drops-cause-of-rejection.md), [details](bug-gap-loses-rejection-details.md), [amended verdicts](bug-amended-verdict-truncates-run.md), [an override's generation](bug-unseen-override-generation-is-reused.md) (also [beside a backup](bug-override-waits-for-backup.md)) | A new site disk copies up to 2 GiB from its peers. After an override, no write until two witnesses or the backup directory answer |
@@ -32,13 +32,13 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 
 `bench upgrade --sites 3 --rate 30 --late-writes 3000` from 0.7.0 checked 42,148 writes without a violation, before the testers' last fixes.
 
-A new tester then attacked each group of fixes. They found about twenty more bugs, most of them caused by a fix, and fixed or listed each. Their own fixes have had no such attack.
+A new tester then attacked each group of fixes. They found about thirty more bugs, most of them caused by a fix, and fixed or listed each. Their own fixes have had no such attack, nor have the changes to failover, a site's latency and the members' speed.
 
-No storm has been measured with these fixes, and no upgrade from 0.6.0 under load.
+No storm of real sites has been measured across machines with these fixes, and no upgrade from 0.6.0 under load. The targets for a killed, paused or slow member and for a site's latency were measured only on one machine.
 
 ### Leads
 
-- `torture --restores 10 --sites 3 --seed 137310318117537` did not finish on three saturated cores. Twice a site node on an old disk, with over 10,000 tentative writes, was not ready within 120 s, after two or three exact restores. No history was checked, and it has not been repeated on idle cores.
+- `torture --restores 10 --sites 3 --seed 137310318117537` did not finish on three saturated cores. Twice a site node on an old disk, with over 10,000 tentative writes, was not ready within 120 s, after two or three exact restores. On twelve cores of its own, at f1f6d023 with one changed constant, it made all ten restores, and **failed**: recalls at two sites had no verdict after 180 s, and a depot had 222 units fewer than expected (`AtMostOnce`). It was stopped after 11 minutes, before the history was checked. Whether the units were lost, or only still held, is not known.
 - A disjoint tail of 4,000,000 writes takes [26 to 29 times the CPU time](counter-runs.md#still-open-a-disjoint-tail-of-4000000) of 400,000, and its view is up to 17 s stale. No test shows it.
 - `torture --sites 3 --rate 15 --duration 200s --seed 5` [still fails its check of a poor uplink](torture.md#seed-5-with-three-sites), also on idle cores. The cause is unknown.
 - Two costly backlogs [delay other sites' verdicts by up to 0.62 s](bug-duplicates-are-not-charged.md#measurements), where the target is 0.5 s. That delay has no test: neither was profiled, so no count is known that could stand for wall time.

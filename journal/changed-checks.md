@@ -211,7 +211,7 @@ An independent reader (a model) compared each with its earlier form, by reading.
 | `StockModel`, `OperationAudit` and `WriteLedger` | As strict. The exemptions match one exact call and the code `invalid`, and the model rejects what it used to apply. They accept a refusal of that call even if it was queued, so only the counter `rejected_invalid_calls` shows that some queued ones get a verdict |
 | `ProgressCheck`, `SegmentLogFaultTest`, `MissingSegmentTest`, `DigestPaceTest`, `ImportAfterGapTest` and the simultaneous imports | Stricter |
 | `LocalDiskTest.readsRecordsWhileAnotherThreadSyncsAndRollsSegments`, changed by that reader | It required one file after a truncation, and failed with the marker. It now requires exactly one segment and its marker, by name |
-| `RepairTest.stopsOnlyTheDivergedMemberThatReceivesAnUpload`, changed by that reader and not reviewed again | **The old one was wrong.** Any stop of a site node failed it, but it passed with [the wrong stock at all three](bug-diverged-member-feeds-sites.md), because no digest reached that record in time. It keeps its assertions on the members. Each site node may now stop once, for that partition, and must end with the right stock |
+| `RepairTest.stopsOnlyTheDivergedMemberThatReceivesAnUpload`, changed by that reader. A second reader (a model) accepts it and the row above: it now allows each site node one stop, but adds the site's wrong answer as an expected failure, and requires the repair | **The old one was wrong.** Any stop of a site node failed it, but it passed with [the wrong stock at all three](bug-diverged-member-feeds-sites.md), because no digest reached that record in time. It keeps its assertions on the members. Each site node may now stop once, for that partition, and must end with the right stock |
 | `rerunOnAnotherMachineKeepsAReservation` | **Accepted.** It requires the stock that the expected failure did. The refusal at headquarters is the fix, and its cost is recorded |
 | `cellThatEqualsTheKeyColumnNameIsData` | **Restored as an expected failure,** with its known issue. The product had not changed, and the argument of two readings covers only a row directly below the header. The other reading of this test's file has no rows. The test of the refusal stays, with a file that is ambiguous |
 

@@ -153,3 +153,40 @@ A live verdict took 123 ms, and the slowest 1% took 237 ms or more. Before the s
 - The p99. It is 140 ms without a storm on these machines, so the storm may add 10.
 
 The next steps are live writes that only one member executes and encodes, and the two ramps. [fleet-warehouse.md](fleet-warehouse.md) has what real site nodes add.
+
+## Release 0.8.0
+
+Run 4 of [storm-0.8.md](storm-0.8.md#three-pairs), with every answer checked and an outage of 120 s. It healed in **102 s, or 3.0 times the limit**. Release 0.7.0 took 87.5, 89.5 and 92.2 s on the same machines.
+The limit counts one read of each cold key. This release makes two, since a second member confirms each record. Without a block cache, the disks alone would then need 80 to 116 s.
+
+| Phase, in seconds from the reconnection | Half of the sites | 90% | The last | Long tail |
+| --- | --- | --- | --- | --- |
+| First verdict | 1.7 | 2.1 | 2.5 | 0.4 |
+| Half of the verdicts | 48.9 | 86.2 | 92.1 | 5.9 |
+| Healed | 58.4 | 98.0 | 102.2 | 4.2 |
+
+A live verdict took 130 ms, and the slowest 1% took 395 ms or more. Before the storm they took 78 and 97 ms.
+
+| Share of the cores' time, up to the 90% | hq-1 | hq-2 | hq-3, the leader | hq-4 | hq-5 |
+| --- | --- | --- | --- | --- | --- |
+| Computing | 60% | 61% | 60% | 61% | 53% |
+| In the kernel: sending, receiving, and issuing disk requests | 20% | 20% | 20% | 19% | 15% |
+| Idle, with a thread waiting for the disk | 6% | 7% | 7% | 7% | 5% |
+| Idle otherwise | 14% | 12% | 13% | 12% | 19% |
+| Taken by the host | 0% | 1% | 1% | 1% | 8% |
+| Sent, in MB/s | 68 | 62 | 121 | 53 | 7 |
+| Disk reads a second, and the time of one | 39,000; 1.1 ms | 34,000; 1.4 ms | 31,000; 1.4 ms | 29,000; 1.6 ms | 16,000; 1.5 ms |
+
+**What they waited for.** The leader had no prepared block for 84% of the time, and its budget was full for 11%. At four members, all five preparers were busy for 81 to 93% of the time, and a block took 77 to 85 ms, of which about 24 were CPU time.
+
+**Why the last were last.** They were served last, by design. The first three seconds averaged 246,000 verdicts a second and the last five 195,000, which costs about 5 s. hq-5 was slow, and prepared a seventh as much as the others.
+
+**What stands in the way.**
+
+- The second read. Verifying hints takes 0.4 to 0.9 µs a verdict, and verifying supplied values 0.2 to 0.3. A verdict costs 10.3 to 10.7 µs at the four faster members, against 8.1 to 9.6 with 0.7.0.
+- The block cache. It holds the heads of about 18 of the benchmark's sites, and a member prepares or verifies nearly that many. Two more preparers cut the rate by 30%. **A real site has eight times the pallets, and would get few hits**, so its storm would be nearer to that rate, or below it.
+- Chains of blocks keep few sites active, but 43% of the blocks then have a stale component, and every member decodes them. Restoring only the needed rows would save about 1%.
+- The live load still takes 51 to 64 µs a write without a storm. Live writes that one member executes and encodes were not built, and neither ramp was shortened.
+- The p99 is 298 ms above that before the storm, where the target is 70. A typical second has 195 ms, and about ten seconds had 400 to 1,080 ms. Their cause was not traced.
+
+The next step is to confirm a site's stored heads once, by a digest of their range at two members, in place of each key. That would remove the second read, the wait and the chains. It was not built.

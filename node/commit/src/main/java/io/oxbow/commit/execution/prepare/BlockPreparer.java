@@ -85,7 +85,10 @@ public final class BlockPreparer {
   private static final double MAX_THROTTLING_DELAY_MICROS = 35_000;
   private static final double MIN_RUNNING_SHARE = 0.375;
 
-  /** More preparations would add no rate, and the blocks of more sites to the store's cache. */
+  /**
+   * With more preparations, their sites' blocks overflow the store's cache. See
+   * journal/storm-0.8.md.
+   */
   private static final double MAX_RUNNING_SHARE = 0.625;
 
   /** A leader reports its queue at least ten times as often. Without one, nothing is queued. */

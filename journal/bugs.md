@@ -38,7 +38,7 @@ No storm of real sites has been measured across machines with these fixes, and n
 
 ### Leads
 
-- `torture --restores 10 --sites 3 --seed 137310318117537` did not finish on three saturated cores. Twice a site node on an old disk, with over 10,000 tentative writes, was not ready within 120 s, after two or three exact restores. On twelve cores of its own, at f1f6d023 with one changed constant, it made all ten restores, and **failed**: recalls at two sites had no verdict after 180 s, and a depot had 222 units fewer than expected (`AtMostOnce`). It was stopped after 11 minutes, before the history was checked. Whether the units were lost, or only still held, is not known.
+- `torture --restores 10 --sites 3 --seed 137310318117537` did not finish on three saturated cores. Twice a site node on an old disk, with over 10,000 tentative writes, was not ready within 120 s, after two or three exact restores. On twelve cores of its own, at f1f6d023 with one changed constant, it made all ten restores, and **failed**: recalls at two sites had no verdict after 180 s, and a depot had 222 units fewer than expected (`AtMostOnce`). It was stopped after 11 minutes, before the history was checked. [The members had diverged](bug-prefetched-absence-hides-run.md) and lost their quorum, so the depot's 265 unpicked holds could not all expire. That probably explains the units, but was not checked. The recalls had failed before that. The run has not been repeated with the fix.
 - A disjoint tail of 4,000,000 writes takes [26 to 29 times the CPU time](counter-runs.md#still-open-a-disjoint-tail-of-4000000) of 400,000, and its view is up to 17 s stale. No test shows it.
 - `torture --sites 3 --rate 15 --duration 200s --seed 5` [still fails its check of a poor uplink](torture.md#seed-5-with-three-sites), also on idle cores. The cause is unknown.
 - Two costly backlogs [delay other sites' verdicts by up to 0.62 s](bug-duplicates-are-not-charged.md#measurements), where the target is 0.5 s. That delay has no test: neither was profiled, so no count is known that could stand for wall time.

@@ -224,7 +224,8 @@ final class StoredRuns {
     Map.Entry<Long, Effect> changed = lookups.changedRuns.ceilingEntry(sequence);
     // A new run that ends after an absence may start within it.
     if (changed == null || (answer.run() != null && changed.getKey() > answer.storedLast())) {
-      return answer;
+      // The changes below the sequence are unchecked, and the caller reuses this answer.
+      return new Answer(sequence, answer.last(), answer.run(), answer.storedLast());
     }
     // Runs do not overlap, and the floor precedes this one, so it decides each of its sequences.
     answer =

@@ -3,12 +3,18 @@ package io.oxbow.commit.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.oxbow.commit.cache.FlushUnit;
+import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.log.Command;
+import io.oxbow.commit.state.AppliedState;
+import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.Outcome;
+import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.write.Caller;
 import io.oxbow.engine.write.Role;
+import io.oxbow.engine.write.SessionKey;
 import io.oxbow.engine.write.VersionVector;
 import io.oxbow.engine.write.Write;
 import io.oxbow.engine.write.WriteRequest;
@@ -18,6 +24,7 @@ import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictCodec;
+import io.oxbow.replication.VerdictRun;
 import io.oxbow.replication.state.StateView;
 import io.oxbow.replication.wire.ResubmissionStep;
 import io.oxbow.replication.wire.ResubmittedWrite;
@@ -80,6 +87,39 @@ final class PrefetchedVerdictsTest {
     assertThat(listVerdicts(prefetching))
         .extracting(Verdict::detail)
         .containsExactly(REASON, REASON, REASON);
+  }
+
+  @Test
+  void aLookUpBelowAnEarlierOneFindsARunThatWasWrittenAfterThePrefetch() {
+    SessionKey session = writes.getFirst().getSessionKey();
+    StoredRuns runs = new StoredRuns(prefetching.state);
+    runs.expectLookup(SITE, session, 1);
+    runs.expectLookup(SITE, session, 3);
+    runs.prefetchRuns(1 << 20);
+
+    VerdictRun.Builder run = new VerdictRun.Builder(1, 0);
+    run.addVerdict(createRejection(writes.getFirst()));
+    applyWithoutFlush(new SetRecords(SITE).createVerdictRunKey(session, 1), run.build());
+
+    assertThat(runs.findRun(SITE, session, 3)).isNull();
+    assertThat(runs.findRun(SITE, session, 1)).isNotNull();
+  }
+
+  private void applyWithoutFlush(RecordKey key, byte[] value) {
+    AppliedState before = prefetching.state.getApplied();
+    RecordCache cache = before.cache();
+    FlushUnit flushUnit = new FlushUnit(SessionRecord.PARTITION);
+    long address = cache.put(key, before.csn() + 1, value, /* mayBeCached= */ false);
+    flushUnit.addChange(key, address, RecordCache.getEntryBytes(key, value));
+    prefetching.state.publishApplied(
+        new AppliedState(
+            before.index() + 1,
+            before.csn() + 1,
+            before.catalog(),
+            cache,
+            before.endAddress(),
+            cache.getEndAddress(),
+            List.of(flushUnit)));
   }
 
   private static Write createReceipt(long sequence) {

@@ -93,3 +93,8 @@ All on five 8-core members at 00b9a9a4, with the standard workload, once each an
 | What breaks first with 999 connected sites and 133,000 writes/s? | Nothing in the members. They kept up at 22 to 28 µs a write, on 2.8 to 3.6 cores, against 30 to 44 µs with 180 sites. Verdicts took 185 ms, and 872 at the p99. The one driver was 87% busy, and the hosts took up to 28% of a member, so the latency's cause is not separated |
 | What does a round trip of about 20 ms between members cost? | 73.7 s in place of 53.6, which is 73% of the rate. The delay was added to all that a member sends, so the uplinks had 9 ms more too. Live verdicts had a p99 of 2.7 s |
 | Do three storms slow down? | With 24,000,000 writes each, 150 to 175 s apart: 26.6, 24.5 and 32.6 s. Compaction was back to normal after 39 s, after 1 s, and not within the 60 s that were measured |
+
+## Release 0.8.0
+
+The question, which one machine cannot answer: with 905 real nodes, are all answers right and does no site stall, when 120 sites return over a minute, 30 of them behind the truncated log, the leader is killed, and a recall is placed?
+A tenth of the fleet rehearses it first, and has to show that the snapshots happen.

@@ -48,6 +48,10 @@ final class LegacyRecoveryReplayTest {
   @ParameterizedTest
   @MethodSource("listFixtures")
   void replayReproducesEveryRecord(Path fixture, @TempDir Path directory) throws Exception {
+    verifyFixture(fixture, directory);
+  }
+
+  static void verifyFixture(Path fixture, Path directory) throws Exception {
     try (FileSystem zip = FileSystems.newFileSystem(fixture)) {
       DataDirectoryFixtureTest.copyTree(zip.getPath("/"), directory, _ -> true);
     }
@@ -68,7 +72,7 @@ final class LegacyRecoveryReplayTest {
     assertThat(describeState(disk)).containsExactlyElementsOf(expected);
   }
 
-  private static List<String> describeState(SimulatedDisk disk) throws NoSuchAlgorithmException {
+  static List<String> describeState(SimulatedDisk disk) throws NoSuchAlgorithmException {
     try (CommitState state =
             new CommitState(disk, SETTINGS, WriteLogSettings.DEFAULTS, Metrics.DISCARDING);
         StateView stored = state.getStore().openView()) {
@@ -110,7 +114,7 @@ final class LegacyRecoveryReplayTest {
         .formatHex(MessageDigest.getInstance("SHA-256").digest(output.toByteArray()));
   }
 
-  private static List<Path> listFiles(Path directory) throws IOException {
+  static List<Path> listFiles(Path directory) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files.sorted().toList();
     }

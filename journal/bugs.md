@@ -23,6 +23,7 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 | Tools | [the mirror's cursor](bug-mirror-cursor-outlives-table.md), [freezing](bug-mirror-prevents-freezing.md), [its exits](bug-mirror-stops-in-ordinary-databases.md), [bulk loads](bug-bulk-import-reads-differently.md), [repeated calls](bug-import-ledger-is-local.md), [upgrade checks](bug-upgrade-checks-miss-old-nodes.md), [built-in names](bug-built-in-hides-stored-procedure.md) | Three commits for each 1,000 imported calls, and a record of each call for 7 days |
 | Replay | [catalog changes](bug-catalog-change-stalls-drain.md), [stock](counter-runs.md), [uploads after a restore](bug-upload-waits-for-replay-after-restore.md), [a healed split](bug-split-heal-stalls-writes.md), [resends](bug-resent-write-waits-for-rebase.md) | A cut site traces its writes on counters. View checkpoints have version 6. More `single_disk` answers after a split |
 | Renewed tokens and the dashboard | [signed scans at a site of 0.7.0](bug-renewal-strands-signed-scans.md), [Retry of an invalid call](bug-invalid-call-offers-retry.md), ["Drains in"](bug-drain-estimate-ends-early.md) | One more claim in a signing key's certificate |
+| A peer site on a thin uplink | [copies, statuses and false moves](bug-peer-site-starves-uplink.md) | While a slow uplink is busy, peer sites see only each other's committed writes |
 | Thin uplinks | [copies for a peer site](bug-copies-fill-thin-uplink.md) | The two recorded seeds pass in 120 and 155 s, against a limit of 180 |
 | Imports and admin writes | [simultaneous imports](bug-simultaneous-imports-share-calls.md), [reruns](bug-import-resend-observes-again.md), [calls after a gap](bug-gap-hides-imported-calls.md), [elections](bug-admin-write-fails-during-election.md) | Up to three more commits for each import. A rerun waits for the site of its first run, and an import of calls for the nodes that a gap report misses |
 | Damage | [the end of a log](bug-damage-passes-for-old-disk.md), [a torn truncation](bug-torn-truncation-passes-for-damage.md), [the pace of digests](bug-divergence-is-found-late.md) | 20 more bytes in each synced write, and no sync. A site node with over 10 GiB causes more digest reads at the members |
@@ -38,9 +39,8 @@ No storm of real sites has been measured across machines with these fixes, and n
 
 ### Leads
 
-- `torture --restores 10 --sites 3 --seed 137310318117537` did not finish on three saturated cores. Twice a site node on an old disk, with over 10,000 tentative writes, was not ready within 120 s, after two or three exact restores. On twelve cores of its own, at f1f6d023 with one changed constant, it made all ten restores, and **failed**: recalls at two sites had no verdict after 180 s, and a depot had 222 units fewer than expected (`AtMostOnce`). It was stopped after 11 minutes, before the history was checked. [The members had diverged](bug-prefetched-absence-hides-run.md) and lost their quorum, so the depot's 265 unpicked holds could not all expire. That probably explains the units, but was not checked. The recalls had failed before that. The run has not been repeated with the fix.
+- `torture --restores 10 --sites 3 --seed 137310318117537` did not finish on three saturated cores. Twice a site node on an old disk, with over 10,000 tentative writes, was not ready within 120 s, after two or three exact restores. On twelve cores of its own, at f1f6d023 with one changed constant, it made all ten restores, and **failed**: recalls at two sites had no verdict after 180 s, and a depot had 222 units fewer than expected (`AtMostOnce`). It was stopped after 11 minutes, before the history was checked. [The members had diverged](bug-prefetched-absence-hides-run.md) and lost their quorum, so the depot's 265 unpicked holds could not all expire. That probably explains the units, but was not checked. The recalls had failed before that. With that fix, at 65bb6fb0 on 32 idle cores, the seed made all ten restores without a divergence. Every recall got its verdict, and the history of 156,571 writes passed. Its one violation was [the check of a poor uplink](bug-peer-site-starves-uplink.md). Why the recalls had no verdict on twelve cores is unknown.
 - A disjoint tail of 4,000,000 writes takes [26 to 29 times the CPU time](counter-runs.md#still-open-a-disjoint-tail-of-4000000) of 400,000, and its view is up to 17 s stale. No test shows it.
-- `torture --sites 3 --rate 15 --duration 200s --seed 5` [still fails its check of a poor uplink](torture.md#seed-5-with-three-sites), also on idle cores. The cause is unknown.
 - Two costly backlogs [delay other sites' verdicts by up to 0.62 s](bug-duplicates-are-not-charged.md#measurements), where the target is 0.5 s. That delay has no test: neither was profiled, so no count is known that could stand for wall time.
 - On saturated cores, two upgraded members of a mixed group each stayed unready for 90 s. A member of 0.8.0 ignores the hints of 0.7.0.
 - Most of these fixes have directed tests, but no trigger in the random seeds or in `torture`.

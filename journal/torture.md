@@ -145,6 +145,6 @@ A run fails on any finding of [the checker](../docs/reference/torture.md#the-che
 | `AlwaysWritable`, and a recall without a verdict | 101 stalls, and the recall | None | Saturation. The driver's own timers were 1 to 2 s late from the start, and the idle run used 2,335 s of CPU time in about 400 s |
 | A restarted member stayed behind | Still behind after 120 s | The run met no such failure | Probably the same. It restarts just before a batch of costly calls, which it must execute with a cold JVM |
 | `SerialExecution` and `IdenticalPrefix` | 32 | None, with the corrected checker | The model [did not know the rejection `forbidden`](changed-checks.md#release-080) |
-| `Progress`: 180,000 bytes took over 6 periods of 5 s at 256 kbit/s | Failed | **Failed** | **Unknown.** It failed before [the changes of failover](member-failover.md) too |
+| `Progress`: 180,000 bytes took over 6 periods of 5 s at 256 kbit/s | Failed | **Failed** | [Traffic with the peer site](bug-peer-site-starves-uplink.md) filled the uplink |
 
-That last failure, of `PoorUplinkCheck`, is still open. No test reproduces it, so it has no expected failure.
+That last failure, of `PoorUplinkCheck`, is fixed. It was also the only violation of `--sites 3 --restores 10 --seed 137310318117537`, at 65bb6fb0 on 32 idle cores.

@@ -10,7 +10,9 @@ import io.oxbow.replication.wire.Envelope;
 import io.oxbow.replication.wire.PathTrial;
 import io.oxbow.replication.wire.PeerStatus;
 import io.oxbow.replication.wire.Position;
+import io.oxbow.replication.wire.RouteMoves;
 import io.oxbow.replication.wire.SnapshotRequired;
+import io.oxbow.runtime.LinkProtocol;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Release;
 import io.oxbow.site.SiteSettings;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class AntiEntropySession {
   /** Far above any sender's window, so that only a faulty peer reaches it. */
   private static final long MAX_HELD_BYTES = 64 << 20;
+
+  /** The statuses of nine links to a site, one in each tick, take a quarter of 256 kbit/s. */
+  private static final long SLOW_STATUS_INTERVAL_MILLIS = 1000;
 
   /** What this node tells its peers about its role. */
   public record Flags(
@@ -71,6 +76,7 @@ public final class AntiEntropySession {
   private @Nullable Position reportedPosition;
   private @Nullable Flags reportedFlags;
   private List<String> reportedSelection = List.of();
+  private List<RouteMoves> reportedMoves = List.of();
   private VersionVector reportedCommitted = VersionVector.EMPTY;
   private VersionVector reportedDurable = VersionVector.EMPTY;
   private long reportedDurableCsn;
@@ -145,7 +151,6 @@ public final class AntiEntropySession {
   }
 
   void handleMessage(Envelope message) {
-    peer.renewLease(settings.siteFailureTimeoutMillis() + 2 * getQueueingMillis());
     if (message.hasPeerStatus()) {
       handleStatus(message.getPeerStatus());
     } else if (sender == null) {
@@ -164,6 +169,9 @@ public final class AntiEntropySession {
     } else if (!message.hasSnapshotRequired() || acceptsOffer(message.getSnapshotRequired())) {
       handoff.handleMessage(link, message);
     }
+    long intervalMillis = allowsSlowStatuses() ? SLOW_STATUS_INTERVAL_MILLIS : 0;
+    peer.renewLease(
+        settings.siteFailureTimeoutMillis() + 2 * (getQueueingMillis() + intervalMillis));
   }
 
   /**
@@ -189,10 +197,20 @@ public final class AntiEntropySession {
     handoff.getRelayOffer().renewOffer(link);
     // The status doubles as the heartbeat.
     millisSinceHeartbeat += elapsedMillis;
-    if (millisSinceHeartbeat >= getQueueingMillis() / 2) {
+    long intervalMillis = hasSlowStatuses() ? SLOW_STATUS_INTERVAL_MILLIS : 0;
+    if (millisSinceHeartbeat >= Math.max(intervalMillis, getQueueingMillis() / 2)) {
       millisSinceHeartbeat = 0;
       reportedFlags = null;
     }
+  }
+
+  private boolean allowsSlowStatuses() {
+    return routing.crossesBackloggedUplink(peer) && link.hasProtocol(LinkProtocol.RELEASE_0_8);
+  }
+
+  /** A peer that sends data needs current statuses, or it would send duplicates. */
+  private boolean hasSlowStatuses() {
+    return allowsSlowStatuses() && !routing.carriesData(peer);
   }
 
   /**
@@ -290,7 +308,8 @@ public final class AntiEntropySession {
         consumedBlockBytes - reportedBlockBytes + unreportedFrameBytes
             >= settings.sitePeerWindowBytes() / 2;
     if (!lineageChanged
-        && flags.equals(reportedFlags)
+        && (hasSlowStatuses() ? reportedFlags != null : flags.equals(reportedFlags))
+        && routing.getRouteMoves().equals(reportedMoves)
         && routing.getSelectedPeerNames().equals(reportedSelection)
         && !(synced && peer.isUrgent())
         && !windowHalfUsed) {
@@ -325,6 +344,7 @@ public final class AntiEntropySession {
                     .setHasSlowTransfer(flags.hasSlowTransfer())
                     .setHasFasterPath(flags.hasFasterPath())
                     .setSnapshotBytesPerSecond(handoff.getSourceBytesPerSecond())
+                    .setBackloggedBytesPerSecond(routing.getBackloggedBytesPerSecond(peer))
                     .addAllSelectedPeers(routing.getSelectedPeerNames())
                     .addAllRouteMoves(routing.getRouteMoves())
                     .addAllUnreachablePeers(
@@ -333,6 +353,7 @@ public final class AntiEntropySession {
     reportedPosition = position;
     reportedFlags = flags;
     reportedSelection = routing.getSelectedPeerNames();
+    reportedMoves = routing.getRouteMoves();
     reportedCommitted = replica.getCommittedVector();
     reportedDurable = tail.getDurableVector();
     reportedDurableCsn = commitLog.getDurableCsn();

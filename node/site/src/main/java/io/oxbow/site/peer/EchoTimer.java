@@ -42,6 +42,11 @@ final class EchoTimer {
         && getReceivedBytesPerSecond(link) < MessageLink.SLOW_BYTES_PER_SECOND;
   }
 
+  /** Takes {@code millis} of an outage out of the current echo's delay and of the rate. */
+  void excludeOutage(long millis) {
+    millisSinceRequest = Math.max(0, millisSinceRequest - millis);
+  }
+
   /** Returns the rate at which the measured {@code link} has received since the echo's request. */
   long getReceivedBytesPerSecond(MessageLink link) {
     return (link.getReceivedBytes() - receivedBytesAtRequest)

@@ -183,6 +183,11 @@ public final class PeerLinks implements MessageLink.Handler {
     return session != null && session.hasStatus() ? session.getLink() : null;
   }
 
+  /** Takes the rate of this node's uplink if it is slow and data waits for it, and otherwise 0. */
+  public void setBackloggedBytesPerSecond(long bytesPerSecond) {
+    routing.setOwnBackloggedBytesPerSecond(bytesPerSecond);
+  }
+
   public void handleTick(long elapsedMillis, boolean siteHasFeed) {
     routing.handleTick(elapsedMillis, siteHasFeed);
     isSelectionDue = true;

@@ -96,6 +96,15 @@ public final class PeerState {
     return isAlive() && status.getHasUplink();
   }
 
+  /** Returns whether the last status, however old, showed an uplink that works or transfers. */
+  boolean hasReportedUplink() {
+    return status.getHasUplink() || getBackloggedBytesPerSecond() > 0;
+  }
+
+  long getBackloggedBytesPerSecond() {
+    return status.getBackloggedBytesPerSecond();
+  }
+
   public long getUploadDelayMillis() {
     return isAlive() ? status.getUploadDelayMillis() : 0;
   }

@@ -112,6 +112,9 @@ final class RedundantTransfers {
       boolean isSlow = link.getSaturatedBytesPerSecond() < MessageLink.SLOW_BYTES_PER_SECOND;
       return isSource && (isSnapshotAtPeer || (isSnapshotOnUplink && isSlow));
     }
+    if (routing.isSuspended(peer) && link.getQueuedBytes() > MIN_DISCARDED_BYTES) {
+      return true;
+    }
     if (!isSource && !deselectedMillisByLink.containsKey(link)) {
       return false;
     }

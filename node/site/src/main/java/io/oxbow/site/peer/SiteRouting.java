@@ -38,7 +38,13 @@ final class SiteRouting {
   private final Metrics metrics;
   private final Map<String, SiteRoute> routesBySite = new LinkedHashMap<>();
   private List<String> selectedPeerNames = List.of();
+  private List<RouteMoves> routeMoves = List.of();
   private long millisWithoutFeed;
+
+  /** The rates of this node's and this site's uplink while it is slow and busy; otherwise 0. */
+  private long ownBackloggedBytesPerSecond;
+
+  private long siteBackloggedBytesPerSecond;
 
   /**
    * @param linkFinder returns the open link on which a peer's status has arrived. A lease would not
@@ -57,10 +63,7 @@ final class SiteRouting {
   }
 
   List<RouteMoves> getRouteMoves() {
-    return routesBySite.values().stream()
-        .map(SiteRoute::getMoves)
-        .filter(moves -> moves.getCount() > 0)
-        .toList();
+    return routeMoves;
   }
 
   /** Returns the nodes of this site whose leases have expired. */
@@ -75,10 +78,31 @@ final class SiteRouting {
 
   /** Returns whether the link to {@code peer} carries entries, frames and snapshot offers. */
   boolean carriesData(PeerState peer) {
-    return peer.isSameSite()
-        || selectedPeerNames.contains(getName(peer))
-        || (peer.getSelectedPeerNames().contains(nodeName) && knowsLastMove(peer))
-        || isAheadOfLiveNode(peer);
+    return peer.isSameSite() || (isSelected(peer) && !isSuspended(peer)) || isAheadOfLiveNode(peer);
+  }
+
+  /** Returns {@code backlogged_bytes_per_second} for a status to {@code peer}. */
+  long getBackloggedBytesPerSecond(PeerState peer) {
+    return peer.isSameSite() ? ownBackloggedBytesPerSecond : siteBackloggedBytesPerSecond;
+  }
+
+  /** Returns whether the link to {@code peer} may share a slow uplink for which data waits. */
+  boolean crossesBackloggedUplink(PeerState peer) {
+    return !peer.isSameSite()
+        && (siteBackloggedBytesPerSecond > 0 || peer.getBackloggedBytesPerSecond() > 0);
+  }
+
+  private boolean isSelected(PeerState peer) {
+    return selectedPeerNames.contains(getName(peer))
+        || (peer.getSelectedPeerNames().contains(nodeName) && knowsLastMove(peer));
+  }
+
+  /** Returns whether either end has suspended the route to the site of {@code peer}. */
+  boolean isSuspended(PeerState peer) {
+    SiteRoute route = routesBySite.get(getSite(peer));
+    return (route != null && route.getMoves().getIsSuspended())
+        || peer.getRouteMoves().stream()
+            .anyMatch(moves -> moves.getSite().equals(siteName) && moves.getIsSuspended());
   }
 
   /** A peer that has yet to learn of a move still selects the link that was found slow. */
@@ -109,8 +133,26 @@ final class SiteRouting {
     return !peer.isDiskStalled() && (peer.isSameSite() || millisWithoutFeed >= FEED_TIMEOUT_MILLIS);
   }
 
+  void setOwnBackloggedBytesPerSecond(long bytesPerSecond) {
+    ownBackloggedBytesPerSecond = bytesPerSecond;
+  }
+
   void handleTick(long elapsedMillis, boolean siteHasFeed) {
-    millisWithoutFeed = siteHasFeed ? 0 : millisWithoutFeed + elapsedMillis;
+    siteBackloggedBytesPerSecond = ownBackloggedBytesPerSecond;
+    boolean reachesOtherSite = false;
+    for (PeerState peer : peersByName.values()) {
+      if (peer.isAlive() && peer.isSameSite()) {
+        siteBackloggedBytesPerSecond =
+            Math.max(siteBackloggedBytesPerSecond, peer.getBackloggedBytesPerSecond());
+      }
+      reachesOtherSite |= peer.isAlive() && !peer.isSameSite();
+    }
+    // A feed's first frame may take long. After a cut of both, the feed gets the first attempt.
+    if (siteHasFeed || siteBackloggedBytesPerSecond > 0) {
+      millisWithoutFeed = 0;
+    } else if (reachesOtherSite) {
+      millisWithoutFeed += elapsedMillis;
+    }
     List<String> sites =
         peersByName.values().stream()
             .filter(peer -> !peer.isSameSite())
@@ -124,12 +166,33 @@ final class SiteRouting {
           List<PeerState> linkedPeers = listLinkedPeers(site);
           MessageLink selectedLink =
               linkedPeers.stream()
-                  .filter(peer -> selectedPeerNames.contains(getName(peer)))
+                  .filter(peer -> selectedPeerNames.contains(getName(peer)) && !isSuspended(peer))
                   .findFirst()
                   .map(linkFinder)
                   .orElse(null);
-          route.handleTick(elapsedMillis, !linkedPeers.isEmpty(), selectedLink);
+          route.handleTick(
+              elapsedMillis,
+              !linkedPeers.isEmpty(),
+              linkedPeers.stream().anyMatch(PeerState::isAlive),
+              selectedLink,
+              computeDetourRate(linkedPeers));
         });
+    routeMoves =
+        routesBySite.values().stream()
+            .map(SiteRoute::getMoves)
+            .filter(moves -> moves.getCount() > 0)
+            .toList();
+  }
+
+  /** Returns {@code detourBytesPerSecond} of {@link SiteRoute#handleTick} for one site's nodes. */
+  private long computeDetourRate(List<PeerState> linkedPeers) {
+    if (linkedPeers.stream().noneMatch(PeerState::hasReportedUplink)) {
+      return 0;
+    }
+    return linkedPeers.stream()
+        .mapToLong(PeerState::getBackloggedBytesPerSecond)
+        .filter(bytesPerSecond -> bytesPerSecond > 0)
+        .reduce(siteBackloggedBytesPerSecond, Math::min);
   }
 
   /** Updates this node's selection. {@code isHealthy} is as in {@link PeerState#isHealthy}. */

@@ -44,6 +44,9 @@ public final class SlowMemberDetector {
   private long millisSinceTrial;
   private long receivedBytes;
 
+  /** The link's current silence, as far as {@link #echoes} still counts it. */
+  private long silentMillis;
+
   /** Over all links, since one that opens on a busy uplink never sees it idle. */
   private long minRoundTripMillis = MessageLink.MAX_STEP_MILLIS;
 
@@ -82,6 +85,12 @@ public final class SlowMemberDetector {
     long previousBytes = receivedBytes;
     receivedBytes = link == null ? 0 : link.getReceivedBytes();
     boolean hasReceived = receivedBytes > previousBytes;
+    // Nor does a cut make the member slow. Any trial would beat a rate that includes it.
+    silentMillis = hasReceived ? 0 : silentMillis + elapsedMillis;
+    if (link != null && link.isSilent()) {
+      echoes.excludeOutage(silentMillis);
+      silentMillis = 0;
+    }
     millisSinceLateEcho = isLate ? 0 : millisSinceLateEcho + elapsedMillis;
     if (millisSinceLateEcho >= RESET_MILLIS) {
       delayMillis = 0;

@@ -105,6 +105,7 @@ public final class Uplink {
   private final Uploader uploader;
   private final SlowMemberDetector slowUploadDetector;
   private final LeaderWatch leaderWatch;
+  private final UplinkBacklog backlog;
 
   private final SiteTracer tracer;
   private final Resubmitter resubmitter;
@@ -167,6 +168,7 @@ public final class Uplink {
     resubmitter = new Resubmitter(environment, identity, parts);
     leaderWatch =
         new LeaderWatch(environment, identity, feed.getConnection(), uploader.getConnection());
+    backlog = new UplinkBacklog(feed.getConnection(), uploader.getConnection());
   }
 
   /** Returns whether this node's own uplink works. */
@@ -326,6 +328,8 @@ public final class Uplink {
     feed.handleTick(elapsedMillis);
     slowUploadDetector.handleTick(elapsedMillis);
     leaderWatch.handleTick((feed.isConnected() || uploader.isConnected()) && !hasSlowTransfer());
+    backlog.handleTick(elapsedMillis);
+    peerLinks.setBackloggedBytesPerSecond(backlog.getBytesPerSecond());
     resubmitter.handleTick();
     uploader.measureDelay(feed.getConnection().getOpenLink());
     tracer.setUploadDelayMillis(getSiteUploadDelayMillis());

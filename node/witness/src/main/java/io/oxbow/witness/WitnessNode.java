@@ -442,6 +442,11 @@ public final class WitnessNode implements LinkListener {
         session.activity.sendHeartbeatIfIdle();
       }
     }
+    // A leader has every commit, so the damaged log is not the last copy, and the new one needs
+    // room.
+    if (isFull() && leaderSession != null && !store.getMetadata().getIsIntact()) {
+      store.deleteDamagedLogs();
+    }
     freeBytes = disk.getFreeBytes();
     if (isFull() && !wasFull) {
       LOG.error(

@@ -104,10 +104,15 @@ final class WitnessStore {
   void setIntact(boolean isIntact) {
     updateMetadata(content -> content.setIsIntact(isIntact));
     if (isIntact) {
-      disk.delete(DAMAGED_LOG_DIRECTORY);
-      if (setAsideLogs.isEmpty()) {
-        disk.delete(SET_ASIDE_DIRECTORY);
-      }
+      deleteDamagedLogs();
+    }
+  }
+
+  /** Deletes the files that a repair has left, which nothing reads. */
+  void deleteDamagedLogs() {
+    disk.delete(DAMAGED_LOG_DIRECTORY);
+    if (setAsideLogs.isEmpty()) {
+      disk.delete(SET_ASIDE_DIRECTORY);
     }
   }
 

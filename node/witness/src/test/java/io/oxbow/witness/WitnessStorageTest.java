@@ -92,6 +92,22 @@ class WitnessStorageTest {
     }
   }
 
+  @Test
+  void damagedLogMakesRoomForItsReplacement() {
+    TestWitnesses fleet = new TestWitnesses(1, 1 << 20);
+    TestLeader leader = fleet.foundGroup(1000);
+    fleet.getNode(0).kill();
+    SimulatedDisk disk = fleet.getNode(0).getDisk();
+    disk.setCapacityBytes(disk.getUsedBytes("") * 17 / 10);
+    DamageMarker.writeMarker(disk, new DamagedDataException("found by a read"));
+
+    fleet.startWitness(0);
+
+    fleet.waitUntil(() -> fleet.hasCaughtUp(0, 1000));
+    assertThat(disk.exists(WitnessStore.DAMAGED_LOG_DIRECTORY)).isFalse();
+    assertThat(leader.shipper.getWitnessedIndex()).isEqualTo(1000);
+  }
+
   /** Otherwise damage could reach a second witness before a restore reads the first. */
   @Test
   void witnessFindsDamageToOldEntriesWithoutARead() {

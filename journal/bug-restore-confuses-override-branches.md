@@ -9,6 +9,6 @@
 
 ## Limits
 
-- An override [that left no evidence](bug-unseen-override-generation-is-reused.md) is open in a fleet without scheduled backups.
+- An override [that left no evidence](bug-unseen-override-generation-is-reused.md) has a fix of its own.
 - If the witness with the lost branch is down during the restore, it later keeps its own entries below the fork point. A later restore that reads those fails at a digest.
 - A branch is told from the log's last digest on, so the log's last second is not compared.

@@ -1,6 +1,6 @@
 # A second recovery misorders expired writes of the first
 
-An exact restore keeps this order. After a gap, [resubmission](resubmission.md) does not promise it, and lists each affected write. The rest describes release 0.6.0.
+An exact restore keeps this order. So does a gap, [since release 0.8.0](bug-gap-reorders-expired-writes.md). The rest describes release 0.6.0.
 
 - **Found by** an independent tester (a model) of recoveries, on real processes, and with release 0.5.0 too.
 - **Symptom.** Site 2 reserves the stock that site 1 has received, and a recovery keeps both writes. Later the reservation's verdict expires, while that of the receipt, or of an earlier write of site 1, stays.

@@ -27,14 +27,14 @@ With witnesses, a restore [replays the order](exact-restore.md), so a gap is the
 
 ## Limits
 
-Order is lost where verdicts have expired, where a write's holder lacks its verdict, and between the generations of two gaps. Each verdict that changes as a result is listed, as `verdict_changed` or, if the former one is gone, as `unknown`.
+Up to release 0.7.0, order was also lost [where verdicts had expired](bug-gap-reorders-expired-writes.md). It is lost where a write's holder lacks its verdict, and between the generations of two gaps. Each verdict that changes as a result is listed, as `verdict_changed` or, if the former one is gone, as `unknown`.
 
 ## What else a write depends on
 
 | Input | After a gap |
 | --- | --- |
 | Observations and predictions | They are in the write. Of its copies, the one that ran sorts first (`replication.LaterCopies`) |
-| An expired verdict | The write sorts by the CSN at which it was accepted. The exception list, `replication.UnpredictedVerdicts` or else the prediction shows whether it was rejected |
+| An expired verdict | The write sorts by its CSN in the `CommitOrderLog`, or else by that at which it was accepted. The exception list, `replication.UnpredictedVerdicts` or else the prediction shows whether it was rejected |
 | The session's order | A write that runs after a later one is listed as a `late_write`. A session keeps every open sequence, beyond the usual 512 ranges |
 | A lost write | Its sequence stays open, so any later copy finds the listing, takes the former verdict from it, and replaces it |
 | Scheduled calls | A replica set keeps the writes that ran its calls, and resubmits them like its own (`replication.ScheduledRuns`). The scheduler waits for the authorization. A call that was permitted then ignores revocations and owners, and may write the partitions of its former verdict |

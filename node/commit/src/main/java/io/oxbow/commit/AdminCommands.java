@@ -134,7 +134,7 @@ final class AdminCommands {
             backupRunning = true;
             respondWhenDone(
                 pipeline
-                    .createCheckpoint(CHECKPOINT_DIRECTORY)
+                    .createCheckpoint(CHECKPOINT_DIRECTORY, /* includesFeed= */ true)
                     .thenApplyAsync(
                         position -> copyCheckpoint(directory, base, position.csn()), backupLoop),
                 responder);

@@ -2,6 +2,7 @@ package io.oxbow.commit;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.oxbow.commit.BackupDirectory.StoredBackup;
+import io.oxbow.commit.GenerationStarter.Evidence;
 import io.oxbow.commit.execution.pipeline.ExecutionPipeline;
 import io.oxbow.commit.settings.BackupSettings;
 import io.oxbow.commit.state.CommitState;
@@ -115,17 +116,17 @@ final class BackupSchedule {
   }
 
   /**
-   * Records the generation of {@code override} in the directory, if the schedule has one, so that a
-   * restore does not use it again. Any thread may call it. After a failure, the result is false
+   * Records the generation of {@code override} in the directory, if the fleet has one, so that a
+   * restore does not use it again. Any thread may call it. After a failure, the result is PENDING
    * once another attempt is due.
    */
-  CompletableFuture<Boolean> recordGeneration(RestoreRecord override) {
-    CompletableFuture<Boolean> result = new CompletableFuture<>();
+  CompletableFuture<Evidence> recordGeneration(RestoreRecord override) {
+    CompletableFuture<Evidence> result = new CompletableFuture<>();
     loop.execute(
         () -> {
           Path directory = directorySupplier.get();
-          if (directory == null || settings.intervalMillis() == 0) {
-            result.complete(true);
+          if (directory == null) {
+            result.complete(Evidence.AWAITS_SITES);
             return;
           }
           Runnable writeRecord =
@@ -149,9 +150,9 @@ final class BackupSchedule {
     return generationLoop;
   }
 
-  private void finishRecord(CompletableFuture<Boolean> result, @Nullable Throwable failure) {
+  private void finishRecord(CompletableFuture<Evidence> result, @Nullable Throwable failure) {
     if (failure == null) {
-      result.complete(true);
+      result.complete(Evidence.RECORDED);
       return;
     }
     failures.increment();
@@ -159,7 +160,7 @@ final class BackupSchedule {
         "after the override, the group admits no write until two witnesses or backup_directory"
             + " have its generation: {}",
         Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
-    loop.schedule(POLL_MILLIS, () -> result.complete(false));
+    loop.schedule(POLL_MILLIS, () -> result.complete(Evidence.PENDING));
   }
 
   /** Adds the schedule's state to a status, if this member runs it. */
@@ -322,7 +323,11 @@ final class BackupSchedule {
             .getRestores()
             .getHistoryId(components.log().getStatus().historyId());
     return CompletableFuture.runAsync(() -> prepareDirectory(directory), backupLoop)
-        .thenCompose(_ -> components.pipeline().createCheckpoint(CHECKPOINT_DIRECTORY))
+        .thenCompose(
+            _ ->
+                components
+                    .pipeline()
+                    .createCheckpoint(CHECKPOINT_DIRECTORY, /* includesFeed= */ true))
         .thenAcceptAsync(
             position ->
                 storeBackup(

@@ -6,6 +6,7 @@ import io.oxbow.commit.feed.FeedLog;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.StoreMetadata;
 import io.oxbow.consensus.CheckpointStore;
+import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.Progress;
@@ -51,8 +52,17 @@ final class CommitCheckpoints implements CheckpointStore {
     return state
         .getPeerDifferences()
         .awaitVotes()
-        .thenCompose(_ -> pipeline.get().createCheckpoint(directory))
+        .thenCompose(_ -> pipeline.get().createCheckpoint(directory, hasRestoredFeed()))
         .thenApply(ExecutionPipeline.CheckpointPosition::index);
+  }
+
+  /**
+   * The other members of a restored group get the feed log from its founder. Any other rebuild
+   * omits it, since the remaining members serve the older cursors.
+   */
+  private boolean hasRestoredFeed() {
+    RestoreRecord restore = state.getApplied().catalog().getRestores().findLatestFounding();
+    return restore != null && feedLog.getStartCsn() < restore.getStartCsn();
   }
 
   @Override

@@ -330,7 +330,7 @@ public final class CommitNode implements NodeService {
     backups.scheduleTick(directory);
   }
 
-  private CompletableFuture<Boolean> recordGeneration(RestoreRecord override) {
+  private CompletableFuture<GenerationStarter.Evidence> recordGeneration(RestoreRecord override) {
     return backups.recordGeneration(override);
   }
 
@@ -579,7 +579,13 @@ public final class CommitNode implements NodeService {
       generations.beginTerm(
           term,
           deliveredIndex,
-          () -> environment.getMainLoop().execute(() -> admission.onLeaderReady(term)));
+          evidence ->
+              environment
+                  .getMainLoop()
+                  .execute(
+                      () ->
+                          admission.onLeaderReady(
+                              term, evidence == GenerationStarter.Evidence.AWAITS_SITES)));
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.oxbow.engine.catalog.StartRecord;
 import io.oxbow.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * loop, so that admission starts after the record's result is reported.
  *
  * <p>A restore must not use that generation again. So the leader also waits until two witnesses
- * have the record, or the backup directory has the generation.
+ * have the record, or the backup directory has the generation. Without that directory, admission
+ * starts but proposes nothing, since it needs the sites' reports to learn that they have it.
  *
  * <p>It also delays a leader that is at CSN 0 only because it has yet to execute its log. Admission
  * would take its group for a new one.
@@ -32,14 +34,22 @@ final class GenerationStarter {
   private static final Logger LOG = LoggerFactory.getLogger(GenerationStarter.class);
   private static final long POLL_MILLIS = 10;
 
+  /** Whether anything outside the group knows the latest generation. */
+  enum Evidence {
+    RECORDED,
+    PENDING,
+    /** The fleet has no backup directory, so the sites must record it. */
+    AWAITS_SITES
+  }
+
   private final EventLoop loop;
   private final ReplicatedLog log;
   private final CommitState state;
   private final MemberReadiness readiness;
-  private final Function<RestoreRecord, CompletableFuture<Boolean>> recordGeneration;
+  private final Function<RestoreRecord, CompletableFuture<Evidence>> recordGeneration;
 
   /** The last call of {@link #recordGeneration} in this term. */
-  private @Nullable CompletableFuture<Boolean> recordAttempt;
+  private @Nullable CompletableFuture<Evidence> recordAttempt;
 
   private long leaderTerm;
   private long proposedTerm;
@@ -50,7 +60,7 @@ final class GenerationStarter {
       ReplicatedLog log,
       CommitState state,
       MemberReadiness readiness,
-      Function<RestoreRecord, CompletableFuture<Boolean>> recordGeneration) {
+      Function<RestoreRecord, CompletableFuture<Evidence>> recordGeneration) {
     this.recordGeneration = recordGeneration;
     this.loop = loop;
     this.log = log;
@@ -63,7 +73,7 @@ final class GenerationStarter {
    *
    * @param deliveredIndex the last entry that precedes the proposals of {@code term}
    */
-  void beginTerm(long term, long deliveredIndex, Runnable onStarted) {
+  void beginTerm(long term, long deliveredIndex, Consumer<Evidence> onStarted) {
     leaderTerm = term;
     recordAttempt = null;
     advance(term, deliveredIndex, onStarted);
@@ -81,17 +91,18 @@ final class GenerationStarter {
     leaderTerm = 0;
   }
 
-  private void advance(long term, long deliveredIndex, Runnable onStarted) {
+  private void advance(long term, long deliveredIndex, Consumer<Evidence> onStarted) {
     if (term != leaderTerm) {
       return;
     }
     AppliedState applied = state.getApplied();
     long historyId = readiness.findUnstartedHistoryId(applied);
-    if (historyId == 0
-        && (applied.csn() > 0 || applied.index() >= lastCommandIndex)
-        && checkGenerationIsRecorded(applied)) {
-      onStarted.run();
-      return;
+    if (historyId == 0 && (applied.csn() > 0 || applied.index() >= lastCommandIndex)) {
+      Evidence evidence = checkGenerationIsRecorded(applied);
+      if (evidence != Evidence.PENDING) {
+        onStarted.accept(evidence);
+        return;
+      }
     }
     if (historyId != 0 && proposedTerm != term && applied.index() >= deliveredIndex) {
       proposedTerm = term;
@@ -111,18 +122,17 @@ final class GenerationStarter {
     loop.schedule(POLL_MILLIS, () -> advance(term, deliveredIndex, onStarted));
   }
 
-  /** Returns false while only the members know of a generation that an override has started. */
-  private boolean checkGenerationIsRecorded(AppliedState applied) {
+  private Evidence checkGenerationIsRecorded(AppliedState applied) {
     RestoreRecord latest = applied.catalog().getRestores().findLatest();
     if (latest == null
         || !latest.isOverride()
         || applied.csn() > latest.getStartCsn()
         || log.getProtection().witnessedIndex() >= applied.index()) {
-      return true;
+      return Evidence.RECORDED;
     }
-    if (recordAttempt == null || !recordAttempt.getNow(true)) {
+    if (recordAttempt == null || recordAttempt.getNow(Evidence.RECORDED) == Evidence.PENDING) {
       recordAttempt = recordGeneration.apply(latest);
     }
-    return recordAttempt.getNow(false);
+    return recordAttempt.getNow(Evidence.PENDING);
   }
 }

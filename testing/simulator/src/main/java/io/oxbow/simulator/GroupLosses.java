@@ -8,6 +8,9 @@ import io.oxbow.commit.restore.GroupRestore;
 import io.oxbow.commit.restore.RestoreReport;
 import io.oxbow.consensus.RaftGroup;
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.Histories;
+import io.oxbow.engine.catalog.RestoreRecord;
+import io.oxbow.engine.catalog.Restores;
 import io.oxbow.runtime.Environment;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.NodeStatus;
@@ -17,16 +20,20 @@ import io.oxbow.testkit.SimulatedNode;
 import io.oxbow.witness.WitnessException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
  * Loses the whole commit group while it has its witnesses, and restores it from a scheduled backup.
  * The other faults go on, and interrupt the restore. No checker is told, so whatever a restore
- * changes is a violation.
+ * changes is a violation. The final history must also contain every CSN that a lost or replaced
+ * member has executed, so that no verdict was lost and no two groups have given verdicts.
  */
 final class GroupLosses implements Participant {
   private static final int MAX_LOSS_COUNT = 2;
@@ -42,6 +49,12 @@ final class GroupLosses implements Participant {
   private final Path backupDirectory;
   private final boolean isSynchronous;
   private List<SimulatedNode> replacedNodes = List.of();
+  private final List<SimulatedNode> formerNodes = new ArrayList<>();
+  private final Map<String, Long> executedCsnsByMember = new TreeMap<>();
+
+  /** A stream of its own, so that recorded seeds keep their other draws. */
+  private final RandomGenerator repetitionRandom;
+
   private int lossCount;
   private boolean isRestoring;
   private boolean isStopped;
@@ -61,6 +74,7 @@ final class GroupLosses implements Participant {
     this.witnessFaults = witnessFaults;
     this.backupDirectory = backupDirectory;
     this.isSynchronous = isSynchronous;
+    repetitionRandom = new SplittableRandom(cluster.getSimulation().getSeed()).split();
     actions.scheduleStep(random.nextInt(8000), this::prepareLoss);
   }
 
@@ -73,6 +87,30 @@ final class GroupLosses implements Participant {
   @Override
   public boolean isFinished() {
     return !isRestoring;
+  }
+
+  @Override
+  public void checkFinalState() {
+    formerNodes.forEach(this::recordExecutedCsn);
+    Restores restores =
+        Objects.requireNonNull(cluster.findService(cluster.getMemberNames().getFirst()))
+            .getCatalog()
+            .getRestores();
+    executedCsnsByMember.forEach(
+        (member, csn) -> {
+          if (!restores.containsCsn(csn)) {
+            run.recorder()
+                .addViolation(
+                    Check.COMMIT_IS_DURABLE,
+                    "%s executed CSN %d, which the history lacks: %s"
+                        .formatted(member, csn, restores.listRecords()));
+          }
+        });
+    if (isSynchronous
+        && restores.listRecords().stream().anyMatch(RestoreRecord::isOverride)
+        && restores.findLatestFounding() != null) {
+      run.recorder().incrementCount("synchronous_runs_with_override_and_restore");
+    }
   }
 
   @Override
@@ -134,6 +172,8 @@ final class GroupLosses implements Participant {
       run.trace().accept("GROUP REPLACED while it runs");
       run.recorder().incrementCount("replaced_running_groups");
       replacedNodes = cluster.getMemberNames().stream().map(actions::getNode).toList();
+      formerNodes.addAll(replacedNodes);
+      replacedNodes.forEach(this::recordExecutedCsn);
       cluster.replaceMembers(
           IntStream.rangeClosed(1, 5)
               .mapToObj(number -> "hq-" + lossCount + "0" + number)
@@ -143,10 +183,25 @@ final class GroupLosses implements Participant {
     }
     cluster.reserveNodes(cluster.getMemberNames());
     for (String name : cluster.getMemberNames()) {
+      recordExecutedCsn(actions.getNode(name));
       wipeNode(actions.getNode(name));
       diskFaults.recordRestore(actions.getNode(name));
     }
     superviseRestore(actions.getNode(run.drawElement(cluster.getMemberNames())));
+  }
+
+  private void recordExecutedCsn(SimulatedNode node) {
+    NodeService member = cluster.findService(node.getName());
+    if (member != null) {
+      long csn = member.getStatus().csn();
+      executedCsnsByMember.merge(
+          node.getName() + " in generation " + Histories.getGeneration(csn), csn, Math::max);
+    }
+  }
+
+  private void stopReplacedNode(SimulatedNode node) {
+    recordExecutedCsn(node);
+    node.kill();
   }
 
   private static void wipeNode(SimulatedNode node) {
@@ -222,7 +277,9 @@ final class GroupLosses implements Participant {
     if (report.replay().digestCount() > 0) {
       run.recorder().incrementCount("restores_with_verdict_digests");
     }
-    if (!isStopped && random.nextInt(5) == 0) {
+    // Few seeds have the default protection, so those repeat the restore more often.
+    if (!isStopped
+        && (random.nextInt(5) == 0 || (isSynchronous && repetitionRandom.nextInt(3) == 0))) {
       run.recorder().incrementCount("repeated_restores");
       wipeNode(founder);
     } else {
@@ -248,7 +305,8 @@ final class GroupLosses implements Participant {
     witnessFaults.setRestoring(false);
     cluster.reserveNodes(List.of());
     cluster.getMemberNames().forEach(cluster::startNode);
-    replacedNodes.forEach(node -> run.scheduleTask(random.nextInt(1000, 8000), node::kill));
+    replacedNodes.forEach(
+        node -> run.scheduleTask(random.nextInt(1000, 8000), () -> stopReplacedNode(node)));
     replacedNodes = List.of();
     if (lossCount < MAX_LOSS_COUNT) {
       actions.scheduleStep(random.nextInt(3000), this::prepareLoss);

@@ -148,6 +148,11 @@ final class SimulatedCluster {
     WITNESSES.forEach(this::startNode);
   }
 
+  /** Applies to the witnesses that start afterwards. */
+  void setWitnessSettings(WitnessSettings settings) {
+    witnessSettings = settings;
+  }
+
   /** Returns the witnesses in the topology: none or {@link #WITNESSES}. */
   List<String> getWitnessNames() {
     return witnessNames;

@@ -5,11 +5,9 @@ import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
 import static io.oxbow.simulator.SimulatedCluster.WITNESSES;
-import static io.oxbow.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.oxbow.api.ErrorCode;
 import io.oxbow.api.LogFilter;
 import io.oxbow.commit.Backups;
 import io.oxbow.commit.restore.BackupDrill;
@@ -112,21 +110,35 @@ final class ExactRestoreTest {
   void fleetCursorContinuesAtEveryMember() {
     startFleet(Map.of());
     long earlierCsn = fleet.getStatus("hq-1").csn();
-    steps.addStock("hq-2", 1);
+    long backedUpCsn = steps.addStock("hq-2", 1).csn();
     Path backup = steps.takeBackup();
     long laterCsn = steps.addStock("hq-2", 2).csn();
-    steps.addStock("hq-2", 3);
-    assertThat(readFleetChanges("hq-1", earlierCsn).value().page().changes()).isNotEmpty();
-    assertThat(readFleetChanges("hq-2", laterCsn).value().page().changes()).isNotEmpty();
+    long lastCsn = steps.addStock("hq-2", 3).csn();
 
     steps.destroyAndRestoreGroup(backup);
 
-    assertThat(readFleetChanges("hq-1", laterCsn).value().page().changes()).isNotEmpty();
-    for (SimulatedCluster.Answer<FleetChangePage> answer :
-        List.of(readFleetChanges("hq-1", earlierCsn), readFleetChanges("hq-2", laterCsn))) {
-      expectFailure("restore-expires-feed-cursor", () -> assertThat(answer.refusal()).isNull());
-      assertThat(answer.refusal().code()).isEqualTo(ErrorCode.EXPIRED);
+    for (int startCount = 1; startCount <= 2; startCount++) {
+      for (String member : SimulatedCluster.COMMIT_NODES) {
+        assertThat(listChangedVersions(member, earlierCsn, lastCsn))
+            .startsWith(backedUpCsn)
+            .endsWith(lastCsn);
+        assertThat(listChangedVersions(member, laterCsn, lastCsn)).containsExactly(lastCsn);
+      }
+      fleet.killNodes(SimulatedCluster.COMMIT_NODES);
+      steps.startMembers();
     }
+  }
+
+  private List<Long> listChangedVersions(String member, long afterCsn, long throughCsn) {
+    List<Long> versions = new ArrayList<>();
+    for (long csn = afterCsn; csn < throughCsn; ) {
+      SimulatedCluster.Answer<FleetChangePage> answer = readFleetChanges(member, csn);
+      assertThat(answer.refusal()).as(member).isNull();
+      answer.value().page().changes().forEach(change -> versions.add(change.version()));
+      assertThat(answer.value().page().toCsn()).isGreaterThan(csn);
+      csn = answer.value().page().toCsn();
+    }
+    return versions;
   }
 
   @Test
@@ -410,6 +422,11 @@ final class ExactRestoreTest {
     var _ = Backups.writeBackup(disk, "checkpoint", wrong, null, TransferControl.NONE);
 
     assertThatThrownBy(() -> steps.runDrill(wrong)).hasMessageContaining("other verdicts");
+    steps.destroyGroup();
+    assertThatThrownBy(() -> steps.runRestore(wrong, null, /* acceptsGap= */ false))
+        .hasMessageContaining("other verdicts");
+    assertThat(steps.destroyAndRestoreGroup(backup).isExact()).isTrue();
+    assertThat(steps.waitForCommonStock()).isEqualTo(95);
   }
 
   @Test

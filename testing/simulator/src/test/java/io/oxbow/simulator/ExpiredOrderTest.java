@@ -6,7 +6,6 @@ import static io.oxbow.simulator.RecoveryCluster.NODE_C;
 import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
-import static io.oxbow.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
@@ -28,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class ExpiredOrderTest extends RecoveryTestBase {
   private static final WriteRequest RETAINED = createReceipt("unacknowledged", 1, 1);
   private static final WriteRequest RECEIPT = createReceipt("a", 1, 500);
+  private static final String LAST_OTHER_NODE = "site-002-c";
 
   @BeforeEach
   void setUp() {
@@ -102,6 +102,72 @@ final class ExpiredOrderTest extends RecoveryTestBase {
   /** The cut site's reservation is accepted first and commits last, as it was predicted. */
   @Test
   void writeOfACutSiteKeepsItsPosition() {
+    commitAndExpireWriteOfCutSite(() -> {});
+
+    assertNoVerdictChanges();
+  }
+
+  @Test
+  void replacedDisksKeepThePosition() {
+    commitAndExpireWriteOfCutSite(() -> {});
+    for (String node : SimulatedCluster.getNodeNames(OTHER_SITE)) {
+      fleet.wipeNode(node);
+      fleet.startNodes(List.of(node));
+      fleet.waitUntil(
+          () -> fleet.getStatus(node).details().get("has_uncopied_writes").equals(false));
+    }
+
+    assertNoVerdictChanges();
+  }
+
+  /** The node holds the write, and is down from before its commit until after its expiry. */
+  @Test
+  void nodeThatNeverSawTheVerdictKeepsThePosition() {
+    commitAndExpireWriteOfCutSite(() -> fleet.killNodes(List.of(LAST_OTHER_NODE)));
+    // The new disks have no frames, so the node catches up by a snapshot.
+    for (String node : List.of(OTHER_NODE, "site-002-b")) {
+      fleet.wipeNode(node);
+      fleet.startNodes(List.of(node));
+      fleet.simulation.runFor(10_000);
+    }
+    fleet.startNodes(List.of(LAST_OTHER_NODE));
+    fleet.simulation.runFor(10_000);
+
+    assertNoVerdictChanges();
+  }
+
+  @Test
+  void damagedCommitOrderIsCopiedAgain() {
+    commitAndExpireWriteOfCutSite(() -> {});
+    fleet.killNodes(List.of(LAST_OTHER_NODE));
+    var _ = fleet.getDisk(LAST_OTHER_NODE).flipRandomBit("commit-order/progress");
+    fleet.startNodes(List.of(LAST_OTHER_NODE));
+    fleet.simulation.runFor(10_000);
+
+    assertNoVerdictChanges();
+  }
+
+  /** No peer has the commit order, as after an upgrade, so the store's verdicts supply it. */
+  @Test
+  void commitOrderIsFilledFromTheStoredVerdicts() {
+    WriteRequest lastReservation = commitWriteOfCutSite(() -> {});
+    List<String> nodes = SimulatedCluster.getNodeNames(OTHER_SITE);
+    commitFillers("flushed", 300);
+    fleet.simulation.runFor(30_000);
+    fleet.killNodes(nodes);
+    nodes.forEach(node -> fleet.getDisk(node).delete("commit-order"));
+    fleet.startNodes(nodes);
+    expireVerdicts(OTHER_NODE, lastReservation);
+
+    assertNoVerdictChanges();
+  }
+
+  private void commitAndExpireWriteOfCutSite(Runnable beforeHeal) {
+    expireVerdicts(OTHER_NODE, commitWriteOfCutSite(beforeHeal));
+  }
+
+  /** Returns that write. The other site's verdicts have expired by then. */
+  private WriteRequest commitWriteOfCutSite(Runnable beforeHeal) {
     runbook.waitForCommonStock();
     fleet.cutSite(OTHER_SITE);
     WriteRequest lastReservation = createReservation("b", 1, 100);
@@ -110,16 +176,17 @@ final class ExpiredOrderTest extends RecoveryTestBase {
     fleet.commitWrite(NODE_A, createReservation("a", 1, 100));
     WriteRequest receipt = createReceipt("a", 2, 100);
     fleet.commitWrite(NODE_A, receipt);
+    fleet.simulation.runFor(2000);
+    beforeHeal.run();
     network.healAll();
-    assertThat(runbook.waitForCommonStock()).isZero();
+    fleet.waitUntil(() -> fleet.readStock(NODE_A, ReadView.COMMITTED) == 0);
     expireVerdicts(NODE_A, receipt);
-    expireVerdicts(OTHER_NODE, lastReservation);
+    return lastReservation;
+  }
 
-    recoverGroup(600);
-
-    long stock = runbook.waitForCommonStock();
-    assertThat(listWrites().contains("verdict_changed a 1")).isEqualTo(stock > 0);
-    expectFailure("gap-reorders-expired-writes", () -> assertThat(stock).isZero());
+  private void assertNoVerdictChanges() {
+    assertReservationIsRecovered();
+    assertThat(listWrites()).noneMatch(write -> write.startsWith("verdict_changed"));
   }
 
   /**
@@ -199,11 +266,11 @@ final class ExpiredOrderTest extends RecoveryTestBase {
     expireVerdicts(NODE_A, RECEIPT);
     expireVerdicts(NODE_A, reservation);
 
-    assertReservationIsRecoveredOrListed();
+    assertNoVerdictChanges();
   }
 
   @Test
-  void secondGapListsAnyWriteThatAnUnexpiredVerdictReorders() {
+  void secondGapKeepsTheOrderAfterAnUnexpiredVerdict() {
     fleet.commitWrite(NODE_A, RETAINED);
     fleet.commitWrite(NODE_A, RECEIPT);
     runbook.waitForCommonStock();
@@ -213,18 +280,16 @@ final class ExpiredOrderTest extends RecoveryTestBase {
     expireVerdicts(NODE_A, RECEIPT);
     expireVerdicts(OTHER_NODE, reservation);
 
-    assertReservationIsRecoveredOrListed();
+    assertNoVerdictChanges();
   }
 
-  /**
-   * The receipt sorts by its CSN of the second generation, and the reservation by its first one.
-   */
+  /** Both writes must sort by their CSNs of the second generation. */
   @ParameterizedTest
   @ValueSource(strings = {NODE_A, OTHER_NODE})
-  void secondGapListsAnExpiredWriteThatOvertakesAnUnexpiredOne(String node) {
+  void secondGapKeepsAnExpiredWriteBehindAnUnexpiredOne(String node) {
     recoverAndExpireReservation(node);
 
-    assertReservationIsRecoveredOrListed();
+    assertNoVerdictChanges();
   }
 
   private void recoverAndExpireReservation(String node) {
@@ -234,13 +299,6 @@ final class ExpiredOrderTest extends RecoveryTestBase {
     fleet.commitWrite(node, reservation);
     assertReservationIsRecovered();
     expireVerdicts(node, reservation);
-  }
-
-  private void assertReservationIsRecoveredOrListed() {
-    recoverGroup(600);
-    long stock = runbook.waitForCommonStock();
-    assertThat(stock).isIn(0L, 600L, 601L);
-    assertThat(listWrites().contains("verdict_changed b 1")).isEqualTo(stock > 0);
   }
 
   /** Returns a reservation that needs the receipt, whose verdict is never acknowledged. */

@@ -149,7 +149,7 @@ final class RestartRuleOverrideTest {
   }
 
   @Test
-  void runningMemberDropsLostCommitsThatItHasNotFlushed() {
+  void runningMemberDropsLostCommitsThatItHasNotFlushed(@TempDir Path backups) {
     fleet.simulation.runFor(70_000);
     SimulatedDisk oldDisk = startLostBranch();
     SimulatedCluster.SITES.forEach(fleet::cutSite);
@@ -164,6 +164,8 @@ final class RestartRuleOverrideTest {
     fleet.killNodes(List.of("hq-3", "hq-4"));
     fleet.simulation.getNetwork().isolate(List.of("hq-5"));
     fleet.getDisk("hq-3").restoreFrom(oldDisk);
+    // Neither the witnesses nor the sites can record the generation.
+    fleet.cluster.setBackupDirectory(backups);
     overrideSurvivors();
     commitManyEntries();
     // A new leader starts beyond the absent member's log, so its first request shows no conflict.

@@ -3,7 +3,6 @@ package io.oxbow.simulator;
 import static io.oxbow.simulator.RecoveryCluster.NODE_A;
 import static io.oxbow.simulator.SimulatedCluster.COMMIT_NODES;
 import static io.oxbow.simulator.SimulatedCluster.WITNESSES;
-import static io.oxbow.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -447,26 +446,6 @@ final class RestorePlanTest {
     fleet.simulation.runFor(20_000);
 
     assertThat(fleet.getStatus(NODE_A).tentativeCount()).isZero();
-  }
-
-  @Test
-  void generationOfAnOverrideThatLeftNoEvidenceIsNotUsedAgain() {
-    startFleet();
-    SimulatedCluster.SITES.forEach(fleet::cutSite);
-    List<Long> lostCsns = new ArrayList<>();
-    loseGroupAfter(
-        () -> {
-          fleet.killNodes(COMMIT_NODES);
-          overrideSurvivors();
-          lostCsns.add(steps.addStock("hq-2", 30).csn());
-        });
-
-    steps.destroyAndRestoreGroup(backup);
-
-    long csn = steps.addStock("hq-2", 1).csn();
-    expectFailure(
-        "unseen-override-generation-is-reused",
-        () -> assertThat(csn).isGreaterThan(lostCsns.getFirst()));
   }
 
   /** The lost branch ends before, or after, the end of the witnesses' log. */

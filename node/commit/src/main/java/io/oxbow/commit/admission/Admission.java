@@ -152,11 +152,29 @@ public final class Admission {
     leaderLink.onLeaderChanged(leader);
   }
 
-  public void onLeaderReady(long term) {
+  /** Returns whether this member leads, and proposes nothing until {@link #resumeProposals}. */
+  public boolean isPaused() {
+    return leadership != null && leadership.getProposer().isPaused();
+  }
+
+  public void resumeProposals() {
+    if (leadership != null) {
+      leadership.getProposer().setPaused(false);
+    }
+  }
+
+  /** Returns whether two witnesses have everything that this member has executed. */
+  public boolean isStateWitnessed() {
+    return components.log().getProtection().witnessedIndex()
+        >= components.state().getApplied().index();
+  }
+
+  public void onLeaderReady(long term, boolean isPaused) {
     AdmissionTerm started =
         new AdmissionTerm(environment, term, minHandoverMillis, settings, components, reports);
     leadership = started;
     leaderTerm = term;
+    started.getProposer().setPaused(isPaused);
     if (components.state().getApplied().csn() == 0) {
       byte[] payload =
           FoundingWrite.createPayload(

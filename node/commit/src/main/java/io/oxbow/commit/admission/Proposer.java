@@ -162,6 +162,7 @@ final class Proposer {
   private long roundIntervalMillis = MIN_ROUND_INTERVAL_MILLIS;
   private long fleetRoundIntervalMillis;
   private long lastRoundMillis;
+  private boolean isPaused;
   private boolean dispatchScheduled;
   private boolean lagPollScheduled;
 
@@ -214,6 +215,19 @@ final class Proposer {
   /** Lengthens the rounds by a delay that is small beside the interval between a site's blocks. */
   void setFleetRoundIntervalMillis(long intervalMillis) {
     fleetRoundIntervalMillis = intervalMillis;
+  }
+
+  boolean isPaused() {
+    return isPaused;
+  }
+
+  /** Submissions stay queued during a pause, which must precede the first. */
+  void setPaused(boolean pauses) {
+    boolean resumes = isPaused && !pauses;
+    isPaused = pauses;
+    if (resumes) {
+      scheduleDispatch();
+    }
   }
 
   void submit(SubmissionQueue queue, Submission submission) {
@@ -373,7 +387,7 @@ final class Proposer {
   }
 
   private void scheduleDispatch() {
-    if (!dispatchScheduled) {
+    if (!dispatchScheduled && !isPaused) {
       dispatchScheduled = true;
       long intervalMillis = getRoundIntervalMillis();
       long dueMillis = lastRoundMillis + intervalMillis - clock.getMonotonicMillis();

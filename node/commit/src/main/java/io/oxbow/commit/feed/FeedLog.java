@@ -3,6 +3,7 @@ package io.oxbow.commit.feed;
 import io.oxbow.commit.log.IndexedLog;
 import io.oxbow.commit.log.IndexedLog.Batch;
 import io.oxbow.commit.settings.LogSettings;
+import io.oxbow.commit.state.CommitState;
 import io.oxbow.replication.snapshot.ChangeIndex;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
@@ -39,6 +40,11 @@ public final class FeedLog implements AutoCloseable {
 
   private static final String DISCARDED_DIRECTORY = CHANGES_DIRECTORY + ".discarded";
 
+  private static final String CHECKPOINT_PREFIX = "/feed-";
+
+  /** Has the segments of an installed checkpoint, until they replace the log. */
+  private static final String INCOMING_DIRECTORY = DIRECTORY + ".incoming";
+
   /** Version 1 has no applied index, and no chunks of the sessions' partition. */
   private static final int FORMAT_VERSION = 2;
 
@@ -57,6 +63,7 @@ public final class FeedLog implements AutoCloseable {
 
   private record Directory(long appliedIndex, Map<String, List<Long>> positionsByPartition) {}
 
+  private final Disk disk;
   private final IndexedLog log;
   private final LogSettings settings;
   private final RetainedChanges retainedChanges;
@@ -73,18 +80,16 @@ public final class FeedLog implements AutoCloseable {
   /** Opens the log, and makes it end at {@code storeCsn}, the CSN of the recovered store. */
   public FeedLog(Disk disk, LogSettings configured, long storeCsn) {
     settings = configured.deriveSizes(disk.getCapacityBytes());
+    this.disk = disk;
+    if (stageCheckpointSegments(disk)) {
+      replaceDirectory(disk);
+    }
     log =
         new IndexedLog(
             disk, DIRECTORY, settings.retentionBytes(), settings.retentionMillis(), storeCsn);
     retainedChanges = new RetainedChanges(disk, this, settings.catchUpBytes());
-    endCsn = storeCsn;
     disk.delete(DISCARDED_DIRECTORY);
-    Batch last = log.findLastBatch();
-    if (last == null || last.toCsn() != storeCsn) {
-      reset(storeCsn);
-    } else {
-      log.truncatePrefix(log.readBatches(0, FeedLog::findLastGapCsn));
-    }
+    endAt(storeCsn);
   }
 
   /** Returns the lowest CSN after which the log has every change. */
@@ -284,6 +289,22 @@ public final class FeedLog implements AutoCloseable {
     }
   }
 
+  /** Adds the whole log to the full checkpoint in {@code directory}. Only the flush loop may. */
+  public void addToCheckpoint(String directory) {
+    exportChanges(directory + CHECKPOINT_PREFIX, 0);
+  }
+
+  /**
+   * Replaces the log by that of the full checkpoint that the store has installed, if it has one.
+   */
+  public void installCheckpoint(long storeCsn) {
+    reset(storeCsn);
+    if (stageCheckpointSegments(disk)) {
+      log.reopen(() -> replaceDirectory(disk), storeCsn);
+      endAt(storeCsn);
+    }
+  }
+
   /** Empties the log, which continues after {@code csn}. */
   public void reset(long csn) {
     log.clear();
@@ -294,6 +315,29 @@ public final class FeedLog implements AutoCloseable {
   public void close() {
     retainedChanges.close();
     log.close();
+  }
+
+  /** Keeps only the contiguous flush units that lead to {@code storeCsn}. */
+  private void endAt(long storeCsn) {
+    endCsn = storeCsn;
+    Batch last = log.findLastBatch();
+    if (last == null || last.toCsn() != storeCsn) {
+      reset(storeCsn);
+    } else {
+      log.truncatePrefix(log.readBatches(0, FeedLog::findLastGapCsn));
+    }
+  }
+
+  /** Returns whether a checkpoint has brought a log. After a crash, another call continues. */
+  private static boolean stageCheckpointSegments(Disk disk) {
+    IndexedLog.importSegments(disk, CommitState.STORE_NAME + CHECKPOINT_PREFIX, INCOMING_DIRECTORY);
+    return disk.exists(INCOMING_DIRECTORY);
+  }
+
+  private static void replaceDirectory(Disk disk) {
+    disk.delete(DIRECTORY);
+    disk.rename(INCOMING_DIRECTORY, DIRECTORY);
+    disk.syncDirectory("");
   }
 
   /** Returns the end of the leading flush units that satisfy {@code condition}, or 0. */

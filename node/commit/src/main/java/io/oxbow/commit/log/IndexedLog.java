@@ -55,8 +55,10 @@ public final class IndexedLog implements AutoCloseable {
 
   private final long retentionBytes;
   private final long retentionMillis;
-  private final SegmentLog recordLog;
-  private final SegmentLog indexLog;
+  private final Disk disk;
+  private final String directory;
+  private volatile SegmentLog recordLog;
+  private volatile SegmentLog indexLog;
   private final NavigableMap<Long, Batch> batchesByToCsn = new ConcurrentSkipListMap<>();
 
   /** Guarded by its own monitor. */
@@ -70,17 +72,24 @@ public final class IndexedLog implements AutoCloseable {
       Disk disk, String directory, long retentionBytes, long retentionMillis, long maxCsn) {
     this.retentionBytes = retentionBytes;
     this.retentionMillis = retentionMillis;
-    long segmentBytes =
-        Math.clamp(retentionBytes / SEGMENTS_PER_RETENTION, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
-    recordLog =
-        SegmentLog.open(
-            disk, directory + "/" + RECORD_LOG_NAME, new SegmentLogOptions(segmentBytes, 0));
-    indexLog =
-        SegmentLog.open(
-            disk,
-            directory + "/" + INDEX_LOG_NAME,
-            new SegmentLogOptions(Math.min(segmentBytes, MAX_INDEX_SEGMENT_BYTES), 0));
+    this.disk = disk;
+    this.directory = directory;
+    recordLog = openSegments(RECORD_LOG_NAME, MAX_SEGMENT_BYTES);
+    indexLog = openSegments(INDEX_LOG_NAME, MAX_INDEX_SEGMENT_BYTES);
     recoverBatches(maxCsn);
+  }
+
+  /** Closes the log, lets {@code replaceDirectory} run, and opens it as the constructor does. */
+  public void reopen(Runnable replaceDirectory, long maxCsn) {
+    runWithoutReaders(
+        () -> {
+          batchesByToCsn.clear();
+          close();
+          replaceDirectory.run();
+          recordLog = openSegments(RECORD_LOG_NAME, MAX_SEGMENT_BYTES);
+          indexLog = openSegments(INDEX_LOG_NAME, MAX_INDEX_SEGMENT_BYTES);
+          recoverBatches(maxCsn);
+        });
   }
 
   /**
@@ -241,6 +250,12 @@ public final class IndexedLog implements AutoCloseable {
   public void close() {
     indexLog.close();
     recordLog.close();
+  }
+
+  private SegmentLog openSegments(String name, long maxSegmentBytes) {
+    long segmentBytes =
+        Math.clamp(retentionBytes / SEGMENTS_PER_RETENTION, MIN_SEGMENT_BYTES, maxSegmentBytes);
+    return SegmentLog.open(disk, directory + "/" + name, new SegmentLogOptions(segmentBytes, 0));
   }
 
   private void runWithoutReaders(Runnable action) {

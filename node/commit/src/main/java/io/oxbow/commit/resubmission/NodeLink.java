@@ -4,6 +4,7 @@ import io.oxbow.commit.admission.Admission;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.Histories;
 import io.oxbow.engine.catalog.LostCatalogChanges;
+import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.engine.catalog.Restores;
 import io.oxbow.engine.schedule.ScheduledCalls;
 import io.oxbow.engine.write.Write;
@@ -17,6 +18,7 @@ import io.oxbow.replication.wire.ResubmissionChunk;
 import io.oxbow.replication.wire.ResubmissionOffer;
 import io.oxbow.replication.wire.ResubmissionRequest;
 import io.oxbow.replication.wire.ResubmittedWrite;
+import io.oxbow.runtime.LinkProtocol;
 import io.oxbow.runtime.MalformedDataException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -53,6 +55,8 @@ final class NodeLink {
   private State state = State.OPENED;
   private RecoveryMessage offer = RecoveryMessage.getDefaultInstance();
   private Restores nodeRestores = Restores.NONE;
+  private boolean isClaimSent;
+  private boolean hasRecordedClaim;
   private int unexecutedChunkCount;
   private long silentMillis;
 
@@ -122,9 +126,29 @@ final class NodeLink {
         .setState(progress);
   }
 
+  /**
+   * Asks the node once to record the generation of {@code override}, and returns whether it has. A
+   * node of an earlier release cannot, and must not keep its gap from being confirmed.
+   */
+  boolean claimGeneration(RestoreRecord override) {
+    if (!link.hasProtocol(LinkProtocol.RELEASE_0_8)) {
+      return true;
+    }
+    if (!isClaimSent) {
+      isClaimSent = true;
+      sendMessage(
+          RecoveryMessage.newBuilder()
+              .setClaimedGeneration(override.generation())
+              .setClaimedHistoryId(override.historyId()));
+    }
+    return hasRecordedClaim;
+  }
+
   void receiveMessage(RecoveryMessage message) {
     silentMillis = 0;
-    if (message.hasOfferedCsn() && state == State.OPENED) {
+    if (message.hasClaimRecorded() && isClaimSent) {
+      hasRecordedClaim = true;
+    } else if (message.hasOfferedCsn() && state == State.OPENED) {
       checkOffer(message);
       nodeRestores = ResubmissionCodec.decodeRestores(message.getOffer().getRestoreRecordsList());
       offer = message;

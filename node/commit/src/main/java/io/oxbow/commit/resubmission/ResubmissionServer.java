@@ -4,27 +4,37 @@ import io.oxbow.commit.admission.Admission;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.GapRecords;
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.wire.Envelope;
 import io.oxbow.runtime.Channel;
 import io.oxbow.runtime.Environment;
 import io.oxbow.runtime.EventLoop;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves the RESUBMISSION links, on which site nodes ask whether they may follow a restored
  * history. Only the leader keeps a link open. Owned by the main loop.
  */
 public final class ResubmissionServer implements MessageLink.Handler {
+  private static final Logger LOG = LoggerFactory.getLogger(ResubmissionServer.class);
+
   static final long TICK_MILLIS = 100;
 
   /** Without a node to serve, only the gauge needs the records. */
   private static final int IDLE_READ_INTERVAL_TICKS = 20;
+
+  private static final int PAUSE_WARNING_INTERVAL_TICKS = 50;
 
   private final EventLoop loop;
   private final CommitState state;
@@ -37,6 +47,7 @@ public final class ResubmissionServer implements MessageLink.Handler {
 
   private boolean isReading;
   private long tickCount;
+  private long pausedTickCount;
   private volatile int unconfirmedNodeCount;
 
   private ResubmissionServer(
@@ -114,6 +125,9 @@ public final class ResubmissionServer implements MessageLink.Handler {
     if (coordinator != null) {
       coordinator.handleTick(TICK_MILLIS);
     }
+    if (admission.isPaused()) {
+      resumeOnceGenerationIsRecorded();
+    }
     boolean isBusy =
         coordinator != null
             && (awaitsResubmission() || !links.values().stream().allMatch(NodeLink::isReleased));
@@ -121,6 +135,28 @@ public final class ResubmissionServer implements MessageLink.Handler {
         && (isBusy || ++tickCount % IDLE_READ_INTERVAL_TICKS == 0)
         && state.getApplied().catalog().getRestores().findLatest() != null) {
       readRecords();
+    }
+  }
+
+  /** Admission starts paused after an override in a fleet without a backup directory. */
+  private void resumeOnceGenerationIsRecorded() {
+    Catalog catalog = state.getApplied().catalog();
+    RestoreRecord override = Objects.requireNonNull(catalog.getRestores().findLatest());
+    Set<String> claimedNodes = new HashSet<>();
+    for (NodeLink link : links.values()) {
+      if (link.claimGeneration(override)) {
+        claimedNodes.add(link.getNodeName());
+      }
+    }
+    if (admission.isStateWitnessed()
+        || GenerationQuorum.hasQuorum(catalog, override, admission.getReports(), claimedNodes)) {
+      pausedTickCount = 0;
+      admission.resumeProposals();
+    } else if (++pausedTickCount % PAUSE_WARNING_INTERVAL_TICKS == 0) {
+      LOG.warn(
+          "after the override, the group commits nothing until a majority of the replica sets has"
+              + " generation {}; if they cannot connect, set backup_directory and restart the members",
+          override.generation());
     }
   }
 

@@ -26,6 +26,7 @@ import io.oxbow.site.peer.PeerState;
 import io.oxbow.site.peer.QueryLink;
 import io.oxbow.site.peer.SnapshotHandoff;
 import io.oxbow.site.recovery.CatchUp;
+import io.oxbow.site.recovery.CommitOrderCopier;
 import io.oxbow.site.recovery.DirectoryOwnership;
 import io.oxbow.site.recovery.RetainedCopier;
 import io.oxbow.site.recovery.SiteRepair;
@@ -68,6 +69,7 @@ final class Components implements AutoCloseable {
   final TailSalvage salvage;
   final CatchUp catchUp;
   final RetainedCopier retainedCopier;
+  final CommitOrderCopier commitOrderCopier;
   final DiskWatchdog watchdog;
   final PacingPolicy policy;
   final SiteTracer tracer;
@@ -114,6 +116,7 @@ final class Components implements AutoCloseable {
         new FrameApplier(
             storage.getStore(),
             commitLog,
+            storage.getCommitOrder(),
             new FrameApplier.Executors(
                 storeLoop, environment.createBackgroundPool("store-backlog", 1)),
             mainLoop,
@@ -204,11 +207,10 @@ final class Components implements AutoCloseable {
             new TailSalvage.Parts(
                 replica, storage, queries, readiness::canImportSalvage, requestRound),
             settings.siteBlockBytes());
-    retainedCopier =
-        new RetainedCopier(
-            environment,
-            new RetainedCopier.Parts(
-                disk, storeLoop, storage, replica, membership, catchUp, salvage));
+    RetainedCopier.Parts copyParts =
+        new RetainedCopier.Parts(disk, storeLoop, storage, replica, membership, catchUp, salvage);
+    retainedCopier = new RetainedCopier(environment, copyParts);
+    commitOrderCopier = new CommitOrderCopier(environment, copyParts);
     DigestAuditor.Subject subject =
         new DigestAuditor.Subject(
             identity.nodeName(),
@@ -250,7 +252,9 @@ final class Components implements AutoCloseable {
     details.put("scratch_bytes", getScratchBytes());
     details.put("oldest_accept_time_millis", replica.getTail().getOldestAcceptTimeMillis());
     details.put("logs_to_salvage", salvage.getPendingLogCount());
-    details.put("has_uncopied_writes", retainedCopier.isPending());
+    details.put(
+        "has_uncopied_writes",
+        retainedCopier.isPending() || commitOrderCopier.isFirstCopyPending());
     handoff.describe(details);
     details.put("peers", membership.getPeers().stream().map(PeerState::describe).toList());
     return details;

@@ -162,6 +162,7 @@ final class Reconciler implements SnapshotHandoff.Listener {
     if (millisSinceMaintenance >= MAINTENANCE_INTERVAL_MILLIS) {
       millisSinceMaintenance = 0;
       parts.retainedCopier.handleTick();
+      parts.commitOrderCopier.handleTick();
       parts.storage.maintain(
           parts.replica,
           parts.membership.getSitePeers().stream().map(PeerState::getNeededCsn).toList(),

@@ -75,18 +75,10 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
 
   /** Reads the catalog and the vector from {@code state}, of which it takes ownership. */
   public static CommittedPrefix load(StateView state) {
-    List<String> partitions = state.getPosition().getPartitionsList();
-    String setPrefix = Catalog.getSetPartition("");
-    SetRecords setRecords =
-        new SetRecords(
-            partitions.stream()
-                .filter(partition -> partition.startsWith(setPrefix))
-                .map(partition -> partition.substring(setPrefix.length()))
-                .findFirst()
-                .orElse(""));
+    SetRecords setRecords = findSetRecords(state);
     return new CommittedPrefix(
         state,
-        new PartitionSet(partitions),
+        new PartitionSet(state.getPosition().getPartitionsList()),
         setRecords,
         CommittedReads.loadCatalog(state),
         new SetReader(state, setRecords).readRecentOrigins(),
@@ -94,6 +86,16 @@ public final class CommittedPrefix implements RecordReader, AutoCloseable {
         new RecentValues(),
         new Object(),
         Map.of());
+  }
+
+  static SetRecords findSetRecords(StateView state) {
+    String setPrefix = Catalog.getSetPartition("");
+    return new SetRecords(
+        state.getPosition().getPartitionsList().stream()
+            .filter(partition -> partition.startsWith(setPrefix))
+            .map(partition -> partition.substring(setPrefix.length()))
+            .findFirst()
+            .orElse(""));
   }
 
   /** Starts the prefix at {@code csn}. It uses only immutable fields, so this one may be closed. */

@@ -19,6 +19,7 @@ import io.oxbow.replication.state.StateView;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.site.log.CommitLog;
+import io.oxbow.site.log.CommitOrderLog;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -72,6 +73,7 @@ public final class FrameApplier {
 
   private final CommittedStore store;
   private final CommitLog commitLog;
+  private final CommitOrderLog commitOrder;
   private final Executors executors;
   private final EventLoop mainLoop;
   private final long maxQueuedBytes;
@@ -93,6 +95,7 @@ public final class FrameApplier {
   public FrameApplier(
       CommittedStore store,
       CommitLog commitLog,
+      CommitOrderLog commitOrder,
       Executors executors,
       EventLoop mainLoop,
       long maxQueuedBytes,
@@ -100,6 +103,7 @@ public final class FrameApplier {
       Runnable onApplied) {
     this.store = store;
     this.commitLog = commitLog;
+    this.commitOrder = commitOrder;
     this.executors = executors;
     this.mainLoop = mainLoop;
     this.maxQueuedBytes = maxQueuedBytes;
@@ -110,6 +114,7 @@ public final class FrameApplier {
     partBytes = Math.max(1, maxQueuedBytes / PARTS_PER_QUEUE);
     FrameParts.recoverParts(store, commitLog, partBytes);
     latest = CommittedPrefix.load(store.openView());
+    commitOrder.skipTo(latest.getCsn());
     while (latest.getCsn() < commitLog.getDurableCsn()) {
       BatchBuilder builder = readFrames();
       Batch batch;
@@ -188,6 +193,7 @@ public final class FrameApplier {
 
   /** Queues the prefix of a snapshot that was installed while this was idle. */
   public void addSnapshot(CommittedPrefix prefix, @Nullable ChangeList changes) {
+    commitOrder.skipTo(prefix.getCsn());
     addBatch(new Batch(prefix, changes, null));
   }
 
@@ -303,12 +309,13 @@ public final class FrameApplier {
       successor.addEffects(effects);
       try (StateView state = store.openView()) {
         SetReader setReader = new SetReader(state, setRecords);
-        effects.forEach(effect -> addEffect(effect.key(), effect.value(), setReader));
+        effects.forEach(effect -> addEffect(effect, setReader));
       }
       if (!parts.isFinished()) {
         partCounter.increment();
         return null;
       }
+      commitOrder.advanceTo(parts.getTargetCsn());
       boolean keepsRuns = verdictCount <= MAX_RECENT_VERDICTS && !hasSetDeletion;
       return new Batch(
           successor.build(store.openView(), keepsRuns ? recentRuns : Map.of()),
@@ -317,7 +324,9 @@ public final class FrameApplier {
     }
 
     /** {@code setReader} has the state before the batch, or after it. */
-    private void addEffect(RecordKey key, byte @Nullable [] value, SetReader setReader) {
+    private void addEffect(Effect effect, SetReader setReader) {
+      RecordKey key = effect.key();
+      byte[] value = effect.value();
       if (isReadByWrites(key)) {
         changes.addChange(new Rebase.Change(key, value));
         countSplitRow(key, value);
@@ -328,6 +337,7 @@ public final class FrameApplier {
         rejections.addRun(
             session, run, () -> Math.max(lastSequence, setReader.readLastSequence(session)));
         addRejections(changes, session, run);
+        commitOrder.addRun(session, run, effect.version());
         verdictCount += run.verdicts().size();
         if (verdictCount <= MAX_RECENT_VERDICTS) {
           recentRuns.put(session, run);

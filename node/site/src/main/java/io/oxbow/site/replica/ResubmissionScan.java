@@ -38,6 +38,7 @@ import io.oxbow.site.log.OpenStampProgress;
 import io.oxbow.site.log.TentativeLog;
 import io.oxbow.site.replica.VerdictRunCache.StoredRun;
 import io.oxbow.storage.Disk;
+import io.oxbow.storage.KeyValueStore;
 import io.oxbow.storage.StoreBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -99,6 +101,7 @@ final class ResubmissionScan implements AutoCloseable {
 
   private final VerdictRunCache runs;
   private final RetainedScan entries;
+  private final LostCsnIndex lostCsns;
   private final boolean hasDroppedWrites;
   private final Queue<RecordScan> recordScans = new ArrayDeque<>();
 
@@ -113,7 +116,12 @@ final class ResubmissionScan implements AutoCloseable {
   private long lastExpiredCsn;
   private int itemCount;
 
-  ResubmissionScan(Disk disk, SiteStorage storage, ResubmissionRequest request, StoreBatch output) {
+  ResubmissionScan(
+      Disk disk,
+      SiteStorage storage,
+      ResubmissionRequest request,
+      KeyValueStore scratchStore,
+      StoreBatch output) {
     this.output = output;
     restores = ResubmissionCodec.decodeRestores(request.getRestoreRecordsList());
     groupVector = ResubmissionCodec.decodeVector(request.getCommittedVector());
@@ -131,6 +139,13 @@ final class ResubmissionScan implements AutoCloseable {
             : storage.getDiscardedVector().merge(progress.submittedVector());
     runs = new VerdictRunCache(prefix);
     entries = new RetainedScan(disk, storage);
+    // A write that an earlier gap lost also has a CSN outside this node's own history.
+    Restores ownRestores = prefix.getCatalog().getRestores();
+    lostCsns =
+        new LostCsnIndex(
+            storage.getCommitOrder(),
+            scratchStore,
+            csn -> isLost(csn) && ownRestores.containsCsn(csn));
     hasDroppedWrites = isLost(storage.getRetainedWrites().getDroppedCsn());
     if (isLost(prefix.getCsn())) {
       // An item with the write later replaces that of its verdict, so the verdicts are first.
@@ -149,6 +164,9 @@ final class ResubmissionScan implements AutoCloseable {
   boolean scanSlice() {
     if (!recordScans.isEmpty()) {
       scanRecords(recordScans.element());
+      return true;
+    }
+    if (isLost(prefix.getCsn()) && lostCsns.indexSlice()) {
       return true;
     }
     for (long bytes = 0; bytes < SLICE_BYTES; ) {
@@ -362,16 +380,19 @@ final class ResubmissionScan implements AutoCloseable {
             unpredicted == null
                 && !wasPredictedConflict
                 && write.getFormatVersion() >= MIN_TRACKED_WRITE_VERSION);
-    // The log's order is causal, so a write stays behind the expired ones before it.
+    OptionalLong csn = lostCsns.findCsn(write);
+    // The estimate for a write whose verdict expired before the CommitOrderLog began. The log's
+    // order is causal, so the write stays behind the expired ones before it.
     lastExpiredCsn =
         LongStream.of(
                 lastExpiredCsn,
+                csn.orElse(0),
                 write.getAcceptedCsn(),
                 write.getAwaitedCsn(),
                 lastCsnsByOrigin.getOrDefault(stamp.originId(), 0L))
             .max()
             .orElseThrow();
-    addItem(createKey(lastExpiredCsn, Rank.WITHOUT_VERDICT, 0, stamp), item);
+    addItem(createKey(csn.orElse(lastExpiredCsn), Rank.WITHOUT_VERDICT, 0, stamp), item);
   }
 
   private static Verdict createReuseVerdict(Write write, Verdict first) {

@@ -23,8 +23,8 @@ import java.util.List;
 public final class ResubmissionSpool implements AutoCloseable {
   static final String STORE_NAME = "resubmission";
 
-  /** No order key starts with this byte. */
-  private static final byte[] END_KEY = {(byte) 0xff};
+  /** No order key starts with this byte, and each key of the {@link LostCsnIndex} does. */
+  static final byte END_KEY = (byte) 0xff;
 
   /** {@code lastKey} is where the next chunk continues. */
   public record Page(ResubmissionChunk chunk, ByteString lastKey) {}
@@ -39,7 +39,7 @@ public final class ResubmissionSpool implements AutoCloseable {
     this.disk = disk;
     disk.delete(STORE_NAME);
     store = disk.openStore(STORE_NAME, StoreOptions.forSiteNode());
-    scan = new ResubmissionScan(disk, storage, request, batch);
+    scan = new ResubmissionScan(disk, storage, request, store, batch);
   }
 
   /** Does a bounded part of the sort, and returns whether it has ended. */
@@ -62,7 +62,7 @@ public final class ResubmissionSpool implements AutoCloseable {
     List<ResubmittedWrite> writes = new ArrayList<>();
     ByteString lastKey = afterKey;
     boolean hasMore;
-    try (StoreIterator iterator = store.openIterator(new byte[] {0}, END_KEY)) {
+    try (StoreIterator iterator = store.openIterator(new byte[] {0}, new byte[] {END_KEY})) {
       hasMore = iterator.seek(Arrays.copyOf(afterKey.toByteArray(), afterKey.size() + 1));
       for (long bytes = 0;
           hasMore && bytes < ResubmissionCodec.TARGET_CHUNK_BYTES;

@@ -20,6 +20,8 @@ import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.EventLoop;
 import io.oxbow.site.SiteSettings;
 import io.oxbow.site.log.CommitLog;
+import io.oxbow.site.log.CommitOrderLog;
+import io.oxbow.site.log.GenerationRegister;
 import io.oxbow.site.log.LogDirectories;
 import io.oxbow.site.log.LogTruncator;
 import io.oxbow.site.log.OpenStampProgress;
@@ -63,6 +65,9 @@ public final class SiteStorage implements AutoCloseable {
   /** A burst of deletions is swept in this many tasks a second, between those that apply frames. */
   private static final int MAX_SWEEP_STEPS = 10;
 
+  /** A crash loses the commit order since its last flush, which a scan then has to fill. */
+  private static final int COMMIT_ORDER_FLUSH_SECONDS = 10;
+
   private final Disk disk;
   private final SiteSettings settings;
   private final PeerRetention retention;
@@ -70,6 +75,8 @@ public final class SiteStorage implements AutoCloseable {
   private final SegmentLog tailSegments;
   private final SegmentLog commitSegments;
   private final RetainedWrites retainedWrites;
+  private final CommitOrderLog commitOrder;
+  private final CommitOrderScan commitOrderScan;
 
   private final AtomicBoolean maintaining = new AtomicBoolean();
   private volatile OpenStampProgress openStampProgress;
@@ -114,6 +121,8 @@ public final class SiteStorage implements AutoCloseable {
       throw e;
     }
     retainedWrites = new RetainedWrites(disk);
+    commitOrder = CommitOrderLog.open(disk, settings.siteRetainedWriteBytes());
+    commitOrderScan = new CommitOrderScan(store, commitOrder);
     openStampProgress = OpenStampProgress.read(disk);
     UNUSED_FILES.forEach(disk::delete);
     freeBytes = disk.getFreeBytes();
@@ -121,6 +130,14 @@ public final class SiteStorage implements AutoCloseable {
 
   public RetainedWrites getRetainedWrites() {
     return retainedWrites;
+  }
+
+  public GenerationRegister getGenerationRegister() {
+    return new GenerationRegister(disk);
+  }
+
+  public CommitOrderLog getCommitOrder() {
+    return commitOrder;
   }
 
   /** Returns whether this disk may hold an entry that {@code prefix} covers, but has not run. */
@@ -334,6 +351,9 @@ public final class SiteStorage implements AutoCloseable {
     }
     storeLoop.execute(
         () -> {
+          if (flushNeeded || maintenanceCount.get() % COMMIT_ORDER_FLUSH_SECONDS == 0) {
+            commitOrder.flush();
+          }
           if (flushNeeded) {
             store.flush();
           }
@@ -349,16 +369,19 @@ public final class SiteStorage implements AutoCloseable {
             1000 * maintenanceCount.get(),
             settings.retentionTombstoneMillis(),
             SWEEP_KEYS_PER_CALL);
+    hasMore |= commitOrderScan.scanSlice();
     if (hasMore && stepCount > 1) {
       storeLoop.execute(() -> sweepStore(maxVersion, logStartCsn, stepCount - 1, storeLoop));
     } else {
       // New writes need the space more, so twice the reserve stays free.
-      retainedWrites.dropBatches(
+      long quotaBytes =
           Math.min(
               settings.siteRetainedWriteBytes(),
               retainedWrites.getSizeBytes()
                   + disk.getFreeBytes()
-                  - 2 * settings.siteDiskReserveBytes()));
+                  - 2 * settings.siteDiskReserveBytes());
+      retainedWrites.dropBatches(quotaBytes);
+      commitOrder.truncate(quotaBytes);
       freeBytes = disk.getFreeBytes();
       maintaining.set(false);
     }
@@ -376,6 +399,7 @@ public final class SiteStorage implements AutoCloseable {
     }
     tailSegments.close();
     commitSegments.close();
+    commitOrder.close();
     store.close();
   }
 }

@@ -6,6 +6,7 @@ import io.oxbow.engine.write.VersionVector;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.ResubmissionCodec;
 import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.GenerationClaim;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.RecoveryMessage;
 import io.oxbow.replication.wire.ResubmissionOffer;
@@ -130,6 +131,15 @@ final class Resubmitter implements MessageLink.Handler {
     RecoveryMessage body = message.getRecovery();
     if (body.hasReleasedHistoryId()) {
       handleRelease(body);
+    } else if (body.hasClaimedGeneration()) {
+      GenerationClaim claim =
+          GenerationClaim.newBuilder()
+              .setHistoryId(body.getClaimedHistoryId())
+              .setGeneration(body.getClaimedGeneration())
+              .build();
+      // A higher generation that the node already has also keeps a restore from using this one.
+      var _ = storage.getGenerationRegister().recordClaim(claim, commitLog.getPosition());
+      sendMessage(link, RecoveryMessage.newBuilder().setClaimRecorded(true));
     } else if (body.hasRequest() && transfer == null) {
       if (!body.getRequest().getRestoreRecordsList().equals(spooledRestores)) {
         spooledRestores = body.getRequest().getRestoreRecordsList();

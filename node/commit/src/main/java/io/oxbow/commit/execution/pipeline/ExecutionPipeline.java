@@ -26,6 +26,7 @@ import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.commit.state.StoreMetadata;
 import io.oxbow.consensus.CommittedEntry;
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.FeatureVersion;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;
@@ -214,13 +215,20 @@ public final class ExecutionPipeline {
   /**
    * Completes with the position of a checkpoint in {@code directory} that includes everything
    * applied so far. Any thread may call this.
+   *
+   * @param includesFeed whether the cursors of the change feeds must continue from the checkpoint
    */
-  public CompletableFuture<CheckpointPosition> createCheckpoint(String directory) {
+  public CompletableFuture<CheckpointPosition> createCheckpoint(
+      String directory, boolean includesFeed) {
     CompletableFuture<CheckpointPosition> created = new CompletableFuture<>();
     runAfterFlush(
         () -> {
           CommittedStore store = state.getStore();
           state.createCheckpoint(directory);
+          if (includesFeed
+              && state.getApplied().catalog().hasFeatureVersion(FeatureVersion.RELEASE_0_8)) {
+            components.feedLog().addToCheckpoint(directory);
+          }
           long index = StoreMetadata.decode(store.getMetadata()).appliedIndex();
           created.complete(new CheckpointPosition(index, store.getPosition().getCsn()));
         });
@@ -233,7 +241,7 @@ public final class ExecutionPipeline {
     suspendExecution(
         () -> {
           state.installCheckpoint(directory);
-          components.feedLog().reset(state.getApplied().csn());
+          components.feedLog().installCheckpoint(state.getApplied().csn());
           loop.execute(() -> resumeExecution(installed));
         });
     return installed;

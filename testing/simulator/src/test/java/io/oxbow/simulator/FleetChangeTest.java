@@ -63,6 +63,19 @@ final class FleetChangeTest {
   }
 
   @Test
+  void revocationOfARemovedNodeListsNoPendingWrite() {
+    startSite(SITE, SITE, NODES);
+    simulation.getNetwork().isolate(NODES);
+    WriteRequest receipt = logReceipt(NODE);
+    putSite(SITE, SITE, "north", NODES.subList(0, 2));
+    commitCall("revoke", Map.of("principal", "node:" + NODES.getLast()));
+
+    simulation.getNetwork().healAll();
+    assertCommits(NODE, receipt);
+    assertThat(createScanner().listExceptions(NODE)).isEmpty();
+  }
+
+  @Test
   void expiryAwaitsThePickOfRemovedNodes() {
     startSite(SITE, SITE, NODES);
     assertCommits(NODE, logReceipt(NODE));

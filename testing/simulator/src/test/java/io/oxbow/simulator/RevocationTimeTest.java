@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oxbow.engine.acceptance.FirstAcceptance;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.record.RecordKey;
+import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.AcceptanceKey;
 import io.oxbow.engine.write.Write;
 import io.oxbow.engine.write.WriteRequest;
@@ -123,21 +124,31 @@ final class RevocationTimeTest {
 
   @Test
   void pendingWriteOfARevokedNodeIsListed() {
+    List<ExceptionRecord> exceptions = listExceptionsAfterRevoking(RecoveryCluster.NODE_C);
+
+    assertThat(exceptions).hasSize(1);
+    assertThat(Values.toJson(exceptions.getFirst().causes().getFirst())).contains("node_revoked");
+    assertThat(fleet.readStock("hq-1", ReadView.LATEST)).isEqualTo(501);
+  }
+
+  @Test
+  void revocationOfAnotherSitesNodeListsNoWrite() {
+    assertThat(listExceptionsAfterRevoking(OTHER_SITE + "-c")).isEmpty();
+  }
+
+  /** One receipt is pending at the revocation, and another follows it. */
+  private List<ExceptionRecord> listExceptionsAfterRevoking(String node) {
     fleet.startSite(SITE);
     fleet.cutSite(SITE);
     fleet.submitWrite(RecoveryCluster.NODE_C, RecoveryCluster.createReceipt("thief", 1, 500), 0);
-    Map<String, ?> revocation = Map.of("principal", "node:" + RecoveryCluster.NODE_C);
+    Map<String, ?> revocation = Map.of("principal", "node:" + node);
     fleet.commitWrite("hq-1", WriteRequest.createCall("admin", 1, "revoke", revocation));
     fleet.simulation.getNetwork().healAll();
     fleet.waitUntil(() -> fleet.getStatus(NODE_A).tentativeCount() == 0);
+    fleet.commitWrite(NODE_A, RecoveryCluster.createReceipt("s", 1, 1));
 
-    List<ExceptionRecord> exceptions =
-        fleet.sendRequest(
-            NODE_A,
-            (service, responder) -> service.listExceptions(NodePair.CONTEXT, 0, 10, responder));
-
-    ExpectedFailure.expectFailure(
-        "stolen-node-passes-revocation", () -> assertThat(exceptions).hasSize(1));
+    return fleet.sendRequest(
+        NODE_A, (service, responder) -> service.listExceptions(NodePair.CONTEXT, 0, 10, responder));
   }
 
   @Test

@@ -108,7 +108,7 @@ class ArchitectureTest {
                 + "|get(AcceptanceKey|Guards|Index|LatestProcedures|MaintainedIndexes|Owners|Procedure)"
                 + "|get(ReplicaSetMembers|Restores|Restrictions|RetiredSite|Site|VersionState)"
                 + "|has(FeatureVersion|Partition)|isSuperseded|lacksPartition"
-                + "|streamUsedFieldNames|createKey|equals");
+                + "|getNodeRevocationCsn|streamUsedFieldNames|createKey|equals");
     noClasses()
         .that()
         .haveNameMatching(

@@ -4,6 +4,7 @@ import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.FeatureVersion;
 import io.oxbow.engine.catalog.ProcedureRecord;
 import io.oxbow.engine.catalog.Revocation;
+import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.engine.catalog.VersionState;
 import io.oxbow.engine.procedure.Procedure;
 import io.oxbow.engine.record.Execution;
@@ -240,6 +241,9 @@ final class CatalogProcedures {
 
   /** Revokes a credential or a principal. A repetition can reject more writes, never fewer. */
   static final class Revoke extends RevocationProcedure {
+    private static final String REVOKED_NODE_PREFIX =
+        Catalog.REVOKED_PRINCIPAL_PREFIX + Catalog.NODE_PRINCIPAL_PREFIX;
+
     Revoke() {
       super(
           "revoke",
@@ -271,15 +275,35 @@ final class CatalogProcedures {
       if (key != null && secret != null && secret.length > 0 && replacesAcceptanceKey(write)) {
         effects.put(Catalog.createKey(AcceptanceKey.RECORD_NAME), key.encodeSuccessor(secret));
       }
+      SiteRecord site = findSiteOfMember(catalog, recordName);
+      if (site != null && write.hasFeature(WriteFeature.LISTED_NODE_REVOCATIONS)) {
+        effects.put(
+            Catalog.createKey(Catalog.NODE_REVOCATION_PREFIX + site.replicaSet()),
+            new Revocation(Catalog.OWN_CSN, Revocation.NO_TIME)
+                .encode(write.getAcceptTimeMillis()));
+      }
       return Execution.createSuccess(Outcome.APPLIED, null, effects);
+    }
+
+    /**
+     * Returns the site whose node {@code recordName} revokes, or null. The revocation of a removed
+     * node is routine, and implies no theft.
+     */
+    private static @Nullable SiteRecord findSiteOfMember(Catalog catalog, String recordName) {
+      if (!recordName.startsWith(REVOKED_NODE_PREFIX)) {
+        return null;
+      }
+      String node = recordName.substring(REVOKED_NODE_PREFIX.length());
+      String siteName = catalog.findSiteOfNode(node);
+      SiteRecord site = siteName == null ? null : catalog.getSite(siteName);
+      return site != null && site.nodes().contains(node) ? site : null;
     }
 
     /** A revoked node's disk has the key. */
     boolean replacesAcceptanceKey(Write write) {
       return write.hasFeature(WriteFeature.REPLACED_ACCEPTANCE_KEYS)
           && !write.isRefusedCall()
-          && getRecordName(decodeArguments(write))
-              .startsWith(Catalog.REVOKED_PRINCIPAL_PREFIX + Catalog.NODE_PRINCIPAL_PREFIX);
+          && getRecordName(decodeArguments(write)).startsWith(REVOKED_NODE_PREFIX);
     }
 
     private static long parseMillis(ValueNode timestamp) {

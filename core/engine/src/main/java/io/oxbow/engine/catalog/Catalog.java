@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code index/NAME}: an {@link IndexRecord}.
  *   <li>{@code revocation/credential/ID} and {@code revocation/principal/NAME}: a {@link
  *       Revocation}.
+ *   <li>{@code node_revocation/REPLICA_SET}: the last {@link Revocation} of a node of that set.
  *   <li>{@code restriction/ID} and {@code lifted_restriction/ID}: the {@link Restrictions}.
  * </ul>
  */
@@ -67,6 +68,7 @@ public final class Catalog {
   public static final String PROCEDURE_PREFIX = "procedure/";
   public static final String REVOKED_CREDENTIAL_PREFIX = "revocation/credential/";
   public static final String REVOKED_PRINCIPAL_PREFIX = "revocation/principal/";
+  public static final String NODE_REVOCATION_PREFIX = "node_revocation/";
 
   private static final RecordKey SYSTEM_PREFIX = RecordKey.of(SYSTEM_PARTITION, "");
 
@@ -547,6 +549,11 @@ public final class Catalog {
         .get(write.getBuffer(), write.getPrincipalStart(), write.getPrincipalEnd());
   }
 
+  /** Returns the CSN of the last revocation of a node that was in {@code replicaSet}, or 0. */
+  public long getNodeRevocationCsn(String replicaSet) {
+    return records.nodeRevocationCsns.getOrDefault(replicaSet, 0L);
+  }
+
   public @Nullable Revocation findRevocation(String recordName) {
     return recordName.startsWith(REVOKED_PRINCIPAL_PREFIX)
         ? records
@@ -579,6 +586,7 @@ public final class Catalog {
     private final Map<String, VersionState> versionStates = new TreeMap<>();
     private Revocations revokedCredentials = Revocations.NONE;
     private Revocations revokedPrincipals = Revocations.NONE;
+    private final Map<String, Long> nodeRevocationCsns = new TreeMap<>();
     private final Map<String, IndexRecord> indexes = new TreeMap<>();
     private final Map<String, Long> recordVersions = new TreeMap<>();
     private final Restrictions.Builder restrictions = new Restrictions.Builder();
@@ -639,6 +647,12 @@ public final class Catalog {
             value == null
                 ? TopologyRecord.EMPTY
                 : TopologyRecord.decode(ValueNode.decode(TOPOLOGY_KEY, value));
+      } else if (name.startsWith(NODE_REVOCATION_PREFIX)) {
+        update(
+            nodeRevocationCsns,
+            name,
+            NODE_REVOCATION_PREFIX,
+            value == null ? null : Revocation.decode(value, version).cutoffCsn());
       } else if (name.startsWith(REVOKED_CREDENTIAL_PREFIX)) {
         revokedCredentials =
             revokedCredentials.withRevocation(
@@ -687,6 +701,7 @@ public final class Catalog {
       copy.retiredSites.putAll(retiredSites);
       copy.procedureCsns.putAll(procedureCsns);
       copy.versionStates.putAll(versionStates);
+      copy.nodeRevocationCsns.putAll(nodeRevocationCsns);
       copy.indexes.putAll(indexes);
       copy.recordVersions.putAll(recordVersions);
       copy.restrictions.copyFrom(restrictions);

@@ -49,7 +49,8 @@ public final class CutoffRule {
     long csn = write.getAcceptedCsn();
     if (findRevocation(catalog, write) == null
         && catalog.getVersionState(write).isOpen()
-        && (site == null || site.history().getCutoffCsn() <= csn)) {
+        && (site == null || site.history().getCutoffCsn() <= csn)
+        && findNodeRevocationCsn(catalog, write, site) == 0) {
       return null;
     }
     if (site != null && sealReader != null) {
@@ -93,6 +94,11 @@ public final class CutoffRule {
       String change = "its credential or principal is revoked";
       listed = listed.withCause(createCause("credential_revoked", change, revocation.cutoffCsn()));
     }
+    long nodeRevocationCsn = findNodeRevocationCsn(catalog, write, site);
+    if (nodeRevocationCsn != 0) {
+      String change = "a node of its replica set, which may have made the write, is revoked";
+      listed = listed.withCause(createCause("node_revoked", change, nodeRevocationCsn));
+    }
     VersionState version = catalog.getVersionState(write);
     if (version.listsLateWrites()) {
       String change = describeClosedVersion(write.getProcedure(), write.getProcedureVersion());
@@ -114,6 +120,16 @@ public final class CutoffRule {
     Revocation revocation = catalog.findCredentialRevocation(write);
     revocation = revocation != null ? revocation : catalog.findPrincipalRevocation(write);
     return revocation != null ? revocation : catalog.findSubmitterRevocation(write);
+  }
+
+  /**
+   * Returns the CSN that revoked a node of the write's replica set after its acceptance, or 0. A
+   * node relays its peers' writes and can give its own any origin, so each may be that node's.
+   */
+  private static long findNodeRevocationCsn(
+      Catalog catalog, Write write, @Nullable SiteRecord site) {
+    long csn = site == null ? 0 : catalog.getNodeRevocationCsn(site.replicaSet());
+    return csn > write.getAcceptedCsn() && write.mayChangeRecords() ? csn : 0;
   }
 
   /**

@@ -68,6 +68,8 @@ public enum WriteFeature {
    * current key has proved it.
    */
   REPLACED_ACCEPTANCE_KEYS(6),
+  /** The revocation of a site's node lists the pending writes of its replica set. */
+  LISTED_NODE_REVOCATIONS(6),
   /**
    * A restriction is waived only for the records that the prediction changed, which the write may
    * store as {@link WriteExtension#GUARDED_KEYS}. A record retains a restriction that was waived.

@@ -4,10 +4,11 @@ import static io.oxbow.systemtests.Commands.runForError;
 import static io.oxbow.systemtests.Commands.runForJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.testkit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,11 +80,41 @@ class BulkImportInputTest {
     assertThat(runForJson(command + " --type owner=text", file).path("record_count").asInt())
         .isEqualTo(2);
 
-    Commands.Result result = Commands.runCommand(command, file);
+    assertThat(runForJson(command, file).path("record_count").asInt()).isEqualTo(2);
+  }
 
-    ExpectedFailure.expectFailure(
-        "data-row-is-refused-as-header",
-        () -> assertThat(result.errors()).doesNotContain("both have the column names"));
+  @ParameterizedTest
+  @ValueSource(ints = {10, 30})
+  void rowWithTheKeyColumnNameBelowATableIsData(int rowCount) throws IOException {
+    Path input = writeFile("global.csv", "id,owner\n" + formatRows(rowCount) + "NUT,ID\nPIN,AB\n");
+    String options = " --key item/{id}";
+
+    assertThat(
+            runForJson(DRY_RUN + options, input.resolve("global.csv")).path("record_count").asInt())
+        .isEqualTo(rowCount + 2);
+    assertThat(runForJson(LOAD + options, input).path("record_count").asInt())
+        .isEqualTo(rowCount + 2);
+  }
+
+  /** {@code ROWS} stands for as many lines as a table has. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Sorted by,SKU\nsku,name\n",
+        "Sorted by,SKU\nSite,Leeds\nsku,name\nBOLT,Bolt\n",
+        "Sorted by,SKU\nSite,Leeds\n\nsku,name\n",
+        "Sorted by,SKU\nROWS\nsku,name\nBOLT,Bolt\n",
+        "Sorted by,SKU\nROWS,\nsku,name\nBOLT,Bolt\n",
+        "Sorted by,SKU\nROWSsku,name,bay\nBOLT,Bolt,1\n",
+        "Sorted by,SKU,\nROWSsku,name,bay\nBOLT,Bolt,1\n"
+      })
+  void headerBelowALongTitleIsNeverImportedAsData(String content) throws IOException {
+    Path input = writeFile("global.csv", content.replace("ROWS", formatRows(12)));
+    String expectedMessage = "this row and line 1 both have the column names sku";
+
+    assertThat(runForError(LOAD + " --key item/{sku}", input)).contains(expectedMessage);
+    assertThat(runForError(DRY_RUN + " --key item/{sku}", input.resolve("global.csv")))
+        .contains(expectedMessage);
   }
 
   @Test
@@ -94,6 +125,12 @@ class BulkImportInputTest {
         .isEqualTo(2);
 
     assertThat(runForError(command, file)).contains("both have the column names id", "--type");
+  }
+
+  private static String formatRows(int rowCount) {
+    return IntStream.range(0, rowCount)
+        .mapToObj(index -> "A%d,B%d\n".formatted(index, index))
+        .collect(Collectors.joining());
   }
 
   /** Returns the input directory. */

@@ -31,6 +31,17 @@ record CsvHeader(char delimiter, long lineNumber, List<String> cells, List<Strin
     return true;
   }
 
+  /** Returns whether each cell of {@code row} that is not empty has a column name. */
+  boolean namesEveryValue(CsvRows.Row row) {
+    for (int index = 0; index < row.cells().length; index++) {
+      if ((index >= columnNames.size() || columnNames.get(index).isEmpty())
+          && !SpreadsheetText.trimCell(row.cells()[index]).isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   static boolean hasName(CsvRows.Row row, String name) {
     for (String cell : row.cells()) {
       if (isName(cell, name)) {

@@ -23,6 +23,9 @@ final class CsvSource implements RecordSource {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_HEADER_LINE_NUMBER = 50;
 
+  /** This many rows without a blank one between them are a table, not the rest of a title. */
+  private static final int MIN_TABLE_ROW_COUNT = 10;
+
   private final TextFile file;
   private final @Nullable Locale locale;
   private final ImportLayout layout;
@@ -75,11 +78,20 @@ final class CsvSource implements RecordSource {
     Set<String> names = listIdentifyingNames(header);
     try (CsvRows rows =
         new CsvRows(file, header.delimiter(), header.isExported() && !layout.isLegacy())) {
+      int adjacentRowCount = 0;
       for (CsvRows.Row row = rows.readRow(); row != null; row = rows.readRow()) {
-        if (row.lineNumber() > header.lineNumber() && !isBlank(row) && !header.isRepeatedBy(row)) {
-          checkIsNoHeader(header, names, row);
-          sink.accept(row);
+        if (row.lineNumber() <= header.lineNumber() || isBlank(row) || header.isRepeatedBy(row)) {
+          adjacentRowCount = 0;
+          continue;
         }
+        if (hasAllNames(header, names, row) && !isDataRow(header, row, adjacentRowCount, rows)) {
+          throw new InputException(
+              row.lineNumber(),
+              "this row and line %d both have the column names %s; delete the one that is not the header, or name another of the header's columns with --type"
+                  .formatted(header.lineNumber(), String.join(", ", names)));
+        }
+        sink.accept(row);
+        adjacentRowCount++;
       }
     }
   }
@@ -94,25 +106,26 @@ final class CsvSource implements RecordSource {
   }
 
   /** A title such as "Sorted by,SKU" passes for the header, and the header then for a row. */
-  private static void checkIsNoHeader(CsvHeader header, Set<String> names, CsvRows.Row row) {
+  private static boolean hasAllNames(CsvHeader header, Set<String> names, CsvRows.Row row) {
     for (String name : names) {
       if (!CsvHeader.hasName(row, name)) {
-        return;
+        return false;
       }
     }
-    if (!header.isExported() && !names.isEmpty() && !isDataRow(header, row)) {
-      throw new InputException(
-          row.lineNumber(),
-          "this row and line %d both have the column names %s; delete the one that is not the header, or name another of the header's columns with --type"
-              .formatted(header.lineNumber(), String.join(", ", names)));
-    }
+    return !header.isExported() && !names.isEmpty();
   }
 
   /**
    * A value can equal one column's name, as the owner {@code ID} does. Within {@link
-   * #MAX_HEADER_LINE_NUMBER} lines, such a row could also be the header below a title.
+   * #MAX_HEADER_LINE_NUMBER} lines, such a row could also be the header below a title, unless it
+   * continues a table or ends the file.
+   *
+   * @param adjacentRowCount the number of data rows directly above {@code row}
+   * @param laterRows skipped through its first row that is not blank, if the result is false
    */
-  private static boolean isDataRow(CsvHeader header, CsvRows.Row row) {
+  private static boolean isDataRow(
+      CsvHeader header, CsvRows.Row row, int adjacentRowCount, CsvRows laterRows)
+      throws IOException {
     List<String> sharedNames =
         header.columnNames().stream()
             .filter(name -> !name.isEmpty() && CsvHeader.hasName(row, name))
@@ -121,8 +134,22 @@ final class CsvSource implements RecordSource {
       return false;
     }
     String cell = row.getCell(header.columnNames().indexOf(sharedNames.getFirst()));
-    return !CsvHeader.normalizeName(cell).equals(sharedNames.getFirst())
-        && row.lineNumber() > MAX_HEADER_LINE_NUMBER;
+    if (CsvHeader.normalizeName(cell).equals(sharedNames.getFirst())) {
+      return false;
+    }
+    return row.lineNumber() > MAX_HEADER_LINE_NUMBER
+        || (adjacentRowCount > 0
+            && header.namesEveryValue(row)
+            && (adjacentRowCount >= MIN_TABLE_ROW_COUNT || !skipToNextValue(laterRows)));
+  }
+
+  /** Returns false if all remaining rows are blank. */
+  private static boolean skipToNextValue(CsvRows rows) throws IOException {
+    CsvRows.Row row = rows.readRow();
+    while (row != null && isBlank(row)) {
+      row = rows.readRow();
+    }
+    return row != null;
   }
 
   private CsvHeader findHeader() throws IOException {

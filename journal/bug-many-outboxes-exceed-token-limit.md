@@ -7,7 +7,10 @@
   A site node replaces the marks that its view holds by its vector in that response, or one mark for each session would outgrow the 16 KiB of a merged token. A verdict stream sends only the tokens that fit.
   The TypeScript client runs at most 32 requests of its sessions at a time, as the Java client does.
 - **Second fix.** If a node lacked the writes of some hundred sessions, no merge succeeded, so the resends that would have ended that were not sent either. While the tokens exceed a header, acknowledged writes are now resent without them, in batches of their own. A write with `reject` or `writes_follow_reads` still needs them.
-- **Cost.** One status request for each part, only above those limits. The prediction of such a resend may come from an older view.
-- **What remains.** A node cannot shorten the marks of writes that it lacks. If the tokens name such writes of some hundred sessions, reads and new writes wait until a node has them or `dropReadGuarantees` is called. [limits.md](limits.md#no-fix-is-possible) has the reason.
+- **Third fix.** Reads and new writes still failed at such a node. Its refusal of the merge was a 400, so the clients did not even ask a node that had the writes. It was thought that a node has no shorter name for a write that it lacks, but each mark carries the stamp of its acknowledged copy.
+  A node now replaces all but the last eight marks of a merged token above 6 KiB by those stamps, as it does with other principals' marks. A read then gets `session_ahead` and fails over, and a write is accepted. This needs no change of a client.
+  A first version did so only above 16 KiB, and the conformance case hung on a write. Node.js refuses a response with 16 KiB of headers.
+- **Cost.** One status request for each part, only above those limits. The prediction of a tokenless resend may come from an older view.
+  A resend does not cover a stamp. If a new write is acknowledged while the node lacks the writes of more than about 50 sessions, that client's reads wait for the first copies or for `dropReadGuarantees`. Before, such a write waited for the resends. A client that wrote more than eight sessions itself already had [this limit](limits.md#no-fix-is-possible).
 - **Why the checks missed it.** Every test client had one or two sessions.
-- **Test.** `TokenMergeTest` and `token-merge.test.ts`. For what remains, `LongSessionTokenTest` is expected to fail.
+- **Test.** `TokenMergeTest`, `token-merge.test.ts`, `ClientSecurityTest.mergesTheTokensOfAThousandPendingSessionsIntoOneThatCoversThem` and `TokenScenarios.nodeThatLacksTheWritesOfManyOutboxesPassesAReadOnAndTakesAWrite`.

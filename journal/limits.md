@@ -32,12 +32,11 @@ Most arguments have one form: two runs that a node cannot tell apart need differ
 | A token shows the verdicts of only eight sessions, so a lagging node can call an older session's write tentative again | A token is a header of bounded size, and a client's sessions are unbounded. Two clients with one token then differ in whether they saw the verdict, and a cut node must acknowledge the resend of the one that did not | Reads still wait for the token's CSN. The client libraries keep a verdict in the outbox, so theirs never reverts |
 | A session keeps 512 ranges of skipped sequences | Each write rewrites the session's record, so it must be bounded. Beyond the bound, a skipped sequence and a used one look alike, and running the copy could double a write | The copy is listed as `duplicate_unverifiable` |
 | A call that ranks records, without a single variable for the one selected, and that also counts them, is rejected after a record is added | The same expression can be a ranking or a count, and no execution on one state gives both the old choice and the new count | `choice_unavailable`, which is listed. `choose` separates the two |
-| At a cut site, a resend that seems older than the retention, and has no known predecessor, stops its session's reads | After a restart, a device cannot tell a corrected clock from a week without power, and the node cannot tell a new write from the copy of an expired one. The view must show the first and must not run the second, so either answer to the read can be wrong | The read gets `session_ahead`. The write commits once |
 | Writes that one opening had queued behind a write that an older site cannot read wait with it | They are in one session, and the application has their ids. The first may commit through another site at any time, so running the others first would break the session's order | The outbox reports the block, and new writes go ahead |
-| A token cannot name the missing writes of some hundred sessions | A header is bounded, and a client's sessions are not. A node that lacks the writes has no shorter name for them, and dropping one would end read-your-writes silently | The request is refused. The outboxes resend their acknowledged writes, which ends it |
+| A resend does not end a read's wait for the writes of a session that its token no longer names | A header is bounded, and a client's sessions are not. The only shorter name is the stamp of the acknowledged copy, and dropping a write would end read-your-writes silently | The read gets `session_ahead`. New writes go ahead |
 | A holding without a site has no owner | Release 0.1.0 did not store who made it, and its log may be truncated. At headquarters, omitting `for_site` asks for a holding that any site may use | A site still acts only on the holding that it saw, if that has an id |
 | A node that is damaged again during four salvages or three rebuilds does not start | Each set-aside copy may be the only one of some write, and the disk is bounded. Going on would have to delete one | The error says to replace the disk, and the copies stay |
-| A CSV row directly below the header that has the only named column's name is [refused](bug-data-row-is-refused-as-header.md) | `owner,id` above `ID,NUT` is a header and a row, and `Sorted by,SKU` above `sku,name` is a title and a header. They differ only in what the words mean, so any rule imports one of them wrongly | Nothing is loaded, and the error names the option that decides it |
+| A CSV row among the first ten, or after a blank row, that has the only named column's name is [refused](bug-data-row-is-refused-as-header.md) | `owner,id` above `ID,NUT` is a header and a row, and `Sorted by,SKU` above `sku,name` is a title and a header. A title's further lines, such as `Site,Leeds`, have the form of rows too. The files differ only in what the words mean, so any rule imports one of them wrongly | Nothing is loaded, and the error names the option that decides it |
 
 ## The only fix is a feature
 
@@ -45,7 +44,8 @@ Most arguments have one form: two runs that a node cannot tell apart need differ
 | --- | --- | --- |
 | `reserve_oldest_pallet` looks at 1,000 free pallets of a SKU, and at 256 titles | One execution has bounded work, and a rejected call stores no progress. A recall is one catalog record that changes no pallet, so no index omits its pallets, and any search must step over each. Skipping them in the engine would move the limit to about 15,000, at 256 of 4,000,000 steps each | A background job that maintains an index of unrestricted records, at every site and for each recall and lifting |
 | The acceptance key of an unreported theft, or of a backup, backdates writes until an admin replaces it | A cut site must verify another site's proof alone, so every catalog holds what verifies one. With a MAC, that also makes one. Even signatures would leave a stolen node's own key valid until its revocation. The write is listed with `credential_revoked` | A signature in each acknowledgement, and each node's public key in the catalog |
-| A revoked node's pending writes run unlisted | A write names no node, and its origin is a random number. A name would not help, since a node relays its peers' writes, and a thief would give a peer's name. Listing every pending write of the site instead would list a cut site's whole backlog when a removed node is revoked | A node's signature on each log entry |
+| A revoked node with altered software can have its pending writes run unlisted | A write is listed if its accepted CSN precedes the revocation, and the node writes that CSN. Listing every write until the seal instead would not end, since the revoked node blocks the seal until it is removed | A node's signature on each log entry |
+| At a cut site, a resend that [seems older than the retention](bug-resend-age-rejects-count.md), and has no known predecessor, stops its session's reads | The node cannot tell a new write from the copy of an expired one. The view must show the first and must not run the second, so either answer to the read can be wrong. Only evidence from the time of the submission could separate them, and a device that was offline for the whole week has none | Each write stores the CSN that its device had seen, and the commit group publishes the CSN through which marks have expired |
 | An excluded site that is upgraded after its link has returned acknowledges writes on one disk | Its first upgraded node applies the finalization, and then holds writes and commits that its old peers cannot read. Until a second node is upgraded, it is a lone node, and its replies say `single_disk` | A feature version for each replica set |
 
 The acknowledgement p99 of a storm misses its target. That is a matter of speed, which [the README](../README.md#speed) reports; no answer depends on it.

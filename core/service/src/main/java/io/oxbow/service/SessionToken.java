@@ -289,6 +289,25 @@ public record SessionToken(
     return merged;
   }
 
+  /**
+   * Returns a token that names the writes of all but its last {@link #MAX_MARKS} marks by their
+   * stamps, which needs no knowledge of them. Only the acknowledged copies cover it, and no resend.
+   */
+  public SessionToken replaceOldMarksByStamps() {
+    SessionToken stamped = this;
+    List<Mark> kept = new ArrayList<>();
+    for (int index = 0; index < marks.size(); index++) {
+      Mark mark = marks.get(index);
+      MarkStamp stamp = mark.stamp();
+      if (stamp == null || index >= marks.size() - MAX_MARKS) {
+        kept.add(mark);
+      } else {
+        stamped = stamp.addTo(stamped);
+      }
+    }
+    return stamped.withMarks(kept);
+  }
+
   /** Returns a token that every view covers, and that still lets the sessions continue anywhere. */
   public SessionToken dropReadGuarantees() {
     List<Mark> kept = new ArrayList<>(marks.size());

@@ -34,6 +34,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.concurrent.FutureTask;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
@@ -148,6 +149,38 @@ final class ClientSecurityTest extends FleetTestBase {
 
     assertThat(reply.getStatus()).isEqualTo(200);
     assertThat(reply.getToken().marks()).hasSize(SessionToken.MAX_MARKS);
+  }
+
+  @Test
+  void mergesTheTokensOfAThousandPendingSessionsIntoOneThatCoversThem() throws Exception {
+    FakeService service = startSiteNode();
+    String merged = SessionToken.EMPTY.encode();
+    for (int partIndex = 0; partIndex < 25; partIndex++) {
+      StringJoiner header = new StringJoiner(",").add(merged);
+      for (int index = 40 * partIndex + 1; index <= 40 * (partIndex + 1); index++) {
+        Mark pending =
+            new Mark(SessionKey.of("ana", "scanner-" + index + ".q3ZkXw8aq3ZkXw8a"), 1, 0)
+                .withStamp(new MarkStamp(index == 1 ? 9 : 5, index, /* isDeferred= */ index == 2));
+        header.add(SessionToken.EMPTY.withMark(pending).encode());
+      }
+      TestClient.Reply reply = scanner.get("/v1/status", SESSION_TOKEN_HEADER, header.toString());
+      assertThat(reply.getStatus()).isEqualTo(200);
+      merged = reply.getToken().encode();
+      assertThat(merged.length()).isLessThan(8 << 10);
+    }
+
+    scanner.get("/v1/records/p/k", SESSION_TOKEN_HEADER, merged);
+
+    SessionToken served = service.lastContext.token();
+    for (int index = 3; index <= 1000; index++) {
+      SessionKey key = SessionKey.of("ana", "scanner-" + index + ".q3ZkXw8aq3ZkXw8a");
+      VersionVector stamp = VersionVector.EMPTY.advance(5, index);
+      assertThat(served.findMark(key) != null || served.readVector().dominates(stamp))
+          .as("the token covers %s", key)
+          .isTrue();
+    }
+    assertThat(served.readVector().dominates(VersionVector.EMPTY.advance(9, 1))).isTrue();
+    assertThat(served.commitVector()).isEqualTo(VersionVector.EMPTY.advance(5, 2));
   }
 
   @Test

@@ -15,6 +15,12 @@ final class ExchangeToken {
 
   private static final int MAX_SESSION_TOKENS = 64;
 
+  /**
+   * A longer token has its old marks replaced by stamps. Proxies commonly limit a header to 8 KiB,
+   * and Node.js limits a response's headers to 16 KiB.
+   */
+  private static final int MAX_FULL_TOKEN_LENGTH = 6 << 10;
+
   private final ForkGuard forkGuard = new ForkGuard();
 
   /** Null if the request's token is unreadable. A response then has none to overwrite it with. */
@@ -97,6 +103,9 @@ final class ExchangeToken {
         forkGuard.addToken(decoded);
         merged = tokenCount == 1 ? decoded : merged.merge(decoded);
       }
+    }
+    if (textLength > MAX_FULL_TOKEN_LENGTH && merged.encode().length() > MAX_FULL_TOKEN_LENGTH) {
+      merged = merged.replaceOldMarksByStamps();
     }
     if (textLength > SessionToken.MAX_REQUEST_TEXT_LENGTH && isTooLong(merged)) {
       oversizedToken = merged;

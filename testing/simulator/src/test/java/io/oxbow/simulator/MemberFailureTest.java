@@ -2,7 +2,6 @@ package io.oxbow.simulator;
 
 import static io.oxbow.simulator.SimulatedCluster.COMMIT_NODES;
 import static io.oxbow.simulator.SimulatedCluster.SITES;
-import static io.oxbow.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.engine.record.RecordKey;
@@ -23,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three sites write steadily to a protected group, whose members fail. All times are simulated. */
 @ParameterizedClass
@@ -78,31 +78,50 @@ final class MemberFailureTest {
     assertThat(simulation.getCounterTotal("consensus_elections_won")).isOne();
   }
 
-  /** Each member is paused in turn, so one of them has the site node's query link. */
+  /**
+   * Each member is paused in turn, so one of them has the site node's query link. Only one of the
+   * nodes has the uplink.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {RecoveryCluster.NODE_A, RecoveryCluster.NODE_B, RecoveryCluster.NODE_C})
+  void latestReadAvoidsAPausedMember(String node) {
+    assertThat(listBlockingMembers(node, /* isLinkOpen= */ true)).isEmpty();
+  }
+
   @Test
-  void latestReadAvoidsAPausedMember() {
+  void firstLatestReadAvoidsAPausedMember() {
+    assertThat(listBlockingMembers(RecoveryCluster.NODE_C, /* isLinkOpen= */ false)).isEmpty();
+  }
+
+  private List<String> listBlockingMembers(String node, boolean isLinkOpen) {
     List<String> blockingMembers = new ArrayList<>();
     for (String member : COMMIT_NODES) {
-      assertThat(isLatestReadServed()).as("before the pause of %s", member).isTrue();
+      if (isLinkOpen) {
+        assertThat(isLatestReadServed(node)).as("before the pause of %s", member).isTrue();
+      } else {
+        fleet.killNodes(List.of(node));
+        fleet.startNodes(List.of(node));
+        simulation.runFor(2_000);
+      }
+      boolean isLeader = member.equals(getLeader());
       simulation.getNode(member).pause();
-      if (!isLatestReadServed()) {
+      if (!isLatestReadServed(node)) {
         blockingMembers.add(member);
       }
       simulation.getNode(member).resume();
-      simulation.runFor(4_000);
+      // A second leader within 30 s is deposed only by the election timeout of 1 s.
+      simulation.runFor(isLeader ? 30_000 : 4_000);
     }
-
-    expectFailure(
-        "latest-read-waits-for-paused-member", () -> assertThat(blockingMembers).isEmpty());
+    return blockingMembers;
   }
 
   /** Returns whether a {@code latest} read succeeds within {@code MAX_VERDICT_MILLIS}. */
-  private boolean isLatestReadServed() {
+  private boolean isLatestReadServed(String node) {
     RecordKey key = RecordKey.of("global", "stock/bolt");
     List<SimulatedCluster.Answer<RecordResult>> answers = new ArrayList<>();
     long startMillis = simulation.getNowMillis();
     fleet.cluster.<RecordResult>sendRequest(
-        RecoveryCluster.NODE_A,
+        node,
         RecoveryCluster.TIMEOUT_MILLIS,
         (service, responder) ->
             service.getRecord(NodePair.CONTEXT, key, ReadView.LATEST, responder),

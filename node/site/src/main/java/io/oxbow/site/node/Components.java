@@ -191,6 +191,7 @@ final class Components implements AutoCloseable {
             identity.nodeName().hashCode(),
             uplink::isSiteConnected);
     queries.setUnprotectedListener(replica.getCommitLog()::markUnprotected);
+    uplink.watchQueryLink(queries.getConnection());
     peerReads =
         new PeerReads(
             environment,

@@ -73,6 +73,10 @@ public final class QueryLink implements QueryClient.Transport, MessageLink.Handl
     onUnprotected = listener;
   }
 
+  public ReconnectingLink getConnection() {
+    return connection;
+  }
+
   /** Returns whether a query has a chance of an answer. */
   public boolean isAvailable() {
     return connection.getOpenLink() != null || isReachable.getAsBoolean();

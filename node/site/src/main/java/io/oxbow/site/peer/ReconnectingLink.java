@@ -111,6 +111,10 @@ public final class ReconnectingLink implements MessageLink.Handler {
     return link != null && link.isOpen() ? link : null;
   }
 
+  public boolean isEnabled() {
+    return enabled;
+  }
+
   public void setEnabled(boolean enabled) {
     if (this.enabled == enabled) {
       return;

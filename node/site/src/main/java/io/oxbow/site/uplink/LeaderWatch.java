@@ -11,16 +11,19 @@ import io.oxbow.site.SiteIdentity;
 import io.oxbow.site.peer.ReconnectingLink;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Learns of new commit leaders and of silent members, so that a site need not wait for its links to
  * a paused member to time out. Its own link goes to a member that has neither the feed nor the
- * upload, so no single failure affects both. Owned by the main loop.
+ * upload, nor the node's queries, so no single failure affects it and one of them. Owned by the
+ * main loop.
  */
 public final class LeaderWatch implements MessageLink.Handler {
   private final SiteIdentity identity;
   private final ReconnectingLink connection;
   private final List<ReconnectingLink> siteConnections;
+  private @Nullable ReconnectingLink queryConnection;
   private LeaderAnnouncement announcement = LeaderAnnouncement.getDefaultInstance();
 
   /** Whether the open link has brought {@link #announcement}, which is outdated otherwise. */
@@ -40,6 +43,16 @@ public final class LeaderWatch implements MessageLink.Handler {
             this::listCandidateNames,
             identity.siteName().hashCode() + 1,
             this);
+  }
+
+  /** Also moves {@code queries} away from silent members. */
+  void setQueryConnection(ReconnectingLink queries) {
+    queryConnection = queries;
+  }
+
+  /** Returns whether the node's query link is in use. */
+  boolean hasQueries() {
+    return queryConnection != null && queryConnection.isEnabled();
   }
 
   /** Opens or closes the watch, and checks the links that have moved since the last tick. */
@@ -86,12 +99,18 @@ public final class LeaderWatch implements MessageLink.Handler {
   /** The member of the watch's {@code link} is known to be ready and in reach. */
   private void leaveMember(String memberName, MessageLink link) {
     siteConnections.forEach(each -> each.leaveNode(memberName, link.getPeerName()));
+    if (queryConnection != null) {
+      queryConnection.leaveNode(memberName, link.getPeerName());
+    }
   }
 
   private List<String> listCandidateNames() {
     List<String> names = identity.commitNodeNames().get();
     names = excludeUnlessAll(names, this::hasOpenSiteLink);
     names = excludeUnlessAll(names, announcement.getSilentMemberNamesList()::contains);
+    // A first query may be waiting for its link to open.
+    names =
+        excludeUnlessAll(names, name -> queryConnection != null && queryConnection.hasTarget(name));
     return excludeUnlessAll(names, announcement.getLeaderName()::equals);
   }
 

@@ -171,6 +171,11 @@ public final class Uplink {
     backlog = new UplinkBacklog(feed.getConnection(), uploader.getConnection());
   }
 
+  /** Moves the node's query link away from silent members, also if a peer has the uplink. */
+  public void watchQueryLink(ReconnectingLink connection) {
+    leaderWatch.setQueryConnection(connection);
+  }
+
   /** Returns whether this node's own uplink works. */
   public boolean isConnected() {
     return feed.isConnected()
@@ -327,7 +332,9 @@ public final class Uplink {
     pathTrials.handleTick(elapsedMillis);
     feed.handleTick(elapsedMillis);
     slowUploadDetector.handleTick(elapsedMillis);
-    leaderWatch.handleTick((feed.isConnected() || uploader.isConnected()) && !hasSlowTransfer());
+    leaderWatch.handleTick(
+        ((feed.isConnected() || uploader.isConnected()) && !hasSlowTransfer())
+            || (leaderWatch.hasQueries() && hasSpareCapacity()));
     backlog.handleTick(elapsedMillis);
     peerLinks.setBackloggedBytesPerSecond(backlog.getBytesPerSecond());
     resubmitter.handleTick();

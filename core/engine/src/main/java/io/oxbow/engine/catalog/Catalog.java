@@ -261,6 +261,11 @@ public final class Catalog {
     return !partitions.isEmpty() && !partitions.contains(partition);
   }
 
+  /** Returns the version of the {@link GapEnd} record, or 0 without one. */
+  public long getGapEndCsn() {
+    return records.recordVersions.getOrDefault(GapEnd.RECORD_NAME, 0L);
+  }
+
   /** Returns the revision from which a topology file must have been edited; 0 before the first. */
   public long getTopologyRevision() {
     return records.topology.revision();

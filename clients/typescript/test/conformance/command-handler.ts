@@ -34,6 +34,7 @@ type Command =
   | { command: "refresh-copy" | "await-key" | "sign-out" | "unsent" }
   | { command: "measure"; count: number; measured: Command }
   | { command: "export" | "import"; session: string; content?: string }
+  | { command: "load-outboxes"; sessions: string[] }
   | { command: "set-token"; token: string }
   | { command: "abandon"; sequence: number }
   | { command: "fail-callbacks"; count: number }
@@ -105,6 +106,11 @@ export class CommandHandler {
         });
         return this.#session.pendingCount;
       }
+      case "load-outboxes":
+        for (const name of command.sessions) {
+          await (await this.#client.openSession(name, this.store, { onVerdict: () => {} })).close();
+        }
+        return undefined;
       case "submit":
         this.#lastWrite = (await this.#session.submitWrites(command.calls)).at(-1);
         return this.#lastWrite?.sequence;

@@ -19,6 +19,7 @@ import java.util.Map;
  *
  * <ul>
  *   <li>{@code open}: replaces the client and its session; gives the pending write count
+ *   <li>{@code load-outboxes}: opens and closes {@code sessions}, whose tokens the client keeps
  *   <li>{@code submit}: puts {@code calls} in the outbox; gives the last sequence
  *   <li>{@code acknowledge}: gives the acknowledgement of the last submitted write
  *   <li>{@code write}: {@code submit}, then {@code acknowledge}

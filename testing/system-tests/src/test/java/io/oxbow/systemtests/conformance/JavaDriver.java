@@ -75,6 +75,12 @@ final class JavaDriver {
     View view = View.valueOf(command.path("view").asText("tentative").toUpperCase(Locale.ROOT));
     return switch (command.path("command").asText()) {
       case "open" -> openSession(command);
+      case "load-outboxes" -> {
+        for (JsonNode name : command.path("sessions")) {
+          client.openSession(name.asText(), directory.resolve(name.asText()), recorder).close();
+        }
+        yield null;
+      }
       case "submit" -> submitWrites(command).getSequence();
       case "acknowledge" -> lastWrite.awaitAcknowledgement(ClientDriver.TIMEOUT);
       case "write" -> submitWrites(command).awaitAcknowledgement(ClientDriver.TIMEOUT);

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Which bearer token may act as a worker, and what a restart keeps of the session token. */
@@ -122,6 +123,51 @@ abstract class TokenScenarios extends ClientScenarios {
                   cluster.getNodes(THIRD_NODE).getFirst());
           driver.runCommand(ClientDriver.createOpenCommand(staleFirst, token, name, TIMEOUT));
           assertThat(readAvailable(driver, name, "tentative")).isEqualTo(5);
+        });
+  }
+
+  /** The long names make the marks of the sessions exceed a request's merged token. */
+  @Test
+  void nodeThatLacksTheWritesOfManyOutboxesPassesAReadOnAndTakesAWrite() {
+    String token = cluster.issueToken("gateway", SITE);
+    cluster.cut(SITE);
+    cluster.cut(SECOND_NODE);
+    runForEachClient(
+        (driver, name) -> {
+          List<String> sessions =
+              IntStream.range(0, 120).mapToObj(index -> name + name + index).toList();
+          for (String session : sessions) {
+            driver.runCommand(
+                ClientDriver.createOpenCommand(
+                    cluster.getNodes(FIRST_NODE), token, session, TIMEOUT));
+            acknowledgeWrite(driver, createReceipt(name, 1));
+          }
+          AtomicBoolean isOnline = new AtomicBoolean();
+          AtomicBoolean hasHolder = new AtomicBoolean();
+          List<ClusterNode> staleFirst =
+              List.of(
+                  cluster.getNodes(SECOND_NODE).getFirst(),
+                  cluster.getNodes(FIRST_NODE).getFirst());
+          try (FaultyProxy network =
+              new FaultyProxy(
+                  staleFirst,
+                  (nodeIndex, _, _) ->
+                      (nodeIndex == 0 ? isOnline : hasHolder).get() ? null : NO_NODE)) {
+            driver.runCommand(createOpenCommand(network, token, name));
+            driver.runCommand(Map.of("command", "load-outboxes", "sessions", sessions));
+            isOnline.set(true);
+            hasHolder.set(true);
+            assertThat(readAvailable(driver, name, "tentative")).isEqualTo(sessions.size());
+
+            isOnline.set(false);
+            hasHolder.set(false);
+            driver.runCommand(createOpenCommand(network, token, name + "-writer"));
+            driver.runCommand(Map.of("command", "load-outboxes", "sessions", sessions));
+            isOnline.set(true);
+            assertThat(acknowledgeWrite(driver, createReceipt(name, 1)).path("status").asText())
+                .isEqualTo("tentative");
+            driver.runCommand("close");
+          }
         });
   }
 

@@ -40,9 +40,25 @@ The filter needs the write, its rows, and three bits for the rare uses that thos
 - **Test.** `WarehouseReplayTest` counts the replays for each kind of change, and compares the view with textbook replay under random changes. `CatalogReplayTest.revocationOfAnotherPrincipalReplaysNoWrite` failed before.
   `PartlyContendedDrainTest` checks that verdicts flow. The simulator's view oracle checks the filter among its other faults.
 
+## Third fix
+
+A guard, a change of the site's write rights and `finalize` had counted as changes of every write. So had the revocation of a node, which replaces the acceptance key. `CatalogImpact` now knows them.
+
+- **Test.** `PartlyContendedDrainTest.verdictsFlowAfterANewGuard` was an expected failure. Three new cases of `WarehouseReplayTest` count the replays and compare the view with textbook replay. They failed before.
+- **Cost.** The scan of the second fix now also runs for these changes. `ArchitectureTest` fails if an execution gains another use of the feature version or the acceptance key.
+
 ## Still open
 
-A guard, a change of the site's own rights and `finalize` affect every write. So does any change for a tail of imports, and an index or a recall can affect much of a tail.
-`FullReplayDelay` still postpones such a replay, and with it the verdicts. It estimates the affected writes from a sample of 128. A tail that drains slowly is replayed whole instead.
+A change that does affect much of a tail still withholds the verdicts. `FullReplayDelay` postpones its replay while the tail drains faster, and estimates the affected writes from a sample of 128.
 
-`PartlyContendedDrainTest.verdictsFlowAfterANewGuard` is expected to fail. Its site shows the first verdict when 2,833 of 60,000 writes are left, and replays those. The other triggers have no such test.
+No scheduling removes that wait. A verdict's token names its CSN, so the client's next read needs a view at that CSN. That view must run every pending write under the new catalog.
+Each affected write must therefore either commit or run again first, and the delay already takes about the faster way. Two designs would avoid it, and neither was built:
+
+| Option | Why not |
+| --- | --- |
+| Verdicts from the store, ahead of the view | The client's next read would get `session_ahead` for the same time |
+| A view that keeps the old predictions of affected writes | It would show writes that its own catalog rejects, such as the claim of a pallet under a new guard |
+
+Three kinds of change are still treated as affecting more than they may: a change of the subscriptions, a change of the owned partitions, and any change for inline writes and built-in procedures, such as imports.
+
+`PartlyContendedDrainTest.verdictsFlowAfterNewGuardsOfEveryWrite` is expected to fail. Those three kinds have no such test.

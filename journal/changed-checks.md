@@ -15,6 +15,8 @@
 | `PartlyContendedDrainTest`, `ViewCheckpointTest.drainWithLongRebaseIntervalsTakesNoCheckpoint` | They register an index on the stock. The two tests of a delayed full replay also register a guard | They test the pacing of many replays. An unindexed counter is now shifted in runs, and a revocation replays nothing |
 | `PartlyContendedDrainTest.rebaseTakesAllBatchesOfAFullQueue` | **Looser.** The limit on the mean replays is 15,000, and was 12,000 | The index's commit shifts the seeds' timing: their mean is 12,467, with and without the counter runs. Without either, seeds 1 to 6 gave 10,523 and seeds 7 to 12 gave 12,314, so the old limit lay within the spread. The test's bug gave a mean of 22,789 |
 | `MemberFailureTest.latestReadAvoidsAPausedMember`, an expected failure | It runs at all three nodes, and also without an open link. **Its timing changed:** after the pause of a leader it waits 30 s, and waited 4 s. The limit of 1 s is unchanged | It paused the next leader too. The group [deposes one leader in 30 s](member-failover.md) early, so that read waited 1.04 s for the election, at any member |
+| `PartlyContendedDrainTest`, the two tests of a delayed full replay | They register guards on `pallet/` and `stock/`, in place of one on `loan/`. The assertions are unchanged. `verdictsFlowAfterANewGuard` is a plain test, and a copy with the new guards is expected to fail | A guard now [replays only the writes under its prefix](bug-catalog-change-stalls-drain.md#third-fix) |
+| `ArchitectureTest.executionsUseOnly...` | Stricter. Only one method each may call `hasFeatureVersion` and `getAcceptanceKey` | `finalize` no longer replays every write |
 | `UplinkProgressTest.nodeWithASlowPathLeavesTheUplinkToAPeer` | It no longer kills the slow node to show that the backlog can drain. It requires the drain within the same 60 s, and that the node has left the uplink | That step was the control of an expected failure |
 | `VerdictStreamTest.largeListOfVerdictsIsEncodedOnAWorker` | It took the caller of `isUnprotected` for the encoding thread. It now records the thread that iterates over the page last, and also requires that only the main loop calls `isUnprotected` | The fix separates the two |
 | `ExpiryRightsTest.expiryDoesNotWriteAPartitionThatAnotherSiteNowOwns` | It required the expiry's rejection. It now requires unchanged stock, a mark and a wait for the owner's seal, and then the returned units. It absorbs the expected failure of the same case | [The rejection was the bug](bug-expiry-needs-right-of-site.md). `ExpiryAtNewOwnerTest` checks that the owner's prediction stands |

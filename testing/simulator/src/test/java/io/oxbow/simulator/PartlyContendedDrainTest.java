@@ -77,7 +77,19 @@ final class PartlyContendedDrainTest {
   void verdictsFlowAfterANewGuard() {
     int writeCount = SIZE_FACTOR * SHORT_WRITE_COUNT;
     RecoveryCluster fleet = createBacklog(writeCount);
-    registerGuard(fleet);
+    registerGuard(fleet, "loan");
+
+    fleet.simulation.getNetwork().healAll();
+    fleet.simulation.runUntil(() -> fleet.getStatus(NODE_A).tentativeCount() < writeCount, 60_000);
+
+    assertThat(fleet.getStatus(NODE_A).tentativeCount()).isGreaterThan(writeCount / 2);
+  }
+
+  @Test
+  void verdictsFlowAfterNewGuardsOfEveryWrite() {
+    int writeCount = SIZE_FACTOR * SHORT_WRITE_COUNT;
+    RecoveryCluster fleet = createBacklog(writeCount);
+    guardAllWrites(fleet);
 
     fleet.simulation.getNetwork().healAll();
     fleet.simulation.runUntil(() -> fleet.getStatus(NODE_A).tentativeCount() < writeCount, 60_000);
@@ -95,7 +107,7 @@ final class PartlyContendedDrainTest {
     int writeCount = SIZE_FACTOR * SHORT_WRITE_COUNT;
     RecoveryCluster fleet = createBacklog(writeCount);
     if (affectsAllWrites) {
-      registerGuard(fleet);
+      guardAllWrites(fleet);
     } else {
       Map<String, ?> index =
           Map.of("name", "by_holder", "prefix", "pallet/", "fields", List.of("value.holder"));
@@ -115,7 +127,7 @@ final class PartlyContendedDrainTest {
   @Test
   void catalogChangeReachesTheViewOfATailThatDrainsSlowly() {
     RecoveryCluster fleet = createBacklog(SHORT_WRITE_COUNT);
-    registerGuard(fleet);
+    guardAllWrites(fleet);
     revokePrincipal(fleet);
     SiteNode node = (SiteNode) fleet.cluster.findService(NODE_A);
     for (String member : SimulatedCluster.COMMIT_NODES) {
@@ -146,15 +158,27 @@ final class PartlyContendedDrainTest {
             "hq", 1, "revoke", Map.of("principal", "lost", "all_pending_writes", true)));
   }
 
-  /** A new guard replays the whole tail. */
-  private static void registerGuard(RecoveryCluster fleet) {
-    Map<String, ?> rule = Map.of("prefix", "loan/", "guard", Map.of("exception_code", "lent"));
+  private static void guardAllWrites(RecoveryCluster fleet) {
+    registerGuard(fleet, "pallet");
+    registerGuard(fleet, "stock");
+  }
+
+  private static void registerGuard(RecoveryCluster fleet, String kind) {
+    Map<String, ?> rule = Map.of("prefix", kind + "/", "guard", Map.of("exception_code", "lent"));
     Map<String, ?> definition =
-        Map.of("name", "loan_guard", "rule", rule, "parameters", Map.of(), "check", "true");
+        Map.of(
+            "name",
+            "new_" + kind + "_guard",
+            "rule",
+            rule,
+            "parameters",
+            Map.of(),
+            "check",
+            "true");
     fleet.commitWrite(
         "hq-1",
         WriteRequest.createCall(
-            "guard", 1, "register_procedure", Map.of("definition", definition)));
+            kind + "-guard", 1, "register_procedure", Map.of("definition", definition)));
   }
 
   private static RecoveryCluster createBacklog(int writeCount) {

@@ -17,6 +17,7 @@ import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import io.oxbow.site.replica.Replica;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -105,10 +106,13 @@ class ArchitectureTest {
     Pattern covered =
         Pattern.compile(
             "find(Credential|Principal|Submitter)Revocation|findFootprint|getAccepting(OrRetired)?Site"
-                + "|get(AcceptanceKey|Guards|Index|LatestProcedures|MaintainedIndexes|Owners|Procedure)"
+                + "|get(Guards|Index|LatestProcedures|MaintainedIndexes|Owners|Procedure)"
                 + "|get(ReplicaSetMembers|Restores|Restrictions|RetiredSite|Site|VersionState)"
-                + "|has(FeatureVersion|Partition)|isSuperseded|lacksPartition"
+                + "|hasPartition|isSuperseded|lacksPartition"
                 + "|getNodeRevocationCsn|streamUsedFieldNames|createKey|equals");
+    // CatalogImpact knows what these callers do with the result.
+    Set<String> coveredCalls =
+        Set.of("listSelecting hasFeatureVersion", "isRejectedBy getAcceptanceKey");
     noClasses()
         .that()
         .haveNameMatching(
@@ -121,6 +125,7 @@ class ArchitectureTest {
                 (JavaAccess<?> call) ->
                     call.getTargetOwner().getSimpleName().equals("Catalog")
                         && !call.getOrigin().getName().equals("maySuspendWrites")
+                        && !coveredCalls.contains(call.getOrigin().getName() + " " + call.getName())
                         && !covered.matcher(call.getName()).matches()))
         .check(CLASSES);
   }

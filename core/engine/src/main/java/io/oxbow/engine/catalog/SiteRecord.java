@@ -100,24 +100,35 @@ public record SiteRecord(
         name, replicaSet, subscriptions, writablePartitions, PartitionSet.EMPTY, nodes, history);
   }
 
-  /** Returns whether the entries are equal, apart from their present and former nodes. */
-  public boolean differsOnlyInNodes(SiteRecord other) {
-    return withoutNodes().equals(other.withoutNodes());
+  /**
+   * Returns whether {@code later} differs only in its nodes and write rights, and leaves a write
+   * that was accepted at {@code acceptedCsn} every right that this entry gives it.
+   */
+  public boolean areRightsKeptBy(SiteRecord later, long acceptedCsn) {
+    return withoutNodesAndWriteRights().equals(later.withoutNodesAndWriteRights())
+        && getWritablePartitionsAt(acceptedCsn).getNames().stream()
+            .allMatch(later.getWritablePartitionsAt(acceptedCsn)::contains);
   }
 
-  private SiteRecord withoutNodes() {
+  private PartitionSet getWritablePartitionsAt(long acceptedCsn) {
+    return history.getCutoffCsn() <= acceptedCsn
+        ? writablePartitions
+        : restorePartitions(writablePartitions, history.removedWritablePartitions(), acceptedCsn);
+  }
+
+  private SiteRecord withoutNodesAndWriteRights() {
     return new SiteRecord(
         name,
         replicaSet,
         subscriptions,
-        writablePartitions,
+        PartitionSet.EMPTY,
         ownedPartitions,
         List.of(),
         new SiteHistory(
             history.registrationCsn(),
             history.subscriptionVersion(),
             history.removedSubscriptions(),
-            history.removedWritablePartitions(),
+            Map.of(),
             List.of()));
   }
 

@@ -1,17 +1,20 @@
 package io.oxbow.engine.transaction;
 
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.FeatureVersion;
 import io.oxbow.engine.catalog.Guard;
 import io.oxbow.engine.catalog.IndexRecord;
 import io.oxbow.engine.catalog.ProcedureRecord;
 import io.oxbow.engine.catalog.Restriction;
 import io.oxbow.engine.catalog.Restrictions;
+import io.oxbow.engine.catalog.Revocation;
 import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.engine.expression.BodyRequiredException;
 import io.oxbow.engine.record.CatalogUse;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.row.RecordLayout;
 import io.oxbow.engine.row.SplitRecords;
+import io.oxbow.engine.write.AcceptanceKey;
 import io.oxbow.engine.write.Write;
 import java.util.HashSet;
 import java.util.List;
@@ -36,6 +39,9 @@ public final class CatalogImpact implements ExecutionFilter {
   /** The prefixes of the indexes that only one of the catalogs maintains. */
   private final List<String> changedIndexPrefixes;
 
+  /** The guards of both catalogs that may decide differently in the other. */
+  private final List<Guard> changedGuards;
+
   // A matcher caches the selectors of one catalog.
   private final RestrictionMatcher matcherBefore = new RestrictionMatcher();
   private final RestrictionMatcher matcherAfter = new RestrictionMatcher();
@@ -44,6 +50,8 @@ public final class CatalogImpact implements ExecutionFilter {
   private final boolean hasChangedRules;
   private boolean hasChangedSites;
   private boolean hasChangedIndexes;
+  private boolean hasChangedFeatureVersion;
+  private boolean hasChangedAcceptanceKey;
   private boolean affectsAllWrites;
 
   public CatalogImpact(Catalog before, Catalog after) {
@@ -63,9 +71,12 @@ public final class CatalogImpact implements ExecutionFilter {
     hasChangedRules =
         Stream.concat(before.getLatestProcedures().stream(), after.getLatestProcedures().stream())
             .anyMatch(record -> record.procedure().getRule() != null && isChanged(record));
-    affectsAllWrites |=
+    // The feature version decides only which rows a restriction selects.
+    boolean hasChangedSelection = hasChangedFeatureVersion && !after.getRestrictions().isEmpty();
+    changedGuards =
         Stream.concat(before.getGuards().stream(), after.getGuards().stream())
-            .anyMatch(guard -> isChanged(guard.getRecord()));
+            .filter(guard -> hasChangedSelection || isChanged(guard.getRecord()))
+            .toList();
   }
 
   /** Returns true if the filter must not be used, because it does not know what changed. */
@@ -84,6 +95,8 @@ public final class CatalogImpact implements ExecutionFilter {
       case IndexRecord.KEY_PREFIX -> hasChangedIndexes = true;
       case Restrictions.PLACED_PREFIX, Restrictions.LIFTED_PREFIX ->
           changedRestrictionIds.add(rest);
+      case FeatureVersion.KEY -> hasChangedFeatureVersion = true;
+      case AcceptanceKey.RECORD_NAME -> hasChangedAcceptanceKey = true;
       default -> affectsAllWrites = true;
     }
   }
@@ -106,13 +119,14 @@ public final class CatalogImpact implements ExecutionFilter {
   @Override
   public boolean matchesExecution(
       Write write, int catalogUses, Supplier<List<RowAccess>> accesses) {
+    boolean hasChangedRestrictions = !changedRestrictionIds.isEmpty() || !changedGuards.isEmpty();
     if (affectsCall(write)
         || (catalogUses & CatalogUse.ANY) != 0
         || ((catalogUses & CatalogUse.TOPOLOGY) != 0 && hasChangedSites)
-        || ((catalogUses & CatalogUse.RESTRICTIONS) != 0 && !changedRestrictionIds.isEmpty())) {
+        || ((catalogUses & CatalogUse.RESTRICTIONS) != 0 && hasChangedRestrictions)) {
       return true;
     }
-    return (hasChangedIndexes || hasChangedFieldNames || !changedRestrictionIds.isEmpty())
+    return (hasChangedIndexes || hasChangedFieldNames || hasChangedRestrictions)
         && accesses.get().stream().anyMatch(this::affectsRow);
   }
 
@@ -125,18 +139,27 @@ public final class CatalogImpact implements ExecutionFilter {
         || write.getRetry() != null
         || (!changedProcedures.isEmpty() && changedProcedures.contains(write.getProcedure()))
         || ((hasChangedRules || hasChangedSites) && before.isSuperseded(write))
-        || !Objects.equals(
+        || isRevocationChanged(
             before.findCredentialRevocation(write), after.findCredentialRevocation(write))
-        || !Objects.equals(
+        || isRevocationChanged(
             before.findPrincipalRevocation(write), after.findPrincipalRevocation(write))
-        || !Objects.equals(
+        || isRevocationChanged(
             before.findSubmitterRevocation(write), after.findSubmitterRevocation(write))
-        || (hasChangedSites && !hasSameRights(site, after.getAcceptingSite(write)));
+        || (hasChangedSites && !keepsRights(write, site));
   }
 
-  private boolean hasSameRights(SiteRecord site, @Nullable SiteRecord changedSite) {
+  /** The acceptance key gives the time by which a revocation judges a write. */
+  private boolean isRevocationChanged(@Nullable Revocation first, @Nullable Revocation second) {
+    return !Objects.equals(first, second) || (first != null && hasChangedAcceptanceKey);
+  }
+
+  /**
+   * An execution that lacked a right has {@link CatalogUse#TOPOLOGY}, so a new one needs no test.
+   */
+  private boolean keepsRights(Write write, SiteRecord site) {
+    SiteRecord changedSite = after.getAcceptingSite(write);
     return changedSite != null
-        && site.differsOnlyInNodes(changedSite)
+        && site.areRightsKeptBy(changedSite, write.getAcceptedCsn())
         && before
             .getOwners()
             .getPartitions(site.replicaSet())
@@ -152,9 +175,10 @@ public final class CatalogImpact implements ExecutionFilter {
     if (SplitRecords.isHiddenKey(key)) {
       return hasChangedFieldNames && SplitRecords.isBodyKey(key);
     }
-    return (access.isWritten() && (hasChangedIndex(key) || mayChangeLayout(access)))
+    return isGuarded(changedGuards, key)
+        || (access.isWritten() && (hasChangedIndex(key) || mayChangeLayout(access)))
         || (!changedRestrictionIds.isEmpty()
-            && isGuarded(key)
+            && isGuarded(before.getGuards(), key)
             && (isRestrictionChanged(key, access.loadInput())
                 || isRestrictionChanged(key, access.loadOutput())));
   }
@@ -172,8 +196,8 @@ public final class CatalogImpact implements ExecutionFilter {
         && !SplitRecords.isHead(access.getKey(), row);
   }
 
-  private boolean isGuarded(RecordKey key) {
-    for (Guard guard : before.getGuards()) {
+  private static boolean isGuarded(List<Guard> guards, RecordKey key) {
+    for (Guard guard : guards) {
       if (guard.coversKey(key)) {
         return true;
       }

@@ -10,6 +10,7 @@ import io.oxbow.bench.workload.WorkloadWrite;
 import io.oxbow.checker.history.Operation;
 import io.oxbow.engine.acceptance.WriteValidator;
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.FeatureVersion;
 import io.oxbow.engine.catalog.SiteRecord;
 import io.oxbow.engine.executor.WriteExecutor;
 import io.oxbow.engine.record.Execution;
@@ -198,6 +199,45 @@ final class WarehouseReplayTest {
         .isEqualTo(tail.size());
   }
 
+  @Test
+  void guardReplaysOnlyTheWritesThatUseItsRecords() throws WriteRefusedException {
+    appendWrites(TAIL_LENGTH);
+    long fewCount = TAIL_LENGTH / 10;
+
+    assertThat(registerGuard("loan_guard", "loan/", "true")).isLessThan(fewCount);
+    assertThat(registerGuard("stock_guard", "stock/", "false"))
+        .isBetween(fewCount, TAIL_LENGTH * 2 / 3L);
+    // The writes that the previous version rejected run again too.
+    assertThat(registerGuard("stock_guard", "loan/", "false"))
+        .isBetween(fewCount, TAIL_LENGTH * 2 / 3L);
+    assertThat(registerGuard("pallet_guard", "pallet/", "false")).isGreaterThan(fewCount);
+  }
+
+  @Test
+  void writeRightReplaysOnlyTheWritesThatItAffects() throws WriteRefusedException {
+    appendWrites(TAIL_LENGTH);
+    long fewCount = TAIL_LENGTH / 10;
+
+    assertThat(putWritablePartitions("`site-001`,`region-01`,`global`,`added`"))
+        .isLessThan(fewCount);
+    // These writes are accepted at the CSN of the removal, by a peer that lacks it in its view.
+    csn++;
+    appendWrites(100);
+    csn--;
+    assertThat(putWritablePartitions("`region-01`,`global`")).isBetween(100L, 100 + fewCount);
+    assertThat(putWritablePartitions("`site-001`,`region-01`,`global`"))
+        .isBetween(1L, 100 + fewCount);
+  }
+
+  @Test
+  void finalizeReplaysOnlyTheWritesThatARestrictionMayAffect() throws WriteRefusedException {
+    appendWrites(TAIL_LENGTH);
+
+    assertThat(finalizeUpgrade()).isLessThan(TAIL_LENGTH / 10);
+    changeCatalog("place_restriction", "{`name`:`n`,`reason`:`recall`,`keys`:[`pallet/none`]}");
+    assertThat(finalizeUpgrade()).isBetween(TAIL_LENGTH / 3L, TAIL_LENGTH * 2 / 3L);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void viewEqualsTextbookReplayUnderRandomCatalogChanges(int seed) throws WriteRefusedException {
@@ -249,6 +289,38 @@ final class WarehouseReplayTest {
                 "{`name`:`%s`}".formatted(placedNames.remove(random.nextInt(placedNames.size()))));
       }
     }
+  }
+
+  private long registerGuard(String name, String prefix, String check)
+      throws WriteRefusedException {
+    return changeCatalog(
+        "register_procedure",
+        """
+        {`definition`:{`name`:`%s`,`rule`:{`prefix`:`%s`,`guard`:{`exception_code`:`held`}},
+         `parameters`:{},`check`:`%s`}}
+        """
+            .formatted(name, prefix, check));
+  }
+
+  private long putWritablePartitions(String names) throws WriteRefusedException {
+    return changeCatalog(
+        "put_site",
+        "{`site`:`site-001`,`subscriptions`:[`site-001`,`region-01`,`global`],`writable_partitions`:[%s]}"
+            .formatted(names));
+  }
+
+  /** Returns the replays that a change from the previous feature version causes. */
+  private long finalizeUpgrade() throws WriteRefusedException {
+    Catalog.Builder builder = catalog.toBuilder();
+    builder.applyRecord(
+        Catalog.createKey(FeatureVersion.KEY),
+        ++csn,
+        FeatureVersion.encode(FeatureVersion.RELEASE_0_7));
+    catalog = builder.build();
+    rebaseViews();
+    return changeCatalog(
+        FeatureVersion.FINALIZE_PROCEDURE,
+        "{`feature_version`:%d}".formatted(FeatureVersion.CURRENT));
   }
 
   /** Returns the registration of the procedure with another description. */

@@ -3,7 +3,6 @@ package io.oxbow.replay;
 import static io.oxbow.replay.memory.PagedHeap.NULL;
 
 import io.oxbow.engine.record.RecordKey;
-import io.oxbow.engine.record.RecordReader;
 import io.oxbow.engine.write.Stamp;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -11,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the changes of a {@link Rebase} that does not list them: it reads each key whose base value
- * the tail has cached from the new base. Owned by the view's thread.
+ * the tail has cached from the new base, unless {@link Rebase#mayChangeKey} excludes it. Owned by
+ * the view's thread.
  */
 final class BaseComparison {
   /** Receives a key's node and its value in the new base, which may be the same as before. */
@@ -22,7 +22,7 @@ final class BaseComparison {
   private final WriteTable writes;
   private final AccessTable accesses;
   private final KeyTable keys;
-  private final RecordReader base;
+  private final Rebase rebase;
   private final Stamp lastStamp;
   private final Listener listener;
 
@@ -33,11 +33,11 @@ final class BaseComparison {
    * Covers the writes through {@code lastStamp}. Create it once the committed writes are removed:
    * until then, an append can keep a key's cached base value alive.
    */
-  BaseComparison(TailTables tables, RecordReader base, Stamp lastStamp, Listener listener) {
+  BaseComparison(TailTables tables, Rebase rebase, Stamp lastStamp, Listener listener) {
     writes = tables.writes();
     accesses = tables.accesses();
     keys = tables.keys();
-    this.base = base;
+    this.rebase = rebase;
     this.lastStamp = lastStamp;
     this.listener = listener;
     writes.forEachFirstOfOrigin(this::enqueueWrite);
@@ -55,7 +55,10 @@ final class BaseComparison {
     for (; node != NULL; node = accesses.getNextOfWrite(node)) {
       int keyNode = accesses.getKeyNode(node);
       if (accesses.isFirstOfChain(node) && keys.hasBaseValue(keyNode)) {
-        listener.onBaseValue(keyNode, base.read(RecordKey.wrap(keys.loadKey(keyNode))));
+        RecordKey key = RecordKey.wrap(keys.loadKey(keyNode));
+        if (rebase.mayChangeKey().test(key)) {
+          listener.onBaseValue(keyNode, rebase.base().read(key));
+        }
       }
     }
     return true;

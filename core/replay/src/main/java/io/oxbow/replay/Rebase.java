@@ -9,6 +9,7 @@ import io.oxbow.engine.write.VersionVector;
 import io.oxbow.engine.write.Write;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param base the new committed prefix, which may be the current one
  * @param changes every key whose committed value may differ from the current base, where a key's
- *     last change wins; or null if they are unknown, which reads each key of the tail from {@code
- *     base}
+ *     last change wins; or null if they are unknown, which reads the tail's keys that pass {@code
+ *     mayChangeKey} from {@code base}
  * @param isFullReplay whether every write must run again, because something other than records has
  *     changed
  * @param committedVector the writes that it covers leave the tail
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param continuation supplies further insertions and removals, so that a long tail is merged in
  *     one pass without being on the heap
  * @param filter selects further writes that must run again, unless {@code isFullReplay}
+ * @param mayChangeKey used if {@code changes} is null; false only for a key whose committed value
+ *     equals that of the current base
  */
 public record Rebase(
     RecordReader base,
@@ -38,7 +41,8 @@ public record Rebase(
     List<Stamp> removals,
     List<Insertion> insertions,
     @Nullable Continuation continuation,
-    @Nullable ExecutionFilter filter) {
+    @Nullable ExecutionFilter filter,
+    Predicate<RecordKey> mayChangeKey) {
 
   public Rebase(
       RecordReader base,
@@ -47,7 +51,7 @@ public record Rebase(
       VersionVector committedVector,
       List<Stamp> removals,
       List<Insertion> insertions) {
-    this(base, changes, isFullReplay, committedVector, removals, insertions, null, null);
+    this(base, changes, isFullReplay, committedVector, removals, insertions, null, null, _ -> true);
   }
 
   /** Called only within {@link TentativeView#stepRebase}. */

@@ -153,8 +153,7 @@ final class ScopedPass {
       phase = Phase.STAGING;
       if (rebase.changes() == null && !isFullReplay) {
         baseComparison =
-            new BaseComparison(
-                tables, rebase.base(), view.getGreatestStamp(), this::stageBaseValue);
+            new BaseComparison(tables, rebase, view.getGreatestStamp(), this::stageBaseValue);
       }
     }
     if (phase == Phase.STAGING) {

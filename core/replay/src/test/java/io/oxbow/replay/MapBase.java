@@ -14,6 +14,7 @@ final class MapBase implements RecordReader {
   private final NavigableMap<RecordKey, byte[]> records = new TreeMap<>();
   private final List<Rebase.Change> changes = new ArrayList<>();
   private boolean isReleased;
+  private long readCount;
 
   MapBase createSuccessor() {
     MapBase successor = new MapBase();
@@ -36,6 +37,10 @@ final class MapBase implements RecordReader {
     return changes;
   }
 
+  long getReadCount() {
+    return readCount;
+  }
+
   void releaseRecords() {
     isReleased = true;
   }
@@ -45,6 +50,7 @@ final class MapBase implements RecordReader {
     if (isReleased) {
       throw new AssertionError("read " + key + " from a released base");
     }
+    readCount++;
     return records.get(key);
   }
 

@@ -145,6 +145,26 @@ class ScopedViewTest {
   }
 
   @Test
+  void unlistedChangesReadOnlyTheKeysThatMayHaveChanged() {
+    appendDisjointIncrements();
+    MapBase snapshot = base.createSuccessor();
+    snapshot.putRecord(createKey("source-9"), Values.fromJava(9L));
+    runRebase(
+        new Rebase(
+            snapshot,
+            null,
+            /* isFullReplay= */ false,
+            VersionVector.EMPTY,
+            List.of(),
+            List.of(),
+            null,
+            null,
+            createKey("source-9")::equals));
+    assertThat(readCounter("target-9")).isEqualTo(10);
+    assertThat(snapshot.getReadCount()).isEqualTo(1);
+  }
+
+  @Test
   void fullReplayRunsEveryWrite() {
     appendDisjointIncrements();
     MapBase snapshot = base.createSuccessor();

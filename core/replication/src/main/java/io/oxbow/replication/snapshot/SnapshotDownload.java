@@ -1,6 +1,5 @@
 package io.oxbow.replication.snapshot;
 
-import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.SnapshotChunk;
@@ -12,7 +11,6 @@ import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -145,7 +143,7 @@ final class SnapshotDownload {
   }
 
   /** Returns the keys that changed, or null if they are not known. */
-  @Nullable List<RecordKey> installSnapshot(Position position) {
+  @Nullable ChangedKeys installSnapshot(Position position) {
     cancelCleanup();
     StagedSnapshot complete = Objects.requireNonNull(staged);
     staged = null;

@@ -1,7 +1,6 @@
 package io.oxbow.replication.snapshot;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.wire.Position;
 import io.oxbow.replication.wire.SnapshotChunk;
@@ -11,7 +10,6 @@ import io.oxbow.runtime.EventLoop;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +32,9 @@ public final class SnapshotReceiver {
      * The store is durably at {@code position}: the target, at the CSN of the sender's view. After
      * a resumed transfer, that CSN may be below the last target's.
      *
-     * @param changedKeys every key whose record changed, perhaps repeatedly; null if not known
+     * @param changedKeys every key whose record changed; null if not known
      */
-    void onInstalled(Position position, @Nullable List<RecordKey> changedKeys);
+    void onInstalled(Position position, @Nullable ChangedKeys changedKeys);
 
     /**
      * The sender cannot serve the target or sent invalid data, or the disk lacks space. The store
@@ -156,7 +154,7 @@ public final class SnapshotReceiver {
     installing = true;
     storeLoop.execute(
         () -> {
-          List<RecordKey> changedKeys = download.installSnapshot(position);
+          ChangedKeys changedKeys = download.installSnapshot(position);
           ownerLoop.execute(
               () -> {
                 installing = false;

@@ -11,7 +11,6 @@ import io.oxbow.replication.wire.SnapshotRequest.Range;
 import io.oxbow.runtime.MalformedDataException;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -29,9 +28,6 @@ import org.slf4j.LoggerFactory;
 final class StagedSnapshot {
   private static final Logger LOG = LoggerFactory.getLogger(StagedSnapshot.class);
 
-  /** Bounds the memory of {@link #changedKeys}. */
-  private static final int MAX_CHANGED_KEY_BYTES = 1 << 20;
-
   private Position base;
   private final long historyId;
   private final StagingLog log;
@@ -41,10 +37,9 @@ final class StagedSnapshot {
   /** All chunks of the log as table files; null if they will be prepared from the log instead. */
   private @Nullable PreparedChunks prepared;
 
-  /** The keys of all staged records; null if they are too many, or others may change too. */
-  private @Nullable List<RecordKey> changedKeys;
+  /** The keys of all staged records; null if others may change too. */
+  private @Nullable ChangedKeys changedKeys;
 
-  private long changedKeyBytes;
   private long highestChunkCsn;
   private long recordCount;
 
@@ -68,7 +63,7 @@ final class StagedSnapshot {
     StagedSnapshot staged = openLog(disk, store.getPosition(), historyId);
     if (staged.isEmpty()) {
       staged.prepared = new PreparedChunks(store);
-      staged.changedKeys = new ArrayList<>();
+      staged.changedKeys = new ChangedKeys();
     }
     return staged;
   }
@@ -217,7 +212,7 @@ final class StagedSnapshot {
   }
 
   /** Returns every key that installing {@code target} changes, or null if they are not known. */
-  @Nullable List<RecordKey> getChangedKeys(Position target) {
+  @Nullable ChangedKeys getChangedKeys(Position target) {
     return base.getHistoryId() == target.getHistoryId()
             && base.getPartitionsList().equals(target.getPartitionsList())
         ? changedKeys
@@ -226,13 +221,12 @@ final class StagedSnapshot {
 
   private void addChangedKeys(SnapshotChunk chunk, List<Effect> effects) {
     // A chunk that replaces its range does not name the records that it deletes.
-    if (chunk.getRange().getSinceCsn() == 0 || changedKeyBytes > MAX_CHANGED_KEY_BYTES) {
+    if (chunk.getRange().getSinceCsn() == 0) {
       changedKeys = null;
     }
     if (changedKeys != null) {
       for (Effect effect : effects) {
-        changedKeys.add(effect.key());
-        changedKeyBytes += effect.key().getEncoded().length;
+        changedKeys.addKey(effect.key());
       }
     }
   }

@@ -253,11 +253,17 @@ final class SnapshotCluster {
     }
 
     @Override
-    public void onInstalled(Position position, List<RecordKey> changedKeys) {
+    public void onInstalled(Position position, ChangedKeys changedKeys) {
       if (changedKeys != null) {
-        assertThat(changedKeys)
-            .as("changed keys, seed %d", simulation.getSeed())
-            .containsAll(listChangedKeys(initialPosition, position));
+        List<RecordKey> expectedKeys = listChangedKeys(initialPosition, position);
+        if (changedKeys.getListedKeys() != null) {
+          assertThat(changedKeys.getListedKeys())
+              .as("changed keys, seed %d", simulation.getSeed())
+              .containsAll(expectedKeys);
+        }
+        assertThat(expectedKeys)
+            .as("hashes of changed keys, seed %d", simulation.getSeed())
+            .allMatch(changedKeys::mayContainKey);
       }
       assertThat(store.getDurablePosition()).isEqualTo(position);
       installed.add(position);

@@ -5,6 +5,7 @@ import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.engine.catalog.Restores;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.replication.MessageLink;
+import io.oxbow.replication.snapshot.ChangedKeys;
 import io.oxbow.replication.snapshot.SnapshotOffers;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
 import io.oxbow.replication.state.CommittedStore;
@@ -292,7 +293,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
             store.apply(List.of(), continued);
             store.flush();
           });
-      onInstalled(continued, List.of());
+      onInstalled(continued, new ChangedKeys());
     }
     MessageLink link = sourceLink;
     if (state == State.DRAINING && link != null && applier.isIdle() && !isWaitingForPeer(link)) {
@@ -309,14 +310,15 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
   }
 
   @Override
-  public void onInstalled(Position installed, @Nullable List<RecordKey> changedKeys) {
+  public void onInstalled(Position installed, @Nullable ChangedKeys changedKeys) {
     state = State.INSTALLED;
     storeLoop.execute(
         () -> {
           CommittedPrefix prefix = CommittedPrefix.load(store.openView());
+          List<RecordKey> listedKeys = changedKeys == null ? null : changedKeys.getListedKeys();
           ChangeList changes =
-              changedKeys == null ? null : FrameApplier.readChanges(prefix, changedKeys);
-          mainLoop.execute(() -> finishInstallation(prefix, changes));
+              listedKeys == null ? null : FrameApplier.readChanges(prefix, listedKeys);
+          mainLoop.execute(() -> finishInstallation(prefix, changes, changedKeys));
         });
   }
 
@@ -342,7 +344,8 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
     listener.onHandoffEvent();
   }
 
-  private void finishInstallation(CommittedPrefix prefix, @Nullable ChangeList changes) {
+  private void finishInstallation(
+      CommittedPrefix prefix, @Nullable ChangeList changes, @Nullable ChangedKeys changedKeys) {
     Position previous = commitLog.getPosition();
     if (changes != null && previous.getHistoryId() != prefix.getPosition().getHistoryId()) {
       LOG.info("continuing from CSN {} in a restored history", previous.getCsn());
@@ -351,7 +354,7 @@ public final class SnapshotHandoff implements SnapshotReceiver.Listener {
       installedSnapshots.increment();
     }
     commitLog.restartAt(prefix.getPosition());
-    applier.addSnapshot(prefix, changes);
+    applier.addSnapshot(prefix, changes, changedKeys);
     state = State.IDLE;
     sourceLink = null;
     historyGuard.handleInstallation();

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
+import java.util.function.Consumer;
 
 /**
  * Committed changes in a few flat arrays. They may wait a second for their rebase, and as four
@@ -33,6 +34,10 @@ public final class ChangeList extends AbstractList<Rebase.Change> implements Ran
 
     Segment(int capacityBytes) {
       bytes = new ByteWriter(capacityBytes);
+    }
+
+    ByteReader openChange(int index) {
+      return new ByteReader(bytes.getBuffer(), offsets[index], bytes.getLength() - offsets[index]);
     }
   }
 
@@ -126,6 +131,16 @@ public final class ChangeList extends AbstractList<Rebase.Change> implements Ran
     heapBytes += other.heapBytes;
   }
 
+  /** Passes each change's key to {@code visitor}, without copying the values. */
+  void forEachKey(Consumer<RecordKey> visitor) {
+    Invariants.check(!isReleased, "a change list is read after the release of its segments");
+    for (Segment segment : segments) {
+      for (int index = 0; index < segment.changeCount; index++) {
+        visitor.accept(RecordKey.wrap(segment.openChange(index).readBytes()));
+      }
+    }
+  }
+
   @Override
   public int size() {
     return changeCount;
@@ -144,9 +159,7 @@ public final class ChangeList extends AbstractList<Rebase.Change> implements Ran
       cursorFirstIndex += segment.changeCount;
       segment = segments.get(++cursorSegmentIndex);
     }
-    int offset = segment.offsets[index - cursorFirstIndex];
-    ByteReader input =
-        new ByteReader(segment.bytes.getBuffer(), offset, segment.bytes.getLength() - offset);
+    ByteReader input = segment.openChange(index - cursorFirstIndex);
     RecordKey key = RecordKey.wrap(input.readBytes());
     int valueLength = (int) input.readVarint() - 1;
     return new Rebase.Change(key, valueLength < 0 ? null : input.readRaw(valueLength));

@@ -13,6 +13,7 @@ import io.oxbow.replication.SetReader;
 import io.oxbow.replication.SetRecords;
 import io.oxbow.replication.Verdict;
 import io.oxbow.replication.VerdictRun;
+import io.oxbow.replication.snapshot.ChangedKeys;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateView;
@@ -21,6 +22,7 @@ import io.oxbow.runtime.Metrics;
 import io.oxbow.site.log.CommitLog;
 import io.oxbow.site.log.CommitOrderLog;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,12 +58,19 @@ public final class FrameApplier {
    * A committed prefix, and what changed since the previous one.
    *
    * @param changes the keys that tentative writes may have read; null if they are not known
+   * @param changedKeys used if {@code changes} is null; null if any key may have changed
    * @param verdictSequences each session's last new verdict; null after a snapshot
    */
   record Batch(
       CommittedPrefix prefix,
       @Nullable ChangeList changes,
+      @Nullable ChangedKeys changedKeys,
       @Nullable Map<SessionKey, Long> verdictSequences) {
+    /** Internal keys are few, and a virtual record changes without an effect on its own key. */
+    boolean mayChangeKey(RecordKey key) {
+      return changedKeys == null || key.isInternal() || changedKeys.mayContainKey(key);
+    }
+
     long getHeapBytes() {
       return (changes == null ? 0 : changes.getHeapBytes())
           + (verdictSequences == null ? 0 : verdictSequences.size() * HEAP_BYTES_PER_SESSION);
@@ -177,24 +186,41 @@ public final class FrameApplier {
   }
 
   /**
-   * Empties a full queue by forgetting what changed, at the price of reading every key of the tail.
-   * The queue may be waiting for a peer's disk while that peer waits for a snapshot of a later
-   * prefix.
+   * Empties a full queue by keeping only the hashes of the changed keys, at the price of a scan of
+   * the tail. The queue may be waiting for a peer's disk while that peer waits for a snapshot of a
+   * later prefix.
    */
   public void collapseFullQueue() {
     if (isQueueFull()) {
+      ChangedKeys changedKeys = collectChangedKeys(batches);
       while (batches.size() > 1) {
         batches.removeFirst().prefix().close();
       }
       queuedBytes = 0;
-      addSnapshot(batches.removeFirst().prefix(), null);
+      addSnapshot(batches.removeFirst().prefix(), null, changedKeys);
     }
   }
 
+  /** Returns null if one of {@code merged} may change any key. */
+  private static @Nullable ChangedKeys collectChangedKeys(Iterable<Batch> merged) {
+    ChangedKeys changedKeys = new ChangedKeys();
+    for (Batch batch : merged) {
+      if (batch.changes() != null) {
+        batch.changes().forEachKey(changedKeys::addKey);
+      } else if (batch.changedKeys() != null) {
+        changedKeys.addKeys(batch.changedKeys());
+      } else {
+        return null;
+      }
+    }
+    return changedKeys;
+  }
+
   /** Queues the prefix of a snapshot that was installed while this was idle. */
-  public void addSnapshot(CommittedPrefix prefix, @Nullable ChangeList changes) {
+  public void addSnapshot(
+      CommittedPrefix prefix, @Nullable ChangeList changes, @Nullable ChangedKeys changedKeys) {
     commitOrder.skipTo(prefix.getCsn());
-    addBatch(new Batch(prefix, changes, null));
+    addBatch(new Batch(prefix, changes, changedKeys, null));
   }
 
   /** Reads the changes of a snapshot from its {@code prefix}. It blocks on the store. */
@@ -241,6 +267,7 @@ public final class FrameApplier {
     CommittedPrefix prefix = null;
     ChangeList changes = new ChangeList(segmentPool);
     Map<SessionKey, Long> verdictSequences = new LinkedHashMap<>();
+    List<Batch> taken = new ArrayList<>();
     boolean areChangesKnown = true;
     boolean areVerdictsKnown = true;
     while (hasStableBatch(isCsnStable)) {
@@ -250,6 +277,7 @@ public final class FrameApplier {
         prefix.close();
       }
       prefix = batch.prefix();
+      taken.add(batch);
       if (batch.changes() == null) {
         areChangesKnown = false;
       } else {
@@ -267,7 +295,10 @@ public final class FrameApplier {
       return null;
     }
     return new Batch(
-        prefix, areChangesKnown ? changes : null, areVerdictsKnown ? verdictSequences : null);
+        prefix,
+        areChangesKnown ? changes : null,
+        areChangesKnown ? null : collectChangedKeys(taken),
+        areVerdictsKnown ? verdictSequences : null);
   }
 
   public boolean isQueueFull() {
@@ -320,6 +351,7 @@ public final class FrameApplier {
       return new Batch(
           successor.build(store.openView(), keepsRuns ? recentRuns : Map.of()),
           changes,
+          /* changedKeys= */ null,
           verdictSequences);
     }
 

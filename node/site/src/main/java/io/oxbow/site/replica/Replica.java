@@ -435,7 +435,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
               batch == null && insertions.size() >= maxInsertionCount
                   ? this::continueInsertions
                   : null,
-              impact));
+              impact,
+              batch == null ? _ -> false : batch::mayChangeKey));
     }
   }
 

@@ -8,6 +8,7 @@ import io.oxbow.replication.Entry;
 import io.oxbow.replication.MessageLink;
 import io.oxbow.replication.PathEstimate;
 import io.oxbow.replication.SetRecords;
+import io.oxbow.replication.snapshot.ChangedKeys;
 import io.oxbow.replication.snapshot.SnapshotReceiver;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.EffectChunks;
@@ -25,7 +26,6 @@ import io.oxbow.site.peer.ReconnectingLink;
 import io.oxbow.site.uplink.LeaderWatch;
 import io.oxbow.site.uplink.Uploader;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -197,7 +197,7 @@ final class StandInSite implements MessageLink.Handler, SnapshotReceiver.Listene
   }
 
   @Override
-  public void onInstalled(Position installed, @Nullable List<RecordKey> changedKeys) {
+  public void onInstalled(Position installed, @Nullable ChangedKeys changedKeys) {
     snapshotCount.incrementAndGet();
     position = installed;
     tail.setCsn(installed.getCsn());

@@ -67,7 +67,8 @@ final class MergeRun implements AutoCloseable {
               List.of(),
               List.of(),
               (insertions, _) -> addBatch(insertions) && options.isCoalescing(),
-              null));
+              null,
+              _ -> true));
       while (!view.stepRebase(STEP_BUDGET)) {
         // A site serves requests between the steps.
       }

@@ -414,7 +414,8 @@ final class WarehouseReplayTest {
             List.of(),
             List.of(),
             null,
-            impact);
+            impact,
+            _ -> true);
     changes.clear();
     long initialCount = view.getCounters().replayCount();
     for (TentativeView each : List.of(view, oracle)) {

@@ -1,8 +1,32 @@
-# One member's wrong computation reaches all five
+# One member's wrong computation reached all five
 
-- **Found by** a model that read the commit group's code. It has been shown in one process, and never seen on real ones.
-- **Symptom.** A member prepares a block, reads the right records and computes a wrong result, as after bad memory or a bug. The others install that result. All five then agree, so no digest finds it.
-- **Cause.** A [confirmation](bug-wrong-value-spreads-through-hints.md) covers the records that a hint read, and not the results. Only an audit executes the block again: at most one hint in 256.
-- **Workaround.** Set `pipeline.hint_audit_interval=1` at every member. Each then executes every block, which gives up what hints gain in a drain.
-- **A fix** would have the second member execute the block and confirm its results too. It has not been tried.
-- **Test.** `HintValidationTest.anUnauditedWrongExecutionChangesNoRecord` is expected to fail. `anAuditReportsAWrongExecution` has the same hint, audited, and passes.
+- **Found by** a model that read the commit group's code. It was shown in one process, and never seen on real ones.
+- **Symptom.** A member prepared a block, read the right records and computed a wrong result, as after bad memory. The others installed that result. All five then agreed, so no digest found it.
+- **Cause.** A [confirmation](bug-wrong-value-spreads-through-hints.md) covered the records that a hint read, and not the results. Only an audit executed the block again: at most one hint in 256.
+- **Fix.** The verifier gets the block and the values that the preparer read (`HintInputs`). It executes the block on them, and encodes the hint with the preparer's encoder (`HintReplay`). It confirms only an identical body, so every present and future field is covered.
+  That needs none of the verifier's records, so a verifier that lags still confirms the results. No member uses an unconfirmed hint, not even its preparer.
+- **Not chosen.** These were judged from the code, and not built.
+  - *The preparer executes twice.* It finds a flipped bit in one run, but no lasting fault, such as a damaged catalog in memory.
+  - *The verifier executes on its own records.* It saves sending the values. But the verifier lacks the unordered blocks that the hint builds on, and each record that it has not reached would cost four executions.
+  - *A second member executes in the block's turn, and the others roll back.* That is as many executions, on the ordered path, and the cache has no rollback.
+- **Tests.** `HintValidationTest.anUnauditedWrongExecutionChangesNoRecord` was the expected failure. `MemberAgreementTest.aHintWithAnyWrongByteIsRefused` changes each byte of a body's results in turn.
+  `copiesPartsAndLeaderChangesGiveTheResultOfOneFinalPass` compares a hinted member with one plain pass. It mixes wrong hints, chains of blocks, duplicates, resends through two sites, split blocks, blocks that are ordered twice and replaced previews.
+  In a third of the simulator's seeds, one hint in four has a wrong result under a right checksum. The other seeds fail if a verifier refutes any hint.
+
+## The wait
+
+A late confirmation now costs five executions, where it cost some reads. So every prepared block waits for its confirmation, and the wait had to change three times.
+
+| Attempt | Result |
+| --- | --- |
+| The former timeout of 0.4 s | On three saturated cores, a member executed 354,000 of 600,000 writes in place of 150,000. Those executions starved the verifiers further. A stalled verifier also cost a lone backlog too much in `AdmissionTest` |
+| 3 s while any confirmations arrive, and a second verifier for an overdue block | 214,000 executions. But the simulator's seed 8 loses many hints, and made too little progress |
+| 160 ms plus eight times the median delay, up to 3 s, and a second verifier after 35% of that | Kept |
+
+Blocks that await confirmations also count towards the preparer's queue. Without that, late backlogs overtook early ones in `AdmissionTest`.
+
+## Cost
+
+The group executes each backlog write twice in place of once, and a large live block waits for one more execution and a round trip. The preparer sends the block and its inputs to one member. `Hint.derivation` replaces a field of protocol 8, and no stored format changes.
+
+On three shared cores, one pair of runs of `bench commit --workload reservations` took 10.3 µs of a member's CPU time for each write before, and 15.0 µs after.

@@ -16,9 +16,9 @@
   - *Only the second member compares, and tells nobody.* The other three would still install the wrong result, and outvote it.
 - **Not covered.**
   - Two members with the same wrong record can [confirm each other](bug-two-members-confirm-wrong-record.md).
-  - A preparer that [computes a wrong result from right values](bug-wrong-hinted-result-is-installed.md) is found only by an audit, which is still one hint in 256. Only `pipeline.hint_audit_interval=1` closes that, at the cost of five executions.
+  - A preparer could still [compute a wrong result from right values](bug-wrong-hinted-result-is-installed.md). Since that fix, no member uses an unconfirmed hint.
   - A member of release 0.7.0 still trusts every hint.
-  - The diverged member serves its own wrong results for the few seconds of its vote. A [site that took them](bug-diverged-member-feeds-sites.md) repairs itself when its own digests reach that range.
+  - The diverged member still [fed its wrong results to sites](bug-diverged-member-feeds-sites.md), which has been fixed since.
 - **Tests.** `RepairTest.stopsOnlyTheDivergedMemberThatReceivesAnUpload` covers hints on cached and cold keys, and supplied values. Before the fix it found 509 in place of 501, and 10 in place of 2.
   `MemberAgreementTest` compares a member that uses hints, supplied values and provisional passes with one final pass. Its seeds mix both command versions, hints without checksums, a lagging verifier and wrong records at the preparer.
   Every simulator seed now loses, delays and damages confirmations too, and fails on any reported difference.

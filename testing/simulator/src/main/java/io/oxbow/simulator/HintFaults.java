@@ -1,16 +1,21 @@
 package io.oxbow.simulator;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.oxbow.commit.hints.HintFormat;
 import io.oxbow.replication.wire.Envelope;
+import io.oxbow.replication.wire.Hint;
+import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.Channel;
 import io.oxbow.testkit.MessageInterceptor;
 import io.oxbow.testkit.Simulation;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
  * Loses, delays, duplicates and damages a share of the hints and supplied values between members.
- * It goes on after the other faults have ended, since progress must not depend on a hint either.
+ * It goes on after the other faults have ended, since progress must not depend on a hint either. In
+ * some runs, hints also have wrong results under right checksums, as from a faulty preparer.
  */
 final class HintFaults implements MessageInterceptor {
   private final RunContext run;
@@ -25,6 +30,10 @@ final class HintFaults implements MessageInterceptor {
     faultProbability = random.nextInt(4) / 4.0;
   }
 
+  static boolean hasWrongResults(long seed) {
+    return seed % 3 == 1;
+  }
+
   static void startFaults(RunContext run) {
     run.cluster()
         .getSimulation()
@@ -33,7 +42,8 @@ final class HintFaults implements MessageInterceptor {
   }
 
   @Override
-  public void interceptMessage(byte[] message, Consumer<byte[]> send) {
+  public void interceptMessage(byte[] original, Consumer<byte[]> send) {
+    byte[] message = hasWrongResults(simulation.getSeed()) ? falsifyResults(original) : original;
     if (!isHint(message) || random.nextDouble() >= faultProbability) {
       send.accept(message);
       return;
@@ -62,13 +72,38 @@ final class HintFaults implements MessageInterceptor {
     simulation.schedule(1L << random.nextInt(13), () -> send.accept(message));
   }
 
+  /** Changes one hint in four, in the same way for each of its receivers. */
+  private static byte[] falsifyResults(byte[] message) {
+    Hint hint = parseEnvelope(message).getHint();
+    RandomGenerator hintRandom = new SplittableRandom(hint.getBodyChecksum());
+    byte[] body = HintFormat.decompressBody(hint, HintFormat.MAX_BODY_BYTES);
+    if (body == null || hintRandom.nextInt(4) != 0) {
+      return message;
+    }
+    body[hintRandom.nextInt(body.length / 2, body.length)] ^= 1;
+    ByteWriter output = new ByteWriter(body.length);
+    output.writeRaw(body);
+    Hint changed = HintFormat.compressBody(hint.getBlockDigest(), output).build();
+    return Envelope.newBuilder()
+        .setHint(
+            hint.toBuilder()
+                .setPayload(changed.getPayload())
+                .setBodyChecksum(changed.getBodyChecksum()))
+        .build()
+        .toByteArray();
+  }
+
   private static boolean isHint(byte[] message) {
+    Envelope envelope = parseEnvelope(message);
+    return envelope.hasHint()
+        || envelope.hasHintConfirmation()
+        || envelope.hasUnconfirmedValues()
+        || envelope.hasConfirmedValues();
+  }
+
+  private static Envelope parseEnvelope(byte[] message) {
     try {
-      Envelope envelope = Envelope.parseFrom(message);
-      return envelope.hasHint()
-          || envelope.hasHintConfirmation()
-          || envelope.hasUnconfirmedValues()
-          || envelope.hasConfirmedValues();
+      return Envelope.parseFrom(message);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("a member sent a malformed envelope on a hint link", e);
     }

@@ -98,6 +98,7 @@ public final class SimulationRun {
           "commit_moved_uploads",
           "commit_demoted_members",
           "commit_storms",
+          "commit_refuted_hints",
           "commit_offered_moves",
           "commit_witness_timeouts",
           "witness_repairs",
@@ -206,6 +207,14 @@ public final class SimulationRun {
       if (contradictionCount > 0) {
         recorder.addViolation(
             Check.IDENTICAL_PREFIX, contradictionCount + " hints or supplied batches differed");
+      }
+      long changeCount = run.simulation.getCounterTotal("commit_change_digest_mismatches");
+      if (changeCount > 0) {
+        recorder.addViolation(Check.IDENTICAL_PREFIX, changeCount + " change digests differed");
+      }
+      long refutedCount = run.simulation.getCounterTotal("commit_refuted_hints");
+      if (refutedCount > 0 && !HintFaults.hasWrongResults(seed)) {
+        recorder.addViolation(Check.IDENTICAL_PREFIX, refutedCount + " right hints were refuted");
       }
       // The first election of a run is not a change.
       long electionCount = run.simulation.getCounterTotal("consensus_elections_won");

@@ -23,7 +23,6 @@ import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.StoreOptions;
 import io.oxbow.storage.UnusableDirectoryException;
-import io.oxbow.testkit.ExpectedFailure;
 import io.oxbow.testkit.SimulatedNode;
 import io.oxbow.testkit.Simulation;
 import java.util.ArrayList;
@@ -280,11 +279,10 @@ class RepairTest {
     simulation.runFor(10_000);
     assertThat(simulation.getCounterTotal("commit_used_hints") > 0).isEqualTo(writeCount > 1);
     assertThat(readStock("hq-1")).containsEntry("available", writeCount + 1L);
-    assertThat(failures).singleElement().asString().contains("partition site-001");
-    Map<String, Object> siteStock = readStock(NODE);
-    ExpectedFailure.expectFailure(
-        "diverged-member-feeds-sites",
-        () -> assertThat(siteStock).containsEntry("available", writeCount + 1L));
+    assertThat(failures).singleElement().asString().contains("the changes of the command");
+    assertThat(siteNames)
+        .as("while the site reaches no healthy member")
+        .allSatisfy(name -> assertThat(readStock(name)).containsEntry("available", 1L));
     simulation.getNetwork().healAll();
     cluster.startNode("hq-2");
     simulation.runFor(20_000);
@@ -292,13 +290,11 @@ class RepairTest {
     assertThat(SimulatedCluster.COMMIT_NODES)
         .allSatisfy(
             name -> assertThat(readStock(name)).containsEntry("available", writeCount + 1L));
-    restartNodesForOneRotation(siteNames);
     assertThat(siteNames)
         .allSatisfy(
             name -> assertThat(readStock(name)).containsEntry("available", writeCount + 1L));
-    assertThat(siteFailures)
-        .hasSizeLessThanOrEqualTo(siteNames.size())
-        .allSatisfy(failure -> assertThat(failure).hasMessageContaining("partition site-001"));
+    restartNodesForOneRotation(siteNames);
+    assertThat(siteFailures).isEmpty();
     assertThat(failures).hasSize(1);
   }
 

@@ -56,6 +56,7 @@ class SimulationTest {
           "commit_confirmed_passes",
           "commit_rewritten_sessions",
           "commit_audited_hints",
+          "commit_refuted_hints",
           "commit_supplied_reads",
           "commit_audited_records",
           "exclusive_reads",

@@ -8,6 +8,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +96,14 @@ public final class CacheWindow {
         segment,
         keyOffset + keyLength,
         getValueLength(segment, address));
+  }
+
+  /** Adds the entry's version, lengths, key and value to {@code checksum}. */
+  public void updateChecksum(long address, CRC32C checksum) {
+    byte[] segment = getSegment(address);
+    int length = getKeyLength(segment, address) + Math.max(0, getValueLength(segment, address));
+    checksum.update(
+        segment, getEntryOffset(address) + VERSION_OFFSET, HEADER_BYTES - VERSION_OFFSET + length);
   }
 
   /** Returns the entry's value, or null for a deletion. */

@@ -8,6 +8,7 @@ import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.write.WriteFeature;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,13 @@ final class ConflictComponents {
     }
   }
 
+  /** A value that a write read, and that no earlier execution of the block left in its key. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record RuleValue(int writeIndex, RecordKey key, byte @Nullable [] value) {}
+
+  final BitSet executedWrites = new BitSet();
+  final List<RuleValue> ruleValues = new ArrayList<>();
+
   /** Each slot's {@code hintIndex} is its index here. */
   final List<KeyHistory> keys;
 
@@ -71,7 +79,10 @@ final class ConflictComponents {
     parents = new int[writes.size()];
     isExcluded = new boolean[writes.size()];
     // A range read would make every member discard all components in its turn.
-    boolean hasRangeRead = writes.stream().anyMatch(pending -> pending.hasRangeRead);
+    boolean hasRangeRead =
+        writes.stream()
+            .anyMatch(
+                pending -> pending.hasRangeRead && runner.findCurrentExecution(pending) != null);
     for (int index = 0; index < parents.length; index++) {
       runner.prefetchExecutions(writes, index);
       parents[index] = index;
@@ -82,6 +93,7 @@ final class ConflictComponents {
               || !hasReusableExecution(runner, pending, catalog)
               || !isSelfContained(pending);
       if (execution != null) {
+        executedWrites.set(index);
         addAccesses(runner, pending, execution, index);
       }
     }
@@ -157,10 +169,11 @@ final class ConflictComponents {
       // Only the final pass writes exceptions, so speculation misses those of the block itself.
       isExcluded[root] |=
           slot.key.isInternal() && ExceptionResolution.isExceptionOrResolutionKey(slot.key);
-      if (isRead) {
+      if (isRead && !Arrays.equals(value, key.lastValue)) {
         // The pass may have assumed a key absent, or a rule of the order may have written it.
-        isExcluded[root] |= !Arrays.equals(value, key.lastValue);
-      } else {
+        isExcluded[root] = true;
+        ruleValues.add(new RuleValue(writeIndex, slot.key, value));
+      } else if (!isRead) {
         key.lastValue = value;
         key.lastWriterIndex = writeIndex;
       }

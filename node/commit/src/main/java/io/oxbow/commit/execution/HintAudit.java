@@ -9,8 +9,8 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Verifies what members otherwise trust in a hint: that its results follow from its bases. All
- * members audit the same hints, and each keeps the result of its own execution.
+ * Verifies what a second derivation of a hint cannot: that installing it equals executing its
+ * block. All members audit the same hints, and each keeps the result of its own execution.
  */
 final class HintAudit {
   private HintAudit() {}

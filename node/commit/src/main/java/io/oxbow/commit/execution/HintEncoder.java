@@ -1,5 +1,6 @@
 package io.oxbow.commit.execution;
 
+import com.google.protobuf.ByteString;
 import io.oxbow.commit.execution.ConflictComponents.KeyHistory;
 import io.oxbow.commit.execution.DecodedSection.StampedWrites;
 import io.oxbow.commit.execution.HintedUpload.OriginRange;
@@ -19,6 +20,7 @@ import io.oxbow.engine.write.Write;
 import io.oxbow.engine.write.WriteFeature;
 import io.oxbow.replication.Blocks;
 import io.oxbow.replication.Vectors;
+import io.oxbow.replication.wire.Hint;
 import io.oxbow.runtime.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -87,16 +89,20 @@ public final class HintEncoder {
   /** The highest version of a value that the hint calls committed. */
   private long maxCommittedVersion;
 
-  /** Encodes those executions of {@code upload} that ran with {@code catalog}. */
+  /** Encodes the executions of {@code upload}, which ran with {@code catalog}. */
   private HintEncoder(
       CommandWriteRunner runner,
       DecodedSection.Upload upload,
       Catalog catalog,
-      Predicate<RecordKey> isShared) {
+      Predicate<RecordKey> isShared,
+      @Nullable HintInputs inputs) {
     this.runner = runner;
     this.upload = upload;
     upload.entries().forEach(entry -> writes.addAll(entry.writes()));
     components = new ConflictComponents(runner, writes, catalog, isShared);
+    if (inputs != null) {
+      inputs.restoreBases(components.keys);
+    }
     keys = new ByteWriter(KEY_BYTES_PER_WRITE * writes.size());
     freeKeys = new ByteWriter(FREE_KEY_BYTES_PER_WRITE * writes.size());
     results = new ByteWriter(RESULT_BYTES_PER_WRITE * writes.size());
@@ -132,50 +138,84 @@ public final class HintEncoder {
    * Returns the hint of a {@code job} that has speculated {@code block} from {@code base}, or null
    * if only the ordinary path can run the block.
    */
-  public static @Nullable ByteWriter encodeHint(
-      CommandJob job, CommitState state, AppliedState base, Command.Section block) {
+  public static Hint.@Nullable Builder encodeHint(
+      CommandJob job,
+      CommitState state,
+      AppliedState base,
+      Command.Section block,
+      ByteString blockDigest) {
     AppliedState applied = state.getApplied();
-    if (!(job.getDecodedSection(0) instanceof DecodedSection.Upload upload
-        && Command.selectFormatVersion(base.catalog())
-            == Command.selectFormatVersion(applied.catalog())
-        && canEncode(block, upload, applied.catalog()))) {
+    HintEncoder encoder =
+        Command.selectFormatVersion(base.catalog())
+                == Command.selectFormatVersion(applied.catalog())
+            ? createEncoder(job, state, applied.catalog(), block, /* inputs= */ null)
+            : null;
+    if (encoder == null) {
       return null;
     }
-    SessionMarks marks = state.getSessionMarks(applied.catalog());
-    HintEncoder encoder =
-        new HintEncoder(
-            job.getRunner(),
-            upload,
-            applied.catalog(),
-            key -> marks.needsMark(key, block.replicaSet()));
     // The cache shows a command's changes before its state is published.
     long lastReadIndex = applied.index() + (encoder.maxCommittedVersion > applied.csn() ? 1 : 0);
-    return encoder.buildBody(
-        new HintAssumptions(
-            base.getBranchId(),
-            base.csn(),
-            lastReadIndex,
-            state.getFirstCatalogIndex(applied),
-            applied.index()));
+    ByteWriter body =
+        encoder.buildBody(
+            new HintAssumptions(
+                base.getBranchId(),
+                base.csn(),
+                lastReadIndex,
+                state.getFirstCatalogIndex(applied),
+                applied.index()));
+    ByteWriter inputs = HintInputs.encodeInputs(encoder.components);
+    return Math.max(body.getLength(), inputs.getLength()) > HintFormat.MAX_BODY_BYTES
+        ? null
+        : HintFormat.compressBody(blockDigest, body)
+            .setDerivation(HintFormat.createDerivation(block, inputs));
+  }
+
+  /**
+   * Returns null if only the ordinary path can run {@code block}.
+   *
+   * @param inputs the source of the committed bases in a {@link HintReplay}, and otherwise null
+   */
+  static @Nullable HintEncoder createEncoder(
+      CommandJob job,
+      CommitState state,
+      Catalog catalog,
+      Command.Section block,
+      @Nullable HintInputs inputs) {
+    if (!(job.getDecodedSection(0) instanceof DecodedSection.Upload upload
+        && canEncode(block, upload, job.getRunner(), catalog))) {
+      return null;
+    }
+    SessionMarks marks = state.getSessionMarks(catalog);
+    return new HintEncoder(
+        job.getRunner(), upload, catalog, key -> marks.needsMark(key, block.replicaSet()), inputs);
   }
 
   /**
    * Returns whether each write that {@code section} declares takes one CSN under {@code catalog},
-   * unless its entry has run before.
+   * unless its entry has run before, and whether all executions had and kept that catalog.
    */
   private static boolean canEncode(
-      Command.Section section, DecodedSection.Upload upload, Catalog catalog) {
+      Command.Section section,
+      DecodedSection.Upload upload,
+      CommandWriteRunner runner,
+      Catalog catalog) {
     long writeCount = 0;
     for (StampedWrites entry : upload.entries()) {
       if (entry.findForeignSite(upload.source(), catalog) != null) {
         return false;
+      }
+      for (PendingWrite pending : entry.writes()) {
+        if (runner.findCurrentExecution(pending) != null
+            && (pending.changesCatalog || !catalog.getIdentity().equals(pending.catalogIdentity))) {
+          return false;
+        }
       }
       writeCount += entry.writes().size();
     }
     return writeCount > 0 && writeCount == Blocks.peekWriteCount(section.payload());
   }
 
-  private ByteWriter buildBody(HintAssumptions assumptions) {
+  ByteWriter buildBody(HintAssumptions assumptions) {
     ByteWriter body =
         new ByteWriter(
             4096

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param input its body, after the assumptions
  * @param catalog the one that its writes were executed with
- * @param confirmation null if this member must compare every base with its own record
+ * @param confirmation null in an audit, which compares every base with this member's record
  */
 public record LoadedHint(
     ByteReader input,

@@ -84,7 +84,9 @@ public final class FeedServer implements FeedPlacement {
   private final FeedSettings settings;
   private final Components components;
   private final ChangeSource source;
+  private final ChangeAgreement agreement;
   private final FeedRetention retention;
+  private final DigestExchange digests;
   private final Subscription.Context context;
   private final SnapshotViews snapshotViews;
   private final SnapshotSource snapshots;
@@ -118,11 +120,16 @@ public final class FeedServer implements FeedPlacement {
             components.state().getApplied());
     retention =
         new FeedRetention(environment, loop, components, snapshotSettings.idleTimeoutMillis());
+    agreement =
+        new ChangeAgreement(
+            source.getState().csn(), environment::stopNode, environment.getMetrics());
+    digests = new DigestExchange(agreement, components.log());
     context =
         new Subscription.Context(
             environment.getClock(),
             settings,
             source,
+            agreement,
             retention,
             new CompressionBudget(environment.getClock()),
             components.state().getUnprotectedCsns(),
@@ -161,7 +168,8 @@ public final class FeedServer implements FeedPlacement {
             Channel.FEED,
             components.nodeName(),
             components.log(),
-            retention::handleProgress);
+            this::handleMemberMessage);
+    loop.execute(() -> digests.start(members));
     MessageLink.listen(
         environment,
         loop,
@@ -182,6 +190,7 @@ public final class FeedServer implements FeedPlacement {
         () -> {
           context.compression().recordLoopTask(submitMillis);
           source.addEpoch(epoch);
+          digests.addEpoch(epoch);
           boolean isScheduled = !linksWithVerdicts.isEmpty();
           for (PartitionChanges changes : epoch.partitions()) {
             linksWithVerdicts.addAll(
@@ -251,6 +260,7 @@ public final class FeedServer implements FeedPlacement {
         () -> {
           suspended = false;
           source.reset(state);
+          digests.reset(state.csn());
         });
   }
 
@@ -260,9 +270,22 @@ public final class FeedServer implements FeedPlacement {
     loop.execute(() -> source.readChanges(List.of(partition), afterCsn, maxBytes, onRead));
   }
 
+  private void handleMemberMessage(MessageLink link, Envelope message) {
+    if (message.hasChangeDigests()) {
+      agreement.addPeerDigests(link.getPeerName(), message.getChangeDigests());
+    } else {
+      retention.handleProgress(link, message);
+    }
+  }
+
+  private boolean isServing() {
+    return components.readiness().isReady() && !agreement.isDisputed();
+  }
+
   private void runTick() {
     source.dropOldEpochs();
-    if (!components.readiness().isReady()) {
+    digests.handleTick();
+    if (!isServing()) {
       // Each site then tries the next member.
       links.forEach(FeedLink::close);
     }
@@ -316,7 +339,7 @@ public final class FeedServer implements FeedPlacement {
         return;
       }
       SiteRecord record = source.getState().catalog().getSite(opened.getPeerSite());
-      if (record == null || suspended || !components.readiness().isReady()) {
+      if (record == null || suspended || !isServing()) {
         opened.close();
         return;
       }

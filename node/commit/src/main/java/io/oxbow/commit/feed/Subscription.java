@@ -34,6 +34,7 @@ final class Subscription {
       Clock clock,
       FeedSettings settings,
       ChangeSource source,
+      ChangeAgreement agreement,
       FeedRetention retention,
       CompressionBudget compression,
       UnprotectedCsns unprotectedCsns,
@@ -66,6 +67,9 @@ final class Subscription {
   /** Whether the next frame has waited for the link. */
   private boolean hasWaited;
 
+  /** Sends the frame that has been read, once another member has computed the same changes. */
+  private @Nullable Runnable withheldSend;
+
   private boolean started;
   private boolean reading;
   private boolean ended;
@@ -83,6 +87,9 @@ final class Subscription {
 
   void end() {
     ended = true;
+    if (withheldSend != null) {
+      context.agreement().cancelAction(withheldSend);
+    }
   }
 
   boolean isEnded() {
@@ -137,7 +144,7 @@ final class Subscription {
       reading = true;
       boolean isLate = hasWaited;
       hasWaited = false;
-      reader.readFrame(sentCsn, isLate, this::sendRange);
+      reader.readFrame(sentCsn, isLate, this::withholdRange);
     }
   }
 
@@ -166,7 +173,17 @@ final class Subscription {
     return true;
   }
 
+  private void withholdRange(@Nullable ChangeRange range) {
+    if (range == null || ended) {
+      sendRange(range);
+    } else {
+      withheldSend = () -> sendRange(range);
+      context.agreement().runWhenReleased(range.getToCsn(), withheldSend);
+    }
+  }
+
   private void sendRange(@Nullable ChangeRange range) {
+    withheldSend = null;
     reading = false;
     if (ended) {
       return;

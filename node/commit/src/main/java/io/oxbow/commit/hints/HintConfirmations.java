@@ -35,11 +35,15 @@ public final class HintConfirmations {
     return confirmations.containsKey(blockDigest);
   }
 
-  /** Removes and returns the confirmation of {@code hint}, if it has arrived. */
+  /**
+   * Removes and returns the confirmation of {@code hint}, if one has arrived that accepts its body.
+   */
   public synchronized @Nullable HintConfirmation takeConfirmation(Hint hint) {
     HintConfirmation held = confirmations.remove(hint.getBlockDigest());
     sizeBytes -= getSizeBytes(held);
-    return held != null && held.bodyChecksum() == hint.getBodyChecksum() ? held : null;
+    return held != null && held.hasSameBody() && held.bodyChecksum() == hint.getBodyChecksum()
+        ? held
+        : null;
   }
 
   private static long getSizeBytes(@Nullable HintConfirmation confirmation) {

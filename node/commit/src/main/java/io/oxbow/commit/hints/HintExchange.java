@@ -30,9 +30,10 @@ import java.util.concurrent.CompletableFuture;
  * is acknowledged, since a member that lacks a hint executes the block. Only a member that has
  * started asks each of the others for its {@link HintHistory}. It runs on its own loop.
  *
- * <p>No member takes a record on one other member's word. The sender names one of its {@link
- * Verifiers}, whose {@link BaseVerifier} reads the same records. That one sends the others a {@link
- * HintConfirmation}, or the supplied values that it holds too.
+ * <p>No member takes a record or a result on one member's word, not even from its own hint. The
+ * sender names one of its {@link Verifiers}, whose {@link BaseVerifier} reads the same records and
+ * derives the same hint. That one sends the others a {@link HintConfirmation}, or the supplied
+ * values that it holds too.
  */
 public final class HintExchange {
 
@@ -140,27 +141,37 @@ public final class HintExchange {
     LogStatus status = log.getStatus();
     hint.setHistoryId(status.historyId()).setLogIndex(status.lastIndex());
     hint.setIsAudited(drawAudit(status.voters().size()));
-    Hint own = hint.build();
-    store.getConfirmations().addConfirmation(HintConfirmation.createForPreparer(own));
-    store.addHint(new HeldHint(own, nodeName, own.getIsAudited()));
+    Hint derivable = hint.build();
+    store.addHint(new HeldHint(removeDerivation(derivable), nodeName, derivable.getIsAudited()));
     CompletableFuture<Void> confirmation = new CompletableFuture<>();
-    loop.execute(() -> sendHint(own, replicaSet, confirmation));
+    loop.execute(() -> sendHint(derivable, replicaSet, confirmation));
     return confirmation;
   }
 
   private void sendHint(Hint hint, String replicaSet, CompletableFuture<Void> confirmation) {
-    List<String> memberNames =
-        listPeerNames(members.listLinks(LinkProtocol.RELEASE_0_8, MAX_QUEUED_BYTES));
-    String verifierName =
-        verifiers.startWait(hint.getBlockDigest(), replicaSet, memberNames, confirmation);
-    byte[] envelope =
-        Envelope.newBuilder()
-            .setHint(hint.toBuilder().setVerifierName(verifierName))
-            .build()
-            .toByteArray();
+    List<MessageLink> links = members.listLinks(LinkProtocol.RELEASE_0_8, MAX_QUEUED_BYTES);
+    byte[] envelope = Envelope.newBuilder().setHint(removeDerivation(hint)).build().toByteArray();
     publishedBytes.add(envelope.length);
-    members.broadcastEnvelope(envelope, MAX_QUEUED_BYTES);
+    Set<String> verifierNames = new HashSet<>();
+    verifiers.startWait(
+        hint.getBlockDigest(),
+        replicaSet,
+        listPeerNames(links),
+        name -> {
+          verifierNames.add(name);
+          links.stream()
+              .filter(link -> link.getPeerName().equals(name))
+              .forEach(link -> link.send(Envelope.newBuilder().setHint(hint)));
+        },
+        confirmation);
+    members.listLinks(/* protocol= */ 0, MAX_QUEUED_BYTES).stream()
+        .filter(link -> !verifierNames.contains(link.getPeerName()))
+        .forEach(link -> link.sendEncoded(envelope));
     history.addHint(envelope, hint.getLogIndex(), /* isConfirmation= */ false);
+  }
+
+  private static Hint removeDerivation(Hint hint) {
+    return hint.toBuilder().clearDerivation().build();
   }
 
   /** Gives {@code batch} to every member, this one included. Any thread may call this. */
@@ -251,8 +262,9 @@ public final class HintExchange {
       return;
     }
     store.addHint(
-        new HeldHint(hint, link.getPeerName(), hint.getIsAudited() || auditInterval == 1));
-    if (hint.getVerifierName().equals(nodeName)) {
+        new HeldHint(
+            removeDerivation(hint), link.getPeerName(), hint.getIsAudited() || auditInterval == 1));
+    if (hint.hasDerivation()) {
       reportLag(link);
       verifier.verifyHint(
           hint, confirmation -> publishConfirmation(confirmation, hint.getLogIndex()));

@@ -3,6 +3,7 @@ package io.oxbow.commit.hints;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.oxbow.commit.log.Command;
 import io.oxbow.replication.Sha256;
 import io.oxbow.replication.compression.ZstdCodec;
@@ -125,6 +126,33 @@ public final class HintFormat {
         .setBodyBytes(body.getLength())
         .setBodyChecksum(computeChecksum(body.getBuffer(), body.getLength()))
         .setPayload(ByteString.copyFrom(output, 0, length));
+  }
+
+  public static Hint.Derivation createDerivation(Command.Section block, ByteWriter inputs) {
+    return Hint.Derivation.newBuilder()
+        .setReplicaSet(block.replicaSet())
+        .setBlock(UnsafeByteOperations.unsafeWrap(block.payload()))
+        .setInputs(UnsafeByteOperations.unsafeWrap(inputs.getBuffer(), 0, inputs.getLength()))
+        .setInputsChecksum(computeChecksum(inputs.getBuffer(), inputs.getLength()))
+        .build();
+  }
+
+  /** Returns the block in the derivation of {@code hint}, or null if that is absent or damaged. */
+  public static Command.@Nullable Section openBlock(Hint hint) {
+    Hint.Derivation derivation = hint.getDerivation();
+    CRC32C checksum = new CRC32C();
+    checksum.update(derivation.getInputs().asReadOnlyByteBuffer());
+    Command.Section block =
+        new Command.Section(
+            Command.Kind.UPLOAD,
+            derivation.getReplicaSet(),
+            /* submitterId= */ 0,
+            derivation.getBlock().toByteArray());
+    return !derivation.getInputs().isEmpty()
+            && (int) checksum.getValue() == derivation.getInputsChecksum()
+            && computeDigest(block).equals(hint.getBlockDigest())
+        ? block
+        : null;
   }
 
   /**

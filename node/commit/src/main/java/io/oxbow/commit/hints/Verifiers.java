@@ -3,12 +3,14 @@ package io.oxbow.commit.hints;
 import com.google.protobuf.ByteString;
 import io.oxbow.runtime.Clock;
 import io.oxbow.runtime.EventLoop;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Selects the members that verify this member's hints and supplied values, and awaits the hints'
@@ -17,8 +19,23 @@ import java.util.concurrent.CompletableFuture;
  * journal/storm-0.8.md. Owned by one loop.
  */
 final class Verifiers {
-  /** A block is ordered without its confirmation after this long. */
+  /**
+   * A block is ordered without its confirmation after this long, at {@link #INITIAL_DELAY_MILLIS}.
+   */
   static final long TIMEOUT_MILLIS = 400;
+
+  /**
+   * The timeout grows with the median delay of recent confirmations, up to this. Busy verifiers
+   * would get even less processor time if every member executed the block.
+   */
+  static final long MAX_TIMEOUT_MILLIS = 3_000;
+
+  private static final long INITIAL_DELAY_MILLIS = 30;
+  private static final int TIMEOUT_DELAY_FACTOR = 8;
+  private static final int MEDIAN_SAMPLE_COUNT = 15;
+
+  /** A second verifier is asked after this share of the timeout. */
+  private static final double HEDGE_SHARE = 0.35;
 
   /** Faster verifiers are alike. */
   private static final double MIN_DELAY_MILLIS = 15;
@@ -46,6 +63,10 @@ final class Verifiers {
       return 1 / (getDelayMillis() * getDelayMillis());
     }
 
+    void recordOverdueReply() {
+      setDelayMillis((double) Math.max(TIMEOUT_MILLIS, computeTimeoutMillis()));
+    }
+
     void setDelayMillis(double delayMillis) {
       this.delayMillis = delayMillis;
       sampleMillis = clock.getMonotonicMillis();
@@ -62,41 +83,77 @@ final class Verifiers {
   private final Map<String, Double> setCreditsByName = new HashMap<>();
   private final Map<String, Double> valueCreditsByName = new HashMap<>();
 
+  private final long[] recentDelaysMillis = new long[MEDIAN_SAMPLE_COUNT];
+  private int nextSampleIndex;
+
   Verifiers(Clock clock, EventLoop loop) {
     this.clock = clock;
     this.loop = loop;
+    Arrays.fill(recentDelaysMillis, INITIAL_DELAY_MILLIS);
   }
 
   /**
-   * Returns the verifier of a hint among {@code memberNames}, or an empty name if there is none.
-   * {@code end} completes with the hint's confirmation, or after the timeout.
+   * Passes the verifier of a hint among {@code memberNames} to {@code requestConfirmation}, if
+   * there is one, and later another if the first is overdue. {@code end} completes with the hint's
+   * confirmation, or after the timeout.
    */
-  String startWait(
+  void startWait(
       ByteString blockDigest,
       String replicaSet,
       List<String> memberNames,
+      Consumer<String> requestConfirmation,
       CompletableFuture<Void> end) {
-    List<String> names = listFastMembers(memberNames);
-    if (names.isEmpty()) {
+    if (memberNames.isEmpty()) {
       end.complete(null);
-      return "";
+      return;
     }
+    String name = selectSetVerifier(replicaSet, memberNames);
+    Wait wait = new Wait(getVerifier(name), clock.getMonotonicMillis(), end);
+    waitsByDigest.put(blockDigest, wait);
+    requestConfirmation.accept(name);
+    long timeoutMillis = computeTimeoutMillis();
+    // One more verification costs less than the block's execution at every member.
+    loop.schedule(
+        (long) (HEDGE_SHARE * timeoutMillis),
+        () -> {
+          if (memberNames.size() > 1 && waitsByDigest.remove(blockDigest, wait)) {
+            wait.verifier().recordOverdueReply();
+            String secondName =
+                selectSetVerifier(
+                    replicaSet, memberNames.stream().filter(other -> !other.equals(name)).toList());
+            waitsByDigest.put(
+                blockDigest, new Wait(getVerifier(secondName), wait.startMillis(), end));
+            requestConfirmation.accept(secondName);
+          }
+        });
+    loop.schedule(timeoutMillis, () -> expireWait(blockDigest, wait));
+  }
+
+  private long computeTimeoutMillis() {
+    long[] sorted = recentDelaysMillis.clone();
+    Arrays.sort(sorted);
+    long excessMillis = sorted[sorted.length / 2] - INITIAL_DELAY_MILLIS;
+    return Math.min(MAX_TIMEOUT_MILLIS, TIMEOUT_MILLIS + TIMEOUT_DELAY_FACTOR * excessMillis);
+  }
+
+  private String selectSetVerifier(String replicaSet, List<String> memberNames) {
+    List<String> names = listFastMembers(memberNames);
     String name = verifierNamesBySet.getOrDefault(replicaSet, "");
     if (!names.contains(name)) {
       name = selectMember(names, setCreditsByName);
       verifierNamesBySet.put(replicaSet, name);
     }
-    Wait wait = new Wait(getVerifier(name), clock.getMonotonicMillis(), end);
-    waitsByDigest.put(blockDigest, wait);
-    loop.schedule(
-        TIMEOUT_MILLIS,
-        () -> {
-          if (waitsByDigest.remove(blockDigest, wait)) {
-            wait.verifier().setDelayMillis(TIMEOUT_MILLIS);
-          }
-          end.complete(null);
-        });
     return name;
+  }
+
+  private void expireWait(ByteString blockDigest, Wait first) {
+    Wait wait = waitsByDigest.get(blockDigest);
+    if (wait != null && wait.startMillis() == first.startMillis()) {
+      wait.verifier().recordOverdueReply();
+      // A late confirmation still counts towards the median.
+      loop.schedule(MAX_TIMEOUT_MILLIS, () -> waitsByDigest.remove(blockDigest, wait));
+    }
+    first.end().complete(null);
   }
 
   /** Ends the wait for the confirmation of a block's hint, if this member has one. */
@@ -107,6 +164,8 @@ final class Verifiers {
       long delayMillis = clock.getMonotonicMillis() - wait.startMillis();
       wait.verifier()
           .setDelayMillis(averageMillis + (delayMillis - averageMillis) / DELAY_SAMPLE_COUNT);
+      recentDelaysMillis[nextSampleIndex] = delayMillis;
+      nextSampleIndex = (nextSampleIndex + 1) % MEDIAN_SAMPLE_COUNT;
       wait.end().complete(null);
     }
   }
@@ -119,7 +178,7 @@ final class Verifiers {
 
   /** Records that the records of {@code memberName} are too old to confirm much. */
   void recordLag(String memberName) {
-    getVerifier(memberName).setDelayMillis(TIMEOUT_MILLIS);
+    getVerifier(memberName).recordOverdueReply();
   }
 
   /**

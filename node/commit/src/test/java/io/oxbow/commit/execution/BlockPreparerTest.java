@@ -10,16 +10,11 @@ import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.commit.hints.HintFormat;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.PipelineSettings;
-import io.oxbow.engine.record.RecordKey;
-import io.oxbow.engine.value.Values;
-import io.oxbow.replication.state.CommittedStore;
-import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.wire.Hint;
 import io.oxbow.testkit.SimulatedDisk;
 import io.oxbow.testkit.Simulation;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -122,26 +117,16 @@ final class BlockPreparerTest {
   }
 
   @Test
-  void aBlockWithColdRecordsAndItsSuccessorsAwaitItsConfirmation() {
-    TestMember coldMember =
+  void aBlockAndItsSuccessorsAwaitItsConfirmation() {
+    TestMember member =
         new TestMember(new SimulatedDisk(2), TestBlocks.CATALOG, Runnable::run, Runnable::run);
-    CommittedStore store = coldMember.state.getStore();
-    store.apply(
-        range(0, 400)
-            .mapToObj(
-                index ->
-                    new Effect(
-                        RecordKey.of("global", "stock/" + index + "-sku"),
-                        1,
-                        Values.fromJava(Map.of("available", 1L))))
-            .toList(),
-        store.getPosition());
     CompletableFuture<Void> confirmation = new CompletableFuture<>();
     UploadStream held =
         new BlockPreparer(
                 simulation.addNode("hq-2", "hq").start(),
                 PipelineSettings.DEFAULTS,
-                coldMember.createProducer(hints::add, () -> confirmation),
+                member.createProducer(
+                    hints::add, () -> hints.size() == 2 ? confirmation : CompletableFuture.allOf()),
                 () -> 0,
                 _ -> {})
             .openStream("a");

@@ -216,7 +216,11 @@ final class HintValidationTest {
   void anUnauditedWrongExecutionChangesNoRecord() {
     preparer.publishState(lastIndex, 0, TestBlocks.createCatalog(List.of()));
     Command.Section block = site.buildReceipts(range(0, 20));
-    deliverHint(prepareBlock(block), false);
+    Hint hint = prepareBlock(block);
+    receiver.hints.addHint(new HeldHint(hint, "hq-1", /* isAudited= */ false));
+    TestMember verifier = createMember();
+    verifier.confirmHint(hint, receiver);
+    runTasks();
     Command command = new Command(0, 64 << 20, List.of(block));
     TestMember reference = createMember();
     reference.applyWithoutSpeculation(++lastIndex, command);
@@ -225,10 +229,8 @@ final class HintValidationTest {
     runTasks();
 
     assertThat(receiver.state.getApplied().index()).isEqualTo(lastIndex);
-    assertThat(receiver.takeCount("commit_unconfirmed_hints")).isZero();
-    ExpectedFailure.expectFailure(
-        "wrong-hinted-result-is-installed",
-        () -> assertThat(receiver.listRecords()).isEqualTo(reference.listRecords()));
+    assertThat(receiver.listRecords()).isEqualTo(reference.listRecords());
+    assertThat(verifier.takeCount("commit_refuted_hints")).isOne();
   }
 
   @Test
@@ -518,6 +520,7 @@ final class HintValidationTest {
         .usingElementComparator((left, right) -> left.hasSameVerdicts(right) ? 0 : 1)
         .isEqualTo(preparer.loggedSections);
     assertThat(receiver.takeCount("commit_peer_differences")).isZero();
+    assertThat(preparer.takeCount("commit_refuted_hints")).isZero();
     receiver.loggedSections.clear();
     preparer.loggedSections.clear();
     return receiver.takeCount("commit_executions");

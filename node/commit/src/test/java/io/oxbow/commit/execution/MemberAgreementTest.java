@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.cache.ValueBatch;
 import io.oxbow.commit.execution.TestBlocks.Call;
+import io.oxbow.commit.execution.records.Predecessor;
 import io.oxbow.commit.execution.supply.UnpredictedReads;
 import io.oxbow.commit.execution.supply.ValueSupplier;
+import io.oxbow.commit.hints.HintAssumptions;
+import io.oxbow.commit.hints.HintConfirmation;
 import io.oxbow.commit.hints.HintFormat;
 import io.oxbow.commit.hints.HintStore.HeldHint;
 import io.oxbow.commit.log.Command;
@@ -15,9 +18,12 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.wire.Hint;
+import io.oxbow.runtime.ByteReader;
+import io.oxbow.runtime.ByteWriter;
 import io.oxbow.testkit.SimulatedDisk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -28,7 +34,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A member that uses hints, supplied values and provisional passes must store the same bytes as one
- * that runs a single final pass, even if their preparer holds wrong records.
+ * that runs a single final pass, even if their preparer holds wrong records or computes wrong
+ * results.
  */
 final class MemberAgreementTest {
   private static final long MEMORY_BYTES = 64 << 20;
@@ -51,7 +58,7 @@ final class MemberAgreementTest {
     "a, true, true", "a, true, false", "a, false, true", "a, false, false"
   })
   void aHintOnAWrongValueIsReportedAndChangesNoRecord(
-      String partition, boolean isCached, boolean isVerified) {
+      String partition, boolean isCached, boolean isVerifierCurrent) {
     appendBlock(site.buildPredictedCalls(createReceipts(partition)));
     evictCaches();
     alterStock(RecordKey.of(partition, "stock/7-sku"), /* isDeleted= */ false);
@@ -61,7 +68,8 @@ final class MemberAgreementTest {
       applyAndCompare();
     }
     Command.Section block = site.buildPredictedCalls(createReceipts(partition));
-    deliverHint(prepareHint(block), isVerified);
+    // A new member derives the results, but confirms none of the records.
+    deliverHint(prepareHint(block), isVerifierCurrent ? verifier : createMember());
     appendBlock(block);
 
     applyAndCompare();
@@ -87,9 +95,92 @@ final class MemberAgreementTest {
   }
 
   @Test
+  void aHintWithAnyWrongByteIsRefused() {
+    appendBlock(site.buildPredictedCalls(createReceipts("global")));
+    catchUp(verifier);
+    Hint hint = prepareHint(site.buildPredictedCalls(createReceipts("global")));
+    ByteReader input = HintFormat.openBody(hint, HintFormat.MAX_BODY_BYTES);
+    var _ = HintAssumptions.readFrom(input);
+    List<HintConfirmation> confirmations = new ArrayList<>();
+
+    for (int offset = input.getPosition(); offset < hint.getBodyBytes(); offset++) {
+      verifier.storeVerifier.verifyHint(flipBit(hint, offset), confirmations::add);
+      runTasks();
+    }
+    verifier.storeVerifier.verifyHint(hint, confirmations::add);
+    runTasks();
+
+    assertThat(confirmations.removeLast().hasSameBody()).isTrue();
+    assertThat(confirmations)
+        .hasSize(hint.getBodyBytes() - input.getPosition())
+        .noneMatch(HintConfirmation::hasSameBody);
+    assertThat(verifier.takeCount("commit_refuted_hints")).isEqualTo(confirmations.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void copiesPartsAndLeaderChangesGiveTheResultOfOneFinalPass(long seed) {
+    Random random = new Random(seed);
+    int wrongHintCount = 0;
+    for (int round = 0; round < 60; round++) {
+      // Each block is prepared on the earlier ones of its round, before any of them is ordered.
+      List<Command.Section> blocks = new ArrayList<>();
+      List<Predecessor> predecessors = new ArrayList<>();
+      for (int count = random.nextInt(1, 5); count > 0; count--) {
+        TestBlocks source = random.nextBoolean() ? site : otherSite;
+        blocks.add(
+            random.nextBoolean()
+                ? source.buildRandomWrites(random, random.nextInt(1, 30))
+                : source.buildCopies(random.nextBoolean() ? site : otherSite, random));
+        Hint hint = prepareHint(blocks.getLast(), predecessors);
+        boolean isWrong = random.nextInt(8) == 0;
+        wrongHintCount += isWrong ? 1 : 0;
+        int offset = random.nextInt(hint.getBodyBytes() / 2, hint.getBodyBytes());
+        deliverHint(isWrong ? flipBit(hint, offset) : hint, verifier);
+      }
+      // A stable sort keeps each site's order, and lets a copy precede its original.
+      if (random.nextBoolean()) {
+        blocks.sort(Comparator.comparing(Command.Section::replicaSet).reversed());
+      }
+      if (random.nextInt(4) == 0) {
+        // A deposed leader's entry is speculated, and then replaced.
+        catchUp(receiver);
+        receiver.previewEntry(
+            log.size() + 2, 2, new Command(0, MEMORY_BYTES, blocks.subList(0, 1)));
+        runTasks();
+      }
+      for (Command.Section block : blocks) {
+        switch (random.nextInt(8)) {
+          case 0 -> appendBlock(TestBlocks.buildFirstPart(block, random));
+          case 1 -> appendBlock(block);
+          default -> {}
+        }
+        appendBlock(block);
+      }
+      if (random.nextBoolean()) {
+        catchUp(verifier);
+      }
+      if (random.nextBoolean()) {
+        applyAndCompare();
+      }
+      if (random.nextInt(15) == 0) {
+        evictCaches();
+      }
+    }
+
+    applyAndCompare();
+    assertThat(verifier.takeCount("commit_refuted_hints")).isPositive().isEqualTo(wrongHintCount);
+    assertThat(receiver.takeCount("commit_peer_differences")).isZero();
+    for (String name :
+        List.of("commit_installed_writes", "commit_restarted_passes", "commit_final_passes")) {
+      assertThat(receiver.takeCount(name)).as(name).isPositive();
+    }
+  }
+
+  @Test
   void aHintOfRelease07IsNotUsed() {
     Command.Section block = site.buildReceipts(range(0, 20));
-    deliverHint(convertToRelease07(prepareHint(block)), /* isVerified= */ true);
+    deliverHint(convertToRelease07(prepareHint(block)), verifier);
     appendBlock(block);
 
     applyAndCompare();
@@ -112,9 +203,9 @@ final class MemberAgreementTest {
                   HintValidationTest.createRandomCalls(
                       random, source.equals(site) ? "a" : "b", random.nextInt(1, 40)));
       switch (random.nextInt(8)) {
-        case 0 -> deliverHint(convertToRelease07(prepareHint(block)), /* isVerified= */ true);
+        case 0 -> deliverHint(convertToRelease07(prepareHint(block)), verifier);
         case 1, 2 -> supplyValues(block);
-        default -> deliverHint(prepareHint(block), /* isVerified= */ random.nextInt(4) > 0);
+        default -> deliverHint(prepareHint(block), random.nextInt(4) > 0 ? verifier : null);
       }
       // The commands of releases 0.7.0 and 0.8.0 have the versions 4 and 5.
       int version = random.nextInt(4) > 0 ? hintVersion : random.nextInt(4, 6);
@@ -151,6 +242,7 @@ final class MemberAgreementTest {
             "commit_final_passes")) {
       assertThat(receiver.takeCount(name)).as(name).isPositive();
     }
+    assertThat(verifier.takeCount("commit_refuted_hints")).isZero();
     long differenceCount =
         receiver.takeCount("commit_peer_differences")
             + verifier.takeCount("commit_peer_differences");
@@ -186,19 +278,40 @@ final class MemberAgreementTest {
     }
   }
 
+  /** Returns the hint of a preparer that computed a wrong body, and then its checksum. */
+  private static Hint flipBit(Hint hint, int offset) {
+    byte[] bytes = HintFormat.decompressBody(hint, HintFormat.MAX_BODY_BYTES);
+    bytes[offset] ^= 1;
+    ByteWriter body = new ByteWriter(bytes.length);
+    body.writeRaw(bytes);
+    return HintFormat.compressBody(hint.getBlockDigest(), body)
+        .setDerivation(hint.getDerivation())
+        .build();
+  }
+
   private Hint prepareHint(Command.Section block) {
+    return prepareHint(block, new ArrayList<>());
+  }
+
+  /** Adds the changes of {@code block} to {@code predecessors}. */
+  private Hint prepareHint(Command.Section block, List<Predecessor> predecessors) {
     List<Hint> hints = new ArrayList<>();
     preparer
         .createProducer(hints::add)
-        .prepareBlock(block, List.of(), /* keepsChanges= */ false, _ -> {});
+        .prepareBlock(
+            block,
+            List.copyOf(predecessors),
+            /* keepsChanges= */ true,
+            preparation -> predecessors.addFirst(preparation.changes()));
     runTasks();
     return hints.getFirst();
   }
 
-  private void deliverHint(Hint hint, boolean isVerified) {
+  /** The confirmation is lost if {@code confirmingMember} is null. */
+  private void deliverHint(Hint hint, TestMember confirmingMember) {
     receiver.hints.addHint(new HeldHint(hint, "hq-1", /* isAudited= */ false));
-    if (isVerified) {
-      verifier.confirmHint(hint, receiver);
+    if (confirmingMember != null) {
+      confirmingMember.confirmHint(hint, receiver);
       runTasks();
     }
   }

@@ -73,6 +73,7 @@ final class TestBlocks {
 
   private final String site;
   private final Map<RecordKey, byte[]> predictedRecords = new HashMap<>();
+  private final List<WriteRequest> requests = new ArrayList<>();
   private long sequence;
   private long timestamp;
 
@@ -141,9 +142,43 @@ final class TestBlocks {
       if (sequence > 3 && random.nextInt(3) == 0) {
         request = request.withRequires(List.of(sequence - random.nextInt(1, 4)));
       }
+      requests.add(request);
       writes.add(Write.create(request.withVersion(1), SCANNER, site, 0));
     }
     return buildBlock(writes);
+  }
+
+  /**
+   * Returns a block with copies of the latest random writes of {@code source}, which may be this
+   * site, and with new receipts between them.
+   */
+  Command.Section buildCopies(TestBlocks source, RandomGenerator random) {
+    List<Write> writes = new ArrayList<>();
+    int count = source.requests.size();
+    for (int index = Math.max(0, count - random.nextInt(1, 40)); index <= count; index++) {
+      Map<String, ?> args = Map.of("sku", "sku-" + random.nextInt(40), "quantity", 1L);
+      WriteRequest request =
+          index == count || random.nextInt(4) == 0
+              ? createCall("receive_stock", args)
+              : source.requests.get(index);
+      writes.add(Write.create(request.withVersion(1), SCANNER, site, 0));
+    }
+    return buildBlock(writes);
+  }
+
+  /** Returns the leader's first part of {@code block}, which ends inside the block's only entry. */
+  static Command.Section buildFirstPart(Command.Section block, RandomGenerator random) {
+    Entry entry = block.decodeEntries().getFirst();
+    List<Write> writes = entry.decodeWellFormedWrites();
+    BlockBuilder builder =
+        new BlockBuilder(VersionVector.EMPTY.advance(entry.originId(), entry.timestamp() - 1));
+    builder.addEntry(
+        Entry.fromWrites(
+            entry.originId(),
+            entry.timestamp(),
+            writes.subList(0, 1 + random.nextInt(writes.size()))));
+    byte[] payload = builder.build(true).toBuilder().setHasPartialEntry(true).build().toByteArray();
+    return new Command.Section(Command.Kind.UPLOAD, block.replicaSet(), 0, payload);
   }
 
   /**

@@ -11,6 +11,7 @@ import io.oxbow.storage.LocalDisk;
 import io.oxbow.testkit.SimulatedDisk;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -61,7 +62,6 @@ final class WorkerHandOffTest {
         assertThat(member.takeCount("commit_used_hints")).isEqualTo(log.size());
         assertThat(member.takeCount("commit_hinted_reads")).isPositive();
         assertThat(member.takeCount("commit_audited_hints")).isPositive();
-        assertThat(member.takeCount("commit_unconfirmed_hints")).isPositive();
         assertThat(member.takeCount("commit_peer_differences")).isZero();
       }
     }
@@ -73,12 +73,20 @@ final class WorkerHandOffTest {
             hint -> {
               member.hints.addHint(
                   new HeldHint(hint, "hq-1", hint.getBlockDigest().byteAt(0) % 4 == 0));
-              if (hint.getBlockDigest().byteAt(1) % 2 == 0) {
-                member
-                    .hints
-                    .getConfirmations()
-                    .addConfirmation(HintConfirmation.createForPreparer(hint));
-              }
+              // Half of the hints have no confirmed base.
+              BitSet unconfirmedKeys = new BitSet();
+              unconfirmedKeys.set(
+                  0, hint.getBlockDigest().byteAt(1) % 2 == 0 ? 0 : hint.getBodyBytes());
+              member
+                  .hints
+                  .getConfirmations()
+                  .addConfirmation(
+                      new HintConfirmation(
+                          hint.getBlockDigest(),
+                          hint.getBodyChecksum(),
+                          /* hasSameBody= */ true,
+                          Long.MAX_VALUE,
+                          unconfirmedKeys));
             });
     List<TestBlocks> sites = TestBlocks.SITES.stream().map(TestBlocks::new).toList();
     List<List<Predecessor>> predecessors = List.of(new ArrayList<>(), new ArrayList<>());

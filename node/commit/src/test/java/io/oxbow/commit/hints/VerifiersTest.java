@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.oxbow.runtime.Environment;
 import io.oxbow.testkit.Simulation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,9 @@ final class VerifiersTest {
   @Test
   void aSilentVerifierDelaysOneBlockAndIsTriedAgainLater() {
     CompletableFuture<Void> end = new CompletableFuture<>();
-    String silent = verifiers.startWait(DIGEST, "site", MEMBERS, end);
+    List<String> names = new ArrayList<>();
+    verifiers.startWait(DIGEST, "site", MEMBERS, names::add, end);
+    String silent = names.getFirst();
     simulation.runFor(Verifiers.TIMEOUT_MILLIS - 50);
     assertThat(end).isNotDone();
     simulation.runFor(100);
@@ -49,6 +52,30 @@ final class VerifiersTest {
 
     simulation.runFor(5_000);
     assertThat(listValueVerifiers()).contains(silent);
+  }
+
+  @Test
+  void anOverdueVerifierIsReplacedBeforeTheTimeout() {
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    List<String> names = new ArrayList<>();
+    verifiers.startWait(DIGEST, "site", MEMBERS, names::add, end);
+    simulation.runFor(Verifiers.TIMEOUT_MILLIS / 2);
+    verifiers.endWait(DIGEST);
+
+    assertThat(names).hasSize(2).doesNotHaveDuplicates();
+    assertThat(end).isCompleted();
+    assertThat(confirmHint("site", 10)).isEqualTo(names.getLast());
+  }
+
+  @Test
+  void theTimeoutGrowsOnlyWhileMostConfirmationsAreLate() {
+    range(0, 4).forEach(_ -> assertThat(isConfirmedInTime(1_000)).isFalse());
+    range(0, 20).forEach(_ -> confirmHint("site", 10));
+    assertThat(isConfirmedInTime(Verifiers.TIMEOUT_MILLIS)).isFalse();
+
+    range(0, 7).forEach(_ -> assertThat(isConfirmedInTime(1_000)).isFalse());
+    assertThat(isConfirmedInTime(1_000)).isTrue();
+    assertThat(isConfirmedInTime(Verifiers.MAX_TIMEOUT_MILLIS + 50)).isFalse();
   }
 
   @Test
@@ -63,9 +90,20 @@ final class VerifiersTest {
   @Test
   void aSoleMemberDoesNotWait() {
     CompletableFuture<Void> end = new CompletableFuture<>();
+    List<String> names = new ArrayList<>();
+    verifiers.startWait(DIGEST, "site", List.of(), names::add, end);
 
-    assertThat(verifiers.startWait(DIGEST, "site", List.of(), end)).isEmpty();
+    assertThat(names).isEmpty();
     assertThat(end).isCompleted();
+  }
+
+  private boolean isConfirmedInTime(long delayMillis) {
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    verifiers.startWait(DIGEST, "site", MEMBERS, _ -> {}, end);
+    simulation.runFor(delayMillis);
+    boolean isInTime = !end.isDone();
+    verifiers.endWait(DIGEST);
+    return isInTime;
   }
 
   private List<String> listValueVerifiers() {
@@ -74,10 +112,12 @@ final class VerifiersTest {
 
   private String confirmHint(String replicaSet, long delayMillis) {
     CompletableFuture<Void> end = new CompletableFuture<>();
-    String name = verifiers.startWait(DIGEST, replicaSet, MEMBERS, end);
+    List<String> names = new ArrayList<>();
+    verifiers.startWait(DIGEST, replicaSet, MEMBERS, names::add, end);
     simulation.runFor(delayMillis);
     verifiers.endWait(DIGEST);
     assertThat(end).isCompleted();
-    return name;
+    assertThat(names).hasSize(1);
+    return names.getFirst();
   }
 }

@@ -37,6 +37,7 @@ import io.oxbow.runtime.Invariants;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.storage.Disk;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -90,6 +91,7 @@ public final class ExecutionPipeline {
   /** The unflushed flush units, oldest first. The last one is open. */
   private List<FlushUnit> flushUnits = List.of(new FlushUnit(SessionRecord.PARTITION));
 
+  private final List<Epoch.CommandRange> epochCommands = new ArrayList<>();
   private long flushUnitStartIndex;
   private long flushUnitLargeBlockCount;
   private long unflushedAddress;
@@ -350,6 +352,10 @@ public final class ExecutionPipeline {
     // The write log holds the command on the heap until the flush unit is flushed.
     queued.command.sections().forEach(section -> flushUnit.addCleanBytes(section.payload().length));
     publishState(queued.index, outcome.csn(), outcome.catalog());
+    if (outcome.csn() > before.csn()) {
+      epochCommands.add(
+          new Epoch.CommandRange(before.csn(), outcome.csn(), state.getApplied().endAddress()));
+    }
     queue.removeApplied();
     hasLiveChanges |= !queued.isBacklog;
     stages.recordApplicationEnd(queued);
@@ -422,7 +428,10 @@ public final class ExecutionPipeline {
               new Epoch(
                   epochStartAddress,
                   applied,
-                  flushUnits.getLast().getEpochPartitions().takePartitions(applied.endAddress())));
+                  flushUnits.getLast().getEpochPartitions().takePartitions(applied.endAddress()),
+                  applied.cache().getWindow(),
+                  List.copyOf(epochCommands)));
+      epochCommands.clear();
       epochStartCsn = applied.csn();
       epochStartMillis = clock.getMonotonicMillis();
     }

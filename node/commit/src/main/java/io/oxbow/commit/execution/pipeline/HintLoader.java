@@ -21,8 +21,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives an ordered command the hints of its blocks that have arrived and whose assumptions hold. It
- * never waits: a hint is sent before its block is proposed. Any worker may use it.
+ * Gives an ordered command the hints of its blocks that a second member has confirmed, and whose
+ * assumptions hold. It never waits: a block is proposed after its hint's confirmation. Any worker
+ * may use it.
  */
 public final class HintLoader {
   /** {@code blockDigests} are those of all large blocks, with a hint or without. */
@@ -51,7 +52,7 @@ public final class HintLoader {
         metrics.getCounter("commit_audited_hints", "Hints that this member executed again");
     unconfirmedHints =
         metrics.getCounter(
-            "commit_unconfirmed_hints", "Hints whose bases no second member had confirmed in time");
+            "commit_unconfirmed_hints", "Hints that no second member had confirmed in time");
   }
 
   /** Returns whether the hints of all large blocks in {@code command} are confirmed. */
@@ -75,10 +76,12 @@ public final class HintLoader {
       }
       hints.blockDigests().add(HintFormat.computeDigest(section));
       HeldHint held = store.takeHint(hints.blockDigests().getLast(), index);
-      LoadedHint hint = held == null ? null : loadHint(held, index, budget);
-      if (hint == null) {
-        (held == null ? missingHints : invalidHints).increment();
-      } else {
+      if (held == null) {
+        missingHints.increment();
+        continue;
+      }
+      LoadedHint hint = loadHint(held, index, budget);
+      if (hint != null) {
         usedHints.increment();
         hints.hintsBySection().put(sectionIndex, hint);
       }
@@ -90,6 +93,7 @@ public final class HintLoader {
     HintConfirmation confirmation = store.getConfirmations().takeConfirmation(held.hint());
     ByteReader input = HintFormat.openBody(held.hint(), budget.getRemainingBytes());
     if (input == null) {
+      invalidHints.increment();
       return null;
     }
     HintAssumptions assumptions = HintAssumptions.readFrom(input);
@@ -97,14 +101,15 @@ public final class HintLoader {
     if (assumptions.branchId() != applied.getBranchId()
         || !assumptions.precedesEntry(index)
         || !assumptions.hasCatalogOf(state.getFirstCatalogIndex(applied), applied.index())) {
+      invalidHints.increment();
       return null;
     }
-    budget.chargeAccess(input.getBuffer());
-    if (held.isAudited()) {
-      auditedHints.increment();
-    } else if (confirmation == null) {
+    if (confirmation == null) {
       unconfirmedHints.increment();
+      return null;
     }
+    auditedHints.add(held.isAudited() ? 1 : 0);
+    budget.chargeAccess(input.getBuffer());
     return new LoadedHint(
         input,
         assumptions.baseCsn(),

@@ -37,10 +37,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Links are served in the {@link BacklogOrder}, each as far ahead as it may be, so that the
  * records of few sites share the store's block cache. That order can take effect only here, so no
- * block is prepared while enough others are queued at the leader. A stale key stays so for as long
- * as each block is prepared on the previous one's speculation, so a link yields to the others after
- * such a chain. A block with many cold records is released once a second member has confirmed its
- * hint. Owned by the main loop.
+ * block is prepared while enough others are queued at their verifiers or the leader. A stale key
+ * stays so for as long as each block is prepared on the previous one's speculation, so a link
+ * yields to the others after such a chain. A block is released once a second member has confirmed
+ * its hint. Owned by the main loop.
  */
 public final class BlockPreparer {
   /** Beyond this many unapplied blocks, only a link that has none gets a block prepared. */
@@ -147,6 +147,9 @@ public final class BlockPreparer {
   private int runningCount;
   private int unappliedCount;
 
+  /** The prepared blocks that await a confirmation, their own or an earlier block's. */
+  private int heldCount;
+
   /** The leader's last count, and one for each block that has been released since. */
   private int queuedBlockCount;
 
@@ -252,6 +255,7 @@ public final class BlockPreparer {
     public void close() {
       backlog.setUnsentWriteCount(0);
       waiting.clear();
+      heldCount -= (int) held.stream().filter(HeldBlock::isPrepared).count();
       held.clear();
       running = null;
       while (!unapplied.isEmpty()) {
@@ -288,16 +292,26 @@ public final class BlockPreparer {
 
     private void holdBlock(HeldBlock block) {
       held.add(block);
+      heldCount += block.isPrepared() ? 1 : 0;
       if (block.confirmation().isDone()) {
         releaseHeldBlocks();
       } else {
-        var _ = block.confirmation().thenRunAsync(this::releaseHeldBlocks, loop);
+        var _ =
+            block
+                .confirmation()
+                .thenRunAsync(
+                    () -> {
+                      releaseHeldBlocks();
+                      startPreparations();
+                    },
+                    loop);
       }
     }
 
     private void releaseHeldBlocks() {
       while (!held.isEmpty() && held.element().confirmation().isDone()) {
         HeldBlock block = held.remove();
+        heldCount -= block.isPrepared() ? 1 : 0;
         queuedBlockCount += block.isPrepared() ? 1 : 0;
         block.onPrepared().run();
       }
@@ -436,7 +450,9 @@ public final class BlockPreparer {
   private void startPreparations() {
     int runningLimit = computeRunningLimit();
     while (runningCount < runningLimit && !isStalled()) {
-      if (runningCount + countQueuedBlocks() >= runningLimit + MAX_QUEUED_BLOCK_COUNT) {
+      // The verifiers work on as many blocks at once as the preparers. Further ones are queued.
+      int queuedCount = countQueuedBlocks() + Math.max(0, heldCount - runningLimit);
+      if (runningCount + queuedCount >= runningLimit + MAX_QUEUED_BLOCK_COUNT) {
         limits.enterState(Limit.LEADER);
         return;
       }

@@ -14,7 +14,6 @@ import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.engine.executor.WriteExecutor;
 import io.oxbow.replication.wire.Hint;
-import io.oxbow.runtime.ByteWriter;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -28,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 public final class HintProducer {
   /** The {@link MemoryBudget} of one block. Its remaining writes get no execution in the hint. */
   private static final long MAX_RECORD_BYTES = 16 << 20;
-
-  /** With fewer cold records, every member's own reads cost less than a wait for the verifier. */
-  private static final int MIN_AWAITED_READ_COUNT = 64;
 
   /**
    * A block's identity, and what later blocks of its link build on.
@@ -94,20 +90,18 @@ public final class HintProducer {
         () -> {
           idleExecutors.push(executor);
           ByteString digest = HintFormat.computeDigest(block);
-          ByteWriter body = HintEncoder.encodeHint(job, state, base, block);
+          Hint.Builder hint = HintEncoder.encodeHint(job, state, base, block, digest);
           CompletableFuture<Void> confirmation =
-              body != null && body.getLength() <= HintFormat.MAX_BODY_BYTES
-                  ? publishHint.apply(HintFormat.compressBody(digest, body), block.replicaSet())
-                  : CompletableFuture.allOf();
+              hint == null
+                  ? CompletableFuture.allOf()
+                  : publishHint.apply(hint, block.replicaSet());
           metrics.executions().add(job.getExecutionCount());
           metrics.storeReads().add(job.getRecords().getStoreReadCount());
           onPublished.accept(
               new Preparation(
                   digest,
                   keepsChanges ? new PreparedChanges(job.getRecords(), block.replicaSet()) : null,
-                  job.getRecords().getStoreReadCount() < MIN_AWAITED_READ_COUNT
-                      ? CompletableFuture.allOf()
-                      : confirmation));
+                  confirmation));
         });
   }
 }

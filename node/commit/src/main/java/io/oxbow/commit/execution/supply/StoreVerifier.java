@@ -3,11 +3,13 @@ package io.oxbow.commit.execution.supply;
 import io.oxbow.commit.cache.RecordCache;
 import io.oxbow.commit.cache.ValueBatch;
 import io.oxbow.commit.execution.HintBases;
+import io.oxbow.commit.execution.HintReplay;
 import io.oxbow.commit.execution.records.StoreFetcher;
 import io.oxbow.commit.hints.BaseVerifier;
 import io.oxbow.commit.hints.HintAssumptions;
 import io.oxbow.commit.hints.HintConfirmation;
 import io.oxbow.commit.hints.HintFormat;
+import io.oxbow.commit.log.Command;
 import io.oxbow.commit.settings.PipelineSettings;
 import io.oxbow.commit.state.AppliedState;
 import io.oxbow.commit.state.CommitState;
@@ -26,12 +28,17 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The second reader of another member's hints and supplied values. The remaining members take a
- * record without reading their own only if both have read the same. Thread-safe.
+ * record without reading their own only if both have read the same, and a hint's results only if
+ * both have derived the same. Thread-safe.
  */
 public final class StoreVerifier implements BaseVerifier {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreVerifier.class);
+
   /** Further hints or batches would be verified after their blocks' turns, and are dropped. */
   private static final int MAX_PENDING_HINT_COUNT = 64;
 
@@ -48,6 +55,8 @@ public final class StoreVerifier implements BaseVerifier {
   /** Values have threads of their own, since they would be late behind a backlog's hints. */
   private final Executor valueWorkers;
 
+  private final HintReplay replay;
+  private final Metrics.Counter refutedHints;
   private final Metrics.Counter verifiedRecords;
   private final Semaphore hintPermits = new Semaphore(MAX_PENDING_HINT_COUNT);
   private final Semaphore batchPermits = new Semaphore(MAX_PENDING_BATCH_COUNT);
@@ -62,6 +71,10 @@ public final class StoreVerifier implements BaseVerifier {
     this.fetcher = fetcher;
     this.hintWorkers = hintWorkers;
     this.valueWorkers = valueWorkers;
+    replay = new HintReplay(state);
+    refutedHints =
+        metrics.getCounter(
+            "commit_refuted_hints", "Hints for which this member derived other results");
     verifiedRecords =
         metrics.getCounter(
             "commit_audited_records", "Supplied records that were compared with the store");
@@ -98,8 +111,10 @@ public final class StoreVerifier implements BaseVerifier {
   private void compareHint(Hint hint, Consumer<HintConfirmation> onVerified) {
     RecordRead read = new RecordRead();
     ByteReader input = HintFormat.openBody(hint, HintFormat.MAX_BODY_BYTES);
-    if (input == null || HintAssumptions.readFrom(input).branchId() != read.start.getBranchId()) {
+    Command.Section block = HintFormat.openBlock(hint);
+    if (input == null || block == null || !reproducesBody(hint, block, input, read.start)) {
       hintPermits.release();
+      onVerified.accept(HintConfirmation.createRefusal(hint));
       return;
     }
     List<HintBases.Base> bases = HintBases.readBases(input);
@@ -118,9 +133,29 @@ public final class StoreVerifier implements BaseVerifier {
               new HintConfirmation(
                   hint.getBlockDigest(),
                   hint.getBodyChecksum(),
+                  /* hasSameBody= */ true,
                   read.start.csn(),
                   unconfirmedKeys));
         });
+  }
+
+  /** Reads the assumptions from {@code input}, and executes {@code block} if they hold here. */
+  private boolean reproducesBody(
+      Hint hint, Command.Section block, ByteReader input, AppliedState applied) {
+    HintAssumptions assumptions = HintAssumptions.readFrom(input);
+    if (assumptions.branchId() != applied.getBranchId()
+        || !assumptions.hasCatalogOf(state.getFirstCatalogIndex(applied), applied.index())) {
+      return false;
+    }
+    byte[] inputs = hint.getDerivation().getInputs().toByteArray();
+    if (replay.reproducesBody(block, inputs, applied.catalog(), assumptions, input.getBuffer())) {
+      return true;
+    }
+    refutedHints.increment();
+    LOG.error(
+        "a block of replica set {} has other results here than in its hint, so every member executes it",
+        block.replicaSet());
+    return false;
   }
 
   private void compareValues(

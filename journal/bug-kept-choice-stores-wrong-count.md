@@ -5,5 +5,5 @@
 - **Cause.** The run with [hidden records](choices.md) was compared with the true run only in keys that both wrote, and not in its result. A count that equalled a field of the selected record passed too.
 - **Fix.** That run does not count if `RangeUses` finds that the size of a range's list can reach an effect or the result. The call then runs on the true range with a pinned variable.
 - **Cost.** Write format 6. A call without such a variable is rejected, even if it counts another range than the one that it selects from.
-- **Limit.** The analysis follows values. A count that only selects a branch is still left to the comparison of the two runs.
+- **Limit.** The analysis followed only values, and [has been replaced](bug-kept-choice-uses-hidden-records.md).
 - **Tests.** `RangeReadLimitsTest.countUnderTheSelectedKeyIsThatOfTheTrueRange` and `countOfADerivedListIsThatOfTheTrueRange`.

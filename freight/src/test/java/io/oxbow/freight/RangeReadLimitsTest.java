@@ -155,6 +155,58 @@ final class RangeReadLimitsTest {
     admin.assertRecord("site", "hold/c", "{'count':3}");
   }
 
+  /** The call deletes the last job, and returns and stores {@code value}. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          jobs.filter(job, job.id != last.id).map(job, job.id) | choice_unavailable |
+          jobs.exists(job, job.value.lane == 1)                | choice_unavailable |
+          jobs[0].id                                           | choice_unavailable |
+          jobs.map(job, jobs.all(other, other == job))[0]      | choice_unavailable |
+          size(jobs) == 1 ? 'last' : 'more'                    | APPLIED | more
+          jobs.filter(job, job.value.lane == 1) == [] ? 'no' : 'yes' | APPLIED | yes
+          jobs[size(jobs) - 1].id                              | APPLIED | c
+          size(jobs) > 0 ? jobs[size(jobs) - 1].id : 'none'    | APPLIED | c
+          """)
+  void keptChoiceStoresNoValueThatHiddenRecordsWouldChange(
+      String value, String expectedVerdict, @Nullable String expectedValue) throws Exception {
+    FreightStore cut =
+        predictCall(
+            """
+            `let`: [{`jobs`: `scan(partition, 'job/', 100)`}, {`last`: `jobs[size(jobs) - 1]`}],
+            `update`: [{`delete`: {`partition`: `partition`, `key`: `last.key`}},
+                       {`put`: {`partition`: `partition`, `key`: `'out/' + last.id`, `value`: {`value`: `%1$s`}}},
+                       {`result`: `%1$s`}]
+            """
+                .formatted(value));
+    admin.assertApplied("put_records", "'records':{'job/d':{'lane':3}}");
+
+    assertThat(admin.commitWrites(cut)).containsExactly(expectedVerdict);
+    assertThat(admin.scanRecords("site", "out/"))
+        .isEqualTo(
+            expectedValue == null ? Map.of() : Map.of("out/c", Map.of("value", expectedValue)));
+  }
+
+  @Test
+  void callThatRanksSeveralRecordsKeepsThemAndCountsTheTrueRange() throws Exception {
+    FreightStore cut =
+        predictCall(
+            """
+            `let`: [{`jobs`: `scan(partition, 'job/', 100)`},
+                    {`best`: `jobs.filter(job, size(jobs.filter(other, other.id > job.id)) < 2)`}],
+            `update`: [{`for`: `job`, `in`: `best`, `do`: [{`delete`: {`partition`: `partition`, `key`: `job.key`}}]},
+                       {`put`: {`partition`: `partition`, `key`: `'queue'`, `value`: {`count`: `size(jobs) - 2`}}}]
+            """);
+    admin.assertApplied("put_records", "'records':{'job/d':{'lane':3}}");
+
+    assertThat(admin.commitWrites(cut)).containsExactly("APPLIED");
+    assertThat(admin.scanRecords("site", "job/")).containsOnlyKeys("job/d");
+    admin.assertRecord("site", "queue", "{'count':1}");
+  }
+
   /** The prediction writes {@code expectedKey}. Headquarters adds a job that would be selected. */
   @ParameterizedTest
   @CsvSource(

@@ -480,8 +480,8 @@ public final class WriteExecutor {
   /**
    * Returns {@code execution}, unless it selects a record that the prediction did not. The call
    * then runs again with the predicted records first in their ranges, and then, for a procedure
-   * that ranks records itself, with no others. If that changes more than the choice, it runs on the
-   * true range with the selecting variable pinned, as {@code choose} would. It is rejected if
+   * that ranks records itself, with no others. If that may change more than the choice, it runs on
+   * the true range with the selecting variable pinned, as {@code choose} would. It is rejected if
    * nothing helps. So a check that fails on the true range still rejects the write.
    */
   private Execution keepRangeChoice(
@@ -506,6 +506,8 @@ public final class WriteExecutor {
     }
     rows.checkNoHeadReturned();
     rows.enableJoins();
+    List<Integer> slots =
+        hasDerivedChoices ? candidates.listSelectingSlots(procedure, choice) : List.of();
     List<PinnedVariable> variables = List.of();
     for (boolean hidesOthers : new boolean[] {false, true}) {
       restartWithChoice(catalog, write, reader, predicted, hidesOthers);
@@ -515,13 +517,11 @@ public final class WriteExecutor {
           && predicted.isKeptBy(kept)
           && !predicted.hasTakenKey(repeated, execution, reader)) {
         if (!hidesOthers
-            || (!(hasDerivedChoices && procedure.storesRangeCount())
+            || ((!hasDerivedChoices || procedure.usesOnlySelectedRecords())
                 && candidates.differsOnlyByChoice(repeated, kept, execution))) {
           return repeated;
         }
-        if (hasDerivedChoices) {
-          variables = candidates.listSelectingVariables(procedure, kept);
-        }
+        variables = candidates.listSelectingVariables(procedure, kept, slots);
       }
       choice = kept == null || hidesOthers ? choice : kept;
     }

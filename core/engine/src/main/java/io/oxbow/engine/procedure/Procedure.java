@@ -91,6 +91,7 @@ public final class Procedure {
   private final Footprint footprint;
   private final @Nullable RangeTaint rangeTaint;
   private final @Nullable RangeUses rangeUses;
+  private final boolean usesOnlySelectedRecords;
   private final byte @Nullable [] contestedProgram;
 
   private final byte[] encodedProgram;
@@ -141,6 +142,10 @@ public final class Procedure {
     rangeTaint = keepsRangeChoice ? new RangeTaint(program.getField("body").value()) : null;
     rangeUses =
         keepsRangeChoice ? new RangeUses(program.getField("body").value(), outputSlot) : null;
+    usesOnlySelectedRecords =
+        keepsRangeChoice
+            && RangeSelections.usesOnlySelectedRecords(
+                program.getField("body").value(), outputSlot);
     Object contested = program.getField("contested").value();
     contestedProgram = contested == null ? null : Values.fromJava(contested);
   }
@@ -218,9 +223,9 @@ public final class Procedure {
     return rangeTaint != null && rangeTaint.mayDeriveKey(key);
   }
 
-  /** Returns whether such a call may store or return the number of a range's records. */
-  public boolean storesRangeCount() {
-    return rangeUses != null && rangeUses.storesCount();
+  /** Returns whether such a call depends on no record of its ranges but the selected ones. */
+  public boolean usesOnlySelectedRecords() {
+    return usesOnlySelectedRecords;
   }
 
   /** Returns whether a call can store a choice, of a range or by {@code choose}. */

@@ -10,9 +10,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides from a linked program which repetitions of a call can keep its choice. Hiding records
- * falsifies a stored count. Pinning a variable mixes two records if another expression also selects
- * one. Immutable once constructed.
+ * Decides from a linked program which variables a repetition of a call can pin to keep its choice.
+ * Pinning one mixes two records if another expression also selects one. Immutable once constructed.
  */
 final class RangeUses {
   private final int outputSlot;
@@ -20,25 +19,15 @@ final class RangeUses {
   /** The variables that hold the list of a range read, or one that is built from it. */
   private final Set<Object> listSlots = new HashSet<>();
 
-  /** The variables that are computed from the size of such a list. */
-  private final Set<Object> countSlots = new HashSet<>();
-
   /** See {@link #findDominators}. A variable dominates itself. */
   private final Map<Object, BitSet> dominatorsBySlot = new HashMap<>();
 
   /** The dominators that all effects, conditions and results have in common. */
   private @Nullable BitSet commonDominators;
 
-  private boolean storesCount;
-
   RangeUses(@Nullable Object body, int outputSlot) {
     this.outputSlot = outputSlot;
     visitBlock(body);
-  }
-
-  /** Returns whether an effect or the result may contain the size of a range read's list. */
-  boolean storesCount() {
-    return storesCount;
   }
 
   /** Returns whether the program uses its ranges only through {@code slot}, and to count them. */
@@ -58,13 +47,10 @@ final class RangeUses {
         }
         case "for" -> {
           addUses(statement.subList(2, 3));
-          if (containsCount(statement.get(2))) {
-            countSlots.add(statement.get(1));
-          }
           visitBlock(statement.get(3));
         }
         case "put", "delete", "exception", "schedule_at", "schedule_after_seal" ->
-            addOutputs(statement.subList(1, statement.size()));
+            addUses(statement.subList(1, statement.size()));
         default -> {}
       }
     }
@@ -72,14 +58,11 @@ final class RangeUses {
 
   private void visitAssignment(Number slot, Object expression) {
     if (slot.intValue() == outputSlot) {
-      addOutputs(List.of(expression));
+      addUses(List.of(expression));
       return;
     }
     if (isRangeList(expression)) {
       listSlots.add(slot);
-    }
-    if (containsCount(expression)) {
-      countSlots.add(slot);
     }
     BitSet dominators = findDominators(expression);
     if (dominators != null) {
@@ -87,11 +70,6 @@ final class RangeUses {
       extended.set(slot.intValue());
       dominatorsBySlot.put(slot, extended);
     }
-  }
-
-  private void addOutputs(List<?> expressions) {
-    addUses(expressions);
-    storesCount |= expressions.stream().anyMatch(this::containsCount);
   }
 
   private void addUses(List<?> expressions) {
@@ -108,20 +86,6 @@ final class RangeUses {
       case "?" -> isRangeList(operation.get(2)) || isRangeList(operation.get(3));
       case "+" -> listOperands(operation).stream().anyMatch(this::isRangeList);
       default -> false;
-    };
-  }
-
-  /** A count that is only a list index, a condition or a filter is not part of the value. */
-  private boolean containsCount(@Nullable Object expression) {
-    if (!(expression instanceof List<?> operation)) {
-      return countSlots.contains(expression);
-    }
-    return switch ((String) operation.getFirst()) {
-      case "size" -> isRangeList(operation.get(1));
-      case "index" -> containsCount(operation.get(1));
-      case "?" -> containsCount(operation.get(2)) || containsCount(operation.get(3));
-      case "collect" -> containsCount(operation.get(2)) || containsCount(operation.get(4));
-      default -> listOperands(operation).stream().anyMatch(this::containsCount);
     };
   }
 
@@ -157,7 +121,7 @@ final class RangeUses {
     return common;
   }
 
-  private static Collection<?> listOperands(List<?> operation) {
+  static Collection<?> listOperands(List<?> operation) {
     return switch ((String) operation.getFirst()) {
       case "const" -> List.of();
       case "record" -> ((Map<?, ?>) operation.get(1)).values();

@@ -100,10 +100,11 @@ public final class RangeCandidates {
   }
 
   /**
-   * Returns the first variables of the current execution of {@code procedure} that hold one record
-   * of {@code choice}: as its range read returned it, or its id, key or value.
+   * Returns the variables of the current execution of {@code procedure} that hold nothing but one
+   * record of {@code choice}, or a list of them: as the range read returned it, or its id, key or
+   * value.
    */
-  public List<PinnedVariable> listSelectingVariables(Procedure procedure, RangeChoice choice) {
+  public List<Integer> listSelectingSlots(Procedure procedure, RangeChoice choice) {
     Set<ByteBuffer> forms = new HashSet<>();
     candidates.forEach(
         (key, candidate) -> {
@@ -118,14 +119,30 @@ public final class RangeCandidates {
           }
         });
     return procedure.listPinnableSlots().stream()
-        .filter(slot -> forms.contains(wrapValue(frame.getSlot(slot))))
+        .filter(slot -> hasOnlyForms(frame.copyValue(frame.getSlot(slot)), forms, choice))
+        .toList();
+  }
+
+  /**
+   * Returns the first selecting variables of the current execution that are among {@code
+   * completeSlots}, those of the execution on the true range.
+   */
+  public List<PinnedVariable> listSelectingVariables(
+      Procedure procedure, RangeChoice choice, List<Integer> completeSlots) {
+    return listSelectingSlots(procedure, choice).stream()
+        .filter(completeSlots::contains)
         .limit(MAX_PINNED_VARIABLE_COUNT)
         .map(slot -> new PinnedVariable(slot, frame.copyValue(frame.getSlot(slot))))
         .toList();
   }
 
-  private ByteBuffer wrapValue(int value) {
-    return ByteBuffer.wrap(frame.getBytes(), value, frame.getEnd(value) - value);
+  private static boolean hasOnlyForms(byte[] value, Set<ByteBuffer> forms, RangeChoice choice) {
+    // A choice with derived keys has the whole range, whose list is no selection.
+    return forms.contains(ByteBuffer.wrap(value))
+        || (choice.derivedKeys().isEmpty()
+            && Values.toJava(value) instanceof List<?> elements
+            && elements.stream()
+                .allMatch(element -> forms.contains(ByteBuffer.wrap(Values.fromJava(element)))));
   }
 
   /**

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An import claims a batch of calls before it sends them, and finishes the batch once they have
  * their verdicts. The records are {@code call/HASH}, {@code batch/ID}, and a queue of claims, of
- * which each new claim deletes the oldest that have expired.
+ * which each new claim deletes the oldest that have expired. The accept time of a write may be
+ * wrong, so the leader decides that by the age of a claim's version, and stores {@link
+ * #LIVE_INDEX_KEY}.
  */
 public final class ImportLedger extends BuiltInProcedure {
   public static final String NAME = "track_imported_calls";
@@ -52,6 +55,10 @@ public final class ImportLedger extends BuiltInProcedure {
   public static final String CANCELLED_ID_FIELD = "cancelled_import_id";
 
   private static final String PARTITION = "_imports";
+
+  /** Has the index of the first claim that has not expired. */
+  public static final RecordKey LIVE_INDEX_KEY = RecordKey.of(PARTITION, "live_index");
+
   private static final int MAX_EXPIRED_CLAIM_COUNT = 2;
 
   ImportLedger() {
@@ -83,6 +90,28 @@ public final class ImportLedger extends BuiltInProcedure {
   @Override
   public Execution execute(Catalog catalog, Write write, RecordReader reader) {
     return new Update(write, reader).runAction();
+  }
+
+  /**
+   * Returns the value of {@link #LIVE_INDEX_KEY} that passes up to {@code maxCount} more claims, or
+   * null if the first has not expired. {@code isExpired} is false for an absent record.
+   */
+  public static byte @Nullable [] advanceLiveIndex(
+      byte @Nullable [] current, Predicate<RecordKey> isExpired, int maxCount) {
+    long startIndex = decodeIndex(current);
+    long index = startIndex;
+    while (index - startIndex < maxCount
+        && isExpired.test(RecordKey.of(PARTITION, "claim/" + index))) {
+      index++;
+    }
+    return index == startIndex ? null : Values.fromJava(Map.of("index", index));
+  }
+
+  /** Returns the index in {@code value}, or 0 if that is null. */
+  public static long decodeIndex(byte @Nullable [] value) {
+    return value == null
+        ? 0
+        : ValueNode.decode("index", value).getField("index").getLong(0, Long.MAX_VALUE);
   }
 
   /** One execution. Its reads see its own effects. */
@@ -122,7 +151,7 @@ public final class ImportLedger extends BuiltInProcedure {
         sequencesByHash.keySet().forEach(hash -> deleteCall(hash, batchName));
         ValueNode batch = findRecord(batchName);
         if (batch != null && action.equals(FINISH)) {
-          putBatch(batch.getField("site").getString(), getLong(batch, "time_ms"), true);
+          putBatch(batch.getField("site").getString(), getLong(batch, "claim_index"), true);
         }
       } else if (action.equals(CANCEL)) {
         result = Values.fromJava(Map.of(CANCELLED_ID_FIELD, importId));
@@ -177,17 +206,19 @@ public final class ImportLedger extends BuiltInProcedure {
       if (hashes.isEmpty()) {
         if (previous != null) {
           putBatch(
-              site, getLong(previous, "time_ms"), previous.getField("is_finished").getBoolean());
+              site,
+              getLong(previous, "claim_index"),
+              previous.getField("is_finished").getBoolean());
         }
         return;
       }
-      putBatch(site, write.getAcceptTimeMillis(), false);
+      long endIndex = readIndex("end_index");
+      putBatch(site, endIndex, false);
       for (String hash : hashes) {
         putRecord(
             "call/" + hash,
             Map.of("batch", batchName, "sequences", sequencesByHash.getOrDefault(hash, List.of())));
       }
-      long endIndex = readIndex("end_index");
       putRecord("claim/" + endIndex, Map.of("batch", batchName, "hashes", hashes));
       putRecord("end_index", Map.of("index", endIndex + 1));
     }
@@ -208,7 +239,7 @@ public final class ImportLedger extends BuiltInProcedure {
       }
     }
 
-    private void putBatch(String site, long timeMillis, boolean isFinished) {
+    private void putBatch(String site, long claimIndex, boolean isFinished) {
       putRecord(
           batchName,
           Map.of(
@@ -216,7 +247,7 @@ public final class ImportLedger extends BuiltInProcedure {
               "import_id", importId,
               "first_sequence", firstSequence,
               "site", site,
-              "time_ms", timeMillis,
+              "claim_index", claimIndex,
               "is_finished", isFinished));
     }
 
@@ -228,7 +259,7 @@ public final class ImportLedger extends BuiltInProcedure {
     private @Nullable ValueNode findLiveBatch(String name) {
       ValueNode batch = findRecord(name);
       return batch != null
-              && write.getAcceptTimeMillis() - getLong(batch, "time_ms") < RETENTION.toMillis()
+              && getLong(batch, "claim_index") >= decodeIndex(reader.read(LIVE_INDEX_KEY))
           ? batch
           : null;
     }

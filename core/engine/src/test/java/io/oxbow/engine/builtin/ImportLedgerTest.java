@@ -37,9 +37,10 @@ class ImportLedgerTest {
   @Test
   void laterClaimsDeleteExpiredOnes() {
     runAction("ana", "claim", "first", "a", "b");
-    timeMillis += ImportLedger.RETENTION.toMillis() - 1;
     assertThat(runAction("bob", "check", "second", "a")).isNotEqualTo(NO_CONFLICT);
-    timeMillis++;
+    store.records.put(
+        ImportLedger.LIVE_INDEX_KEY,
+        ImportLedger.advanceLiveIndex(null, store.records::containsKey, 10));
 
     assertThat(runAction("bob", "claim", "second", "a")).isEqualTo(NO_CONFLICT);
 
@@ -48,6 +49,17 @@ class ImportLedgerTest {
         .doesNotContain("call/b", "claim/0")
         .filteredOn(key -> key.startsWith("batch/"))
         .hasSize(1);
+  }
+
+  @Test
+  void wrongAcceptTimesExpireNoClaim() {
+    timeMillis -= 2 * ImportLedger.RETENTION.toMillis();
+    runAction("ana", "claim", "first", "a");
+    timeMillis += 4 * ImportLedger.RETENTION.toMillis();
+    runAction("bob", "claim", "second", "b");
+    timeMillis = TestStore.ACCEPT_TIME_MILLIS;
+
+    assertThat(runAction("eve", "check", "third", "a")).contains("`principal`:`ana`");
   }
 
   @Test

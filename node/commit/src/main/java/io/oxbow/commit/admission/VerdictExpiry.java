@@ -6,6 +6,7 @@ import io.oxbow.commit.settings.RetentionSettings;
 import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.StoreClock;
 import io.oxbow.commit.state.StoreMetadata;
+import io.oxbow.engine.builtin.ImportLedger;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.exception.ExceptionResolution;
 import io.oxbow.engine.record.RecordKey;
@@ -29,10 +30,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Expires resolved exceptions and verdicts. The leader walks the replica sets in bounded steps,
- * also those whose sites have all been removed, and proposes what expires as a command, so every
- * member expires the same runs at the same CSN. A step reads only the oldest runs of each session.
- * Owned by the main loop; the steps run on a reader.
+ * Expires resolved exceptions, verdicts and the claims of imports. The leader walks the replica
+ * sets in bounded steps, also those whose sites have all been removed, and proposes what expires as
+ * a command, so every member expires the same runs at the same CSN. A step reads only the oldest
+ * runs of each session. Owned by the main loop; the steps run on a reader.
  *
  * <p>Expiry cannot be undone, so two independent measures must both show a verdict's age: the wall
  * clock against the commit time, and the {@link StoreClock} against the store's samples.
@@ -156,6 +157,9 @@ public final class VerdictExpiry {
     ByteWriter payload = new ByteWriter(256);
     if (afterKey == null) {
       lockedRetries.appendRetries(view, state.getApplied().catalog(), set, payload);
+      if (set.getReplicaSet().equals(Catalog.HEADQUARTERS)) {
+        expireImportClaims(view, payload);
+      }
     }
     if (afterKey != null && !afterKey.startsWith(set.getResolutionPrefix())) {
       return findExpiredRuns(view, set, afterKey, heldCsn, payload);
@@ -187,6 +191,22 @@ public final class VerdictExpiry {
       }
     }
     return findExpiredRuns(view, set, null, heldCsn, payload);
+  }
+
+  private void expireImportClaims(StateView view, ByteWriter payload) {
+    long oldCsn = computeCutoff(ImportLedger.RETENTION.toMillis(), Long.MAX_VALUE).version();
+    byte[] liveIndex =
+        ImportLedger.advanceLiveIndex(
+            view.readValue(ImportLedger.LIVE_INDEX_KEY),
+            key -> {
+              Effect claim = view.get(key);
+              return claim != null && !claim.isDeletion() && claim.version() <= oldCsn;
+            },
+            settings.sweepRecordCount());
+    if (liveIndex != null) {
+      payload.writeBytes(ImportLedger.LIVE_INDEX_KEY.getEncoded());
+      payload.writeBytes(liveIndex);
+    }
   }
 
   private Step findExpiredRuns(

@@ -3,6 +3,7 @@ package io.oxbow.commit.execution;
 import io.oxbow.commit.execution.records.Slot;
 import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.commit.log.CommandFeature;
+import io.oxbow.engine.builtin.ImportLedger;
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.exception.ExceptionLocation;
 import io.oxbow.engine.exception.ExceptionResolution;
@@ -46,6 +47,10 @@ final class MaintenanceSteps {
         records.write(records.getSlot(replacement.key()), csn, seal.withRequest().encode());
         continue;
       }
+      if (replacement.key().equals(ImportLedger.LIVE_INDEX_KEY)) {
+        raiseLiveIndex(records, replacement, csn);
+        continue;
+      }
       if (VerdictFloor.isFloorKey(replacement.key())) {
         raiseFloor(records, replacement, csn);
         continue;
@@ -67,6 +72,14 @@ final class MaintenanceSteps {
     Slot slot = records.getSlot(floor.key());
     if (VerdictFloor.decode(floor.value()).covers(VerdictFloor.decode(records.readNow(slot)))) {
       records.write(slot, csn, floor.value());
+    }
+  }
+
+  /** A former leader may have proposed a lower index, whose claim has been deleted. */
+  private static void raiseLiveIndex(WorkingSet records, Effect index, long csn) {
+    Slot slot = records.getSlot(index.key());
+    if (ImportLedger.decodeIndex(index.value()) > ImportLedger.decodeIndex(records.readNow(slot))) {
+      records.write(slot, csn, index.value());
     }
   }
 

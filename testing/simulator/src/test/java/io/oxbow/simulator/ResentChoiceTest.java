@@ -3,6 +3,7 @@ package io.oxbow.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.commit.CommitSettings;
+import io.oxbow.engine.acceptance.WriteValidator;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Caller;
@@ -15,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A reply names a choice only if no copy of the write can commit with another. */
 final class ResentChoiceTest extends SessionTestBase {
@@ -110,6 +113,47 @@ final class ResentChoiceTest extends SessionTestBase {
 
     assertThat(scanner.readRecord(NODE_A, PARTITION, "booking/ana")).isNotNull();
     assertThat(scanner.logWrite(NODE_A, booking).outcome()).isEqualTo(Outcome.DEFERRED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UNKNOWN, DEFERRED, true", "FIRST, APPLIED, false"})
+  void onlyAReportedChoiceWaivesALaterRecall(
+      Attempt attempt, Outcome expectedReply, boolean isRejected) throws Exception {
+    Map<String, ?> definition =
+        Values.toJavaMap(
+            Values.fromJson(
+                """
+                {"name": "take_pallet", "parameters": {"partition": "partition"},
+                 "let": {"first": "scan(partition, 'pallet/', 1)[0]"},
+                 "update": [{"delete": {"partition": "partition", "key": "first.key"}}, {"result": "first.id"}]}
+                """));
+    new ScriptedScanner(cluster)
+        .logWrite(
+            "hq-1",
+            new WriteSubmission(
+                WriteValidator.compile(
+                    WriteRequest.createCall(
+                        "register", 1, "register_procedure", Map.of("definition", definition)))));
+    commitAtHeadquarters(
+        "create_pallet", Map.of("partition", PARTITION, "pallet_id", "P1", "location", "bay"));
+    cluster.getSimulation().runFor(2000);
+    isolateNodes(SITE_NODES);
+    commitAtHeadquarters(
+        "place_restriction",
+        Map.of("name", "recall", "reason", "glass", "keys", List.of("pallet/P1")));
+    scanner.caller = Administrator.CALLER;
+    WriteSubmission call =
+        new WriteSubmission(
+                WriteRequest.createCall("take", 1, "take_pallet", Map.of("partition", PARTITION)))
+            .withAttempt(attempt);
+
+    assertThat(scanner.logWrite(NODE_A, call).outcome()).isEqualTo(expectedReply);
+    cluster.getSimulation().getNetwork().healAll();
+    cluster.getSimulation().runFor(20_000);
+
+    WriteStatus verdict = scanner.logWrite(NODE_A, call);
+    assertThat(verdict.isTentative()).isFalse();
+    assertThat(verdict.isRejected()).isEqualTo(isRejected);
   }
 
   private void sendWithLostReply(String node) {

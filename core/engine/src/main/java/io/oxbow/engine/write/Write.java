@@ -118,11 +118,21 @@ public final class Write extends WriteLayout {
     Write predicted =
         copyWith(execution.getObserved(), execution.getOutcome().getCode() + 1, payload);
     byte[] guardedKeys = execution.getGuardedKeys();
-    if (guardedKeys != null) {
+    if (guardedKeys != null && !isPredictionWithheld()) {
       predicted = predicted.withExtension(WriteExtension.GUARDED_KEYS, guardedKeys);
     }
     byte[] choice = execution.getChoice();
     return choice == null ? predicted : predicted.withExtension(WriteExtension.CHOICE, choice);
+  }
+
+  /** Returns a copy whose prediction no reply may report, and which thus waives no restriction. */
+  public Write withWithheldPrediction() {
+    return withExtension(WriteExtension.GUARDED_KEYS, new byte[0]);
+  }
+
+  public boolean isPredictionWithheld() {
+    byte[] hashes = findExtension(WriteExtension.GUARDED_KEYS);
+    return hashes != null && hashes.length == 0;
   }
 
   /** Returns whether {@link #withBindingConflict} is possible. */

@@ -15,7 +15,10 @@ public enum WriteExtension {
   FIRST_ACCEPT_TIME(4),
   /** Random bytes from the accepting commit node. Unlike the arguments, no endpoint shows them. */
   SECRET(5),
-  /** The hashes of the guarded keys that the prediction changed, unless they can be inferred. */
+  /**
+   * The hashes of the guarded keys that the prediction changed, unless they can be inferred. It is
+   * empty if no reply reports the prediction.
+   */
   GUARDED_KEYS(6),
   /** Empty. The write waited on its device, so no worker saw its prediction in time. */
   UNATTENDED(7),

@@ -111,8 +111,8 @@ final class ConflictScopes {
         || !write.getRequiredIds().isEmpty()) {
       return false;
     }
-    // Headquarters can resolve the exception.
-    if (write.getRetry() != null) {
+    // Headquarters can resolve the exception, or place a restriction that the write cannot waive.
+    if (write.getRetry() != null || write.isPredictionWithheld()) {
       return false;
     }
     for (long required : write.getRequires()) {

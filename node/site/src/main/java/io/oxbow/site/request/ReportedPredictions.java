@@ -2,6 +2,7 @@ package io.oxbow.site.request;
 
 import io.oxbow.engine.acceptance.FirstAcceptance;
 import io.oxbow.engine.catalog.ProcedureRecord;
+import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.write.Caller;
 import io.oxbow.engine.write.Write;
@@ -48,6 +49,26 @@ final class ReportedPredictions {
         : shown;
   }
 
+  /**
+   * Returns whether {@code first}, the first execution of {@code write}, makes a choice that only
+   * the verdict can confirm, and changes a guarded record.
+   */
+  boolean hasUnconfirmableChoice(WriteSubmission submission, Write write, Execution first) {
+    byte[] choice = first.getChoice();
+    return choice != null
+        && first.isSuccess()
+        && write.hasFeature(WriteFeature.CONFIRMED_CHOICES)
+        && write.findExtension(WriteExtension.GUARDED_KEYS) == null
+        && !rulesOutOtherChoices(submission, choice)
+        && !support.bindingConflicts().canFindAllCopies(caller)
+        && changesGuardedRecord(first);
+  }
+
+  private boolean changesGuardedRecord(Execution execution) {
+    return support.published().getPrefix().getCatalog().getGuards().stream()
+        .anyMatch(guard -> execution.copyEffects().keySet().stream().anyMatch(guard::coversKey));
+  }
+
   /** Returns the withheld prediction of {@code logged} if other copies are now ruled out. */
   @Nullable WriteStatus findConfirmedPrediction(SessionState session, Write logged) {
     WriteStatus current = findWithheldPrediction(session, logged);
@@ -58,7 +79,8 @@ final class ReportedPredictions {
     boolean isConfirmed =
         logged.getBindingReason() != null
             ? current.outcome() == Outcome.CONFLICT
-            : hasOneChoice(session, logged)
+            : !logged.isPredictionWithheld()
+                && hasOneChoice(session, logged)
                 && support
                     .bindingConflicts()
                     .precedesUnknownCopies(
@@ -74,7 +96,7 @@ final class ReportedPredictions {
     boolean hasEqualCopies =
         logged.getBindingReason() != null
             ? !session.hasOtherCopy(logged.getSequence())
-            : hasOneChoice(session, logged);
+            : !logged.isPredictionWithheld() && hasOneChoice(session, logged);
     return support.queries().isAvailable()
         || (hasEqualCopies && support.bindingConflicts().canFindAllCopies(caller));
   }
@@ -115,6 +137,10 @@ final class ReportedPredictions {
       // A copy that was not predicted to succeed chooses again in each execution.
       return isSuccess(logged.getPredictedOutcome()) || !canChoose(logged);
     }
+    return !logged.isPredictionWithheld() && rulesOutOtherChoices(submission, choice);
+  }
+
+  private static boolean rulesOutOtherChoices(WriteSubmission submission, byte[] choice) {
     FirstAcceptance acknowledged = submission.firstAcceptance();
     return submission.attempt() == Attempt.FIRST
         || (acknowledged != null && Arrays.equals(choice, acknowledged.choice()));

@@ -525,6 +525,13 @@ public final class WriteAcceptance {
         execution = Execution.DEFERRED;
       }
     }
+    if (execution.getChoice() != null
+        && new ReportedPredictions(support, context.caller())
+            .hasUnconfirmableChoice(submission, write, execution)) {
+      write = write.withWithheldPrediction();
+      // The view appends its last prediction, whose scope depends on that.
+      execution = acceptor.predictWrite(write);
+    }
     Write predicted = isBound ? write : write.withPrediction(execution);
     entryFull = queue.appendWrite(session, write, execution, followsInsertion);
     if (predicted.getBindingReason() != null

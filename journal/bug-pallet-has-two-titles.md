@@ -26,5 +26,4 @@ A title passes a partition only through a matching receipt. So if it arrives whi
 - **Found by `PhysicalGoodsTest`.** At first a repeated receipt was rejected only while the partition lacked the pallet, so it could replace a correction that waited for its title.
 - **Limit.** The registry lacks the pallets of an earlier release and of a bulk load until `oxbow admin audit-pallets` has run. A bulk load runs no audit, because it loads partitions in parallel.
 - **Cost.** Program format 7. Each pallet takes a record in `_audit`, and one in each partition that has received it. A write that creates or deletes a pallet runs one more program at the commit group; that was not measured. Ids must be unique in the fleet.
-- **The model test.** `PhysicalGoodsTest` runs 1,000 seeds on the engine alone. It failed within 17 seeds when either audit, the receipt's record, the correction, the second quarantine, the observed attributes, `pick_inverse`, the count's check for reverts or the retained recall was taken out. It passes without `handover_guard`, because the audit then lists the shipment. It has no nodes, so it covers neither the history check of a revert nor binding conflicts.
-- **Tests.** `DuplicatePalletTest`, `HandoverTest`, `UpgradeTest` and `PhysicalGoodsTest`.
+- **Tests.** `DuplicatePalletTest`, `HandoverTest`, `UpgradeTest` and [`PhysicalGoodsTest`](physical-goods.md).

@@ -8,6 +8,8 @@
 | `MemberAgreementTest.aHintOnAWrongValueIsReportedAndChangesNoRecord`, `WorkerHandOffTest` | Their hints without a confirmation now have one that confirms no record. `WorkerHandOffTest` no longer requires `commit_unconfirmed_hints` | A hint without a confirmation is ignored, so it would no longer reach the comparison with the member's own records |
 | `BlockPreparerTest.aBlockAndItsSuccessorsAwaitItsConfirmation`, `VerifiersTest` | The first needs no cold records, and only its second block's confirmation is late. The second gets the verifier from a callback | Every prepared block now waits, and may get a second verifier |
 | `RepairTest.stopsOnlyTheDivergedMemberThatReceivesAnUpload` | While the site reaches only the stopped member, each node must have the old stock of 1, where the expected failure asked for the new one. It must have the new one after the heal, and no site node may stop. The member's error names the command, not the partition | [No frame of that member](bug-diverged-member-feeds-sites.md) has the right value, and the site reaches no other |
+| `PhysicalGoodsTest` | It has moved to the simulator, and runs on nodes. **Stricter** in its checks, but the suite runs **100 seeds** in place of 1,000. A wrong receipt of stock has 40 units in place of 900, and each mistake is reverted once | [On the engine alone](physical-goods.md) it could not see binding conflicts or the plan of a revert. A seed now takes a second |
+| `ImportLedgerTest.laterClaimsDeleteExpiredOnes` | The claim expires by the stored index, and not by the next write's accept time. `ImportClaimExpiryTest` checks the 7 days | [The accept time was the bug](bug-clock-expires-import-claims.md) |
 | `RestorePlanTest.generationOfAnOverrideThatLeftNoEvidenceIsNotUsedAgain`, an expected failure | Replaced by `UnwitnessedOverrideTest`, which requires that nothing commits while most sites are cut, and that the next restore takes a higher generation | It let three witnesses record the override and then rolled all of them back, in a fleet without `backup_directory`, which no topology with witnesses can be. The new test has the open case itself: no witnesses and no directory |
 | `ExpiredOrderTest`, `ExactRestoreTest.fleetCursorContinuesAtEveryMember` | Stricter. Three tests that accepted a listed change require the former order. Both cursors must give their changes at all five members | [The order is kept](bug-gap-reorders-expired-writes.md) and [so are the cursors](bug-restore-expires-feed-cursor.md) |
 | `RestartRuleOverrideTest.runningMemberDropsLostCommitsThatItHasNotFlushed` | Its fleet gets a backup directory before the override. The assertions are unchanged | Its witnesses are down and its sites cut, so [nothing else can record the generation](bug-unseen-override-generation-is-reused.md) |

@@ -118,6 +118,10 @@ final class NodePair implements AutoCloseable {
 
   /** Runs the simulation until {@code request} has a response. A refusal fails the test. */
   <T> T sendRequest(Consumer<Responder<T>> request) {
+    return sendRequest(simulation, request);
+  }
+
+  static <T> T sendRequest(Simulation simulation, Consumer<Responder<T>> request) {
     List<T> responses = new ArrayList<>();
     request.accept(
         new Responder<>() {

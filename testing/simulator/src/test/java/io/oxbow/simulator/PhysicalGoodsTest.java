@@ -1,4 +1,4 @@
-package io.oxbow.freight;
+package io.oxbow.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -15,31 +17,35 @@ import org.junit.jupiter.api.Test;
  * recalls and reverts. Unlike the checker's model, it has none of the procedures' rules.
  */
 final class PhysicalGoodsTest {
-  private static final int SEED_COUNT = 1000;
+  private static final int SEED_COUNT = Integer.getInteger("oxbow.seeds", 100);
   private static final int STEP_COUNT = 150;
   private static final int PALLET_COUNT = 5;
   private static final int SKU_COUNT = 3;
 
-  private int locatedPalletCount;
-  private int checkedSkuCount;
+  private final AtomicInteger locatedPalletCount = new AtomicInteger();
+  private final AtomicInteger checkedSkuCount = new AtomicInteger();
+  private final AtomicInteger checkedBayCount = new AtomicInteger();
 
   @Test
-  void everyPalletAndUnitIsAccountedForOnceOrListed() throws Exception {
-    for (int seed = 1; seed <= SEED_COUNT; seed++) {
-      try {
-        runSeed(new SplittableRandom(seed));
-      } catch (AssertionError e) {
-        throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
-      }
-    }
+  void everyPalletAndUnitIsAccountedForOnceOrListed() {
+    IntStream.rangeClosed(1, SEED_COUNT).parallel().forEach(this::runSeed);
 
     // An exception excuses a difference, so most goods must have none.
-    assertThat(locatedPalletCount).isGreaterThan(SEED_COUNT * PALLET_COUNT / 2);
-    assertThat(checkedSkuCount).isGreaterThan(SEED_COUNT * SKU_COUNT / 2);
+    assertThat(locatedPalletCount).hasValueGreaterThan(SEED_COUNT * PALLET_COUNT / 2);
+    assertThat(checkedSkuCount).hasValueGreaterThan(SEED_COUNT * SKU_COUNT / 2);
+    assertThat(checkedBayCount).hasValueGreaterThan(SEED_COUNT / 2);
   }
 
-  private void runSeed(SplittableRandom random) throws Exception {
-    CutFleet fleet = new CutFleet();
+  void runSeed(int seed) {
+    try (CutFleet fleet = new CutFleet(seed)) {
+      runSteps(fleet, new SplittableRandom(seed));
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void runSteps(CutFleet fleet, SplittableRandom random) {
+    PhysicalLocation location = new PhysicalLocation(fleet, random, "moved");
     Set<String> recalledLots = new HashSet<>();
     List<PhysicalPallet> pallets = new ArrayList<>();
     List<PhysicalStock> stocks = new ArrayList<>();
@@ -66,12 +72,13 @@ final class PhysicalGoodsTest {
                 "lots",
                 "equals",
                 List.of(lot));
-        assertThat(fleet.commitAtHeadquarters("place_restriction", recall).execution().isSuccess())
-            .isTrue();
+        assertThat(fleet.commitAtHeadquarters("place_restriction", recall).isRejected()).isFalse();
         recalledLots.add(lot);
         pallets.forEach(PhysicalPallet::noteRecalls);
       } else if (action < 30) {
         stocks.get(random.nextInt(SKU_COUNT)).runStep();
+      } else if (action < 33) {
+        location.runStep();
       } else if (palletIndex < pallets.size()) {
         pallets.get(palletIndex).runStep();
       } else {
@@ -79,7 +86,9 @@ final class PhysicalGoodsTest {
       }
     }
     CutFleet.SITES.forEach(fleet::healSite);
-    pallets.forEach(pallet -> locatedPalletCount += pallet.checkRecords() ? 1 : 0);
-    stocks.forEach(stock -> checkedSkuCount += stock.checkRecords() ? 1 : 0);
+    pallets.forEach(PhysicalPallet::attemptShipment);
+    pallets.forEach(pallet -> locatedPalletCount.addAndGet(pallet.checkRecords() ? 1 : 0));
+    stocks.forEach(stock -> checkedSkuCount.addAndGet(stock.checkRecords() ? 1 : 0));
+    checkedBayCount.addAndGet(location.checkRecords() ? 1 : 0);
   }
 }

@@ -1,12 +1,12 @@
-package io.oxbow.freight;
+package io.oxbow.simulator;
 
-import static io.oxbow.freight.CutFleet.SHARED_SITE;
-import static io.oxbow.freight.CutFleet.SITES;
-import static io.oxbow.freight.CutFleet.TRANSIT;
+import static io.oxbow.simulator.CutFleet.SHARED_SITE;
+import static io.oxbow.simulator.CutFleet.SITES;
+import static io.oxbow.simulator.CutFleet.TRANSIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.value.Values;
-import io.oxbow.freight.CutFleet.Commit;
+import io.oxbow.service.WriteStatus;
+import io.oxbow.simulator.CutFleet.Commit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,7 +23,11 @@ import java.util.random.RandomGenerator;
 final class PhysicalPallet {
   private static final String DANGER = "glass";
 
-  private record DeliveryNote(String shipmentId, String destination) {}
+  private record DeliveryNote(String shipmentId, String destination) {
+    String getBay() {
+      return "bay-" + shipmentId;
+    }
+  }
 
   private final CutFleet fleet;
   private final RandomGenerator random;
@@ -45,6 +49,10 @@ final class PhysicalPallet {
   private DeliveryNote currentNote;
   private DeliveryNote mistypedNote;
   private int shipmentCount;
+
+  /** The granted writes that have no verdict yet. */
+  private int pendingCount;
+
   private boolean isHeld;
   private boolean hasMistake;
 
@@ -55,6 +63,12 @@ final class PhysicalPallet {
   private Map<?, ?> committedAttributes;
 
   private boolean isRestricted;
+
+  /**
+   * Whether a correction has committed before its title, and so counted as a pallet. That is
+   * listed.
+   */
+  private boolean hasEarlyCorrection;
 
   PhysicalPallet(CutFleet fleet, RandomGenerator random, String id, Set<String> recalledLots) {
     this.fleet = fleet;
@@ -96,6 +110,19 @@ final class PhysicalPallet {
     }
   }
 
+  /** Tries to ship the pallet, which shows whether its restrictions are still in force. */
+  void attemptShipment() {
+    if (site == null) {
+      arriveAtDestination();
+    }
+    if (isHeld) {
+      shipOrRelease();
+    }
+    if (isRestricted) {
+      shipOrRelease();
+    }
+  }
+
   /** Every site has been healed. Returns whether the pallet's location was checked. */
   boolean checkRecords() {
     List<String> titles = new ArrayList<>();
@@ -128,7 +155,7 @@ final class PhysicalPallet {
     }
     assertThat(unlistedShipmentIds).as("unlisted shipments after %s", log).isEmpty();
     assertThat(titles).as("titles after %s", log).containsExactly(site == null ? TRANSIT : site);
-    if (!causeCodes.contains("receipt_corrected")) {
+    if (!hasEarlyCorrection) {
       assertThat(records).as("records without a title after %s", log).isEmpty();
     }
     return true;
@@ -164,7 +191,8 @@ final class PhysicalPallet {
     if (mistake == 0 && submitCall(site, "create_pallet", Map.of("location", "bay"), _ -> {})) {
       return;
     }
-    boolean isReceived = scanNote(mistake == 1 ? "mistyped" : currentNote.shipmentId(), site);
+    boolean isReceived =
+        scanNote(mistake == 1 ? "mistyped" : currentNote.shipmentId(), currentNote);
     hasRejection |= !isReceived;
     if (mistake == 1) {
       mistypedNote = currentNote;
@@ -176,22 +204,32 @@ final class PhysicalPallet {
   /** Corrects the mistyped receipt, or else repeats one whose pallet has left. */
   private void scanOldNote() {
     if (mistypedNote != null) {
-      if (scanNote(mistypedNote.shipmentId(), mistypedNote.destination())) {
+      if (scanNote(mistypedNote.shipmentId(), mistypedNote)) {
         mistypedNote = null;
+        checkBay();
       }
     } else if (!scannedNotes.isEmpty()) {
       DeliveryNote note = scannedNotes.get(random.nextInt(scannedNotes.size()));
       if (!note.destination().equals(site)) {
-        scanNote(note.shipmentId(), note.destination());
+        scanNote(note.shipmentId(), note);
       }
     }
   }
 
-  private boolean scanNote(String shipmentId, String destination) {
+  /** A correction names the bay of an earlier visit, in which the pallet no longer is. */
+  private void checkBay() {
+    if (site != null && pendingCount == 0 && !hasRejection && !hasEarlyCorrection) {
+      assertThat(fleet.readCommitted(site, "pallet/" + id))
+          .as("the pallet after %s", log)
+          .containsEntry("location", currentNote.getBay());
+    }
+  }
+
+  private boolean scanNote(String shipmentId, DeliveryNote note) {
     return submitCall(
-        destination,
+        note.destination(),
         "receive_pallet",
-        Map.of("shipment_id", shipmentId, "location", "bay", "transit_partition", TRANSIT),
+        Map.of("shipment_id", shipmentId, "location", note.getBay(), "transit_partition", TRANSIT),
         _ -> {});
   }
 
@@ -199,16 +237,16 @@ final class PhysicalPallet {
     String key = "pallet/" + id;
     if (random.nextBoolean()) {
       Map<String, ?> corrected = Map.of("lot", drawLot(random));
-      Commit commit =
+      WriteStatus verdict =
           fleet.commitAtHeadquarters(
               "set_attributes",
               Map.of("partition", SHARED_SITE, "key", key, "attributes", corrected));
-      if (commit.execution().isSuccess()) {
+      if (!verdict.isRejected()) {
         log.add("hq sets " + corrected);
         recordAttributes(corrected);
       }
     } else if (fleet.readAtSite(site, key).get("attributes") instanceof Map<?, ?> seen) {
-      Map<Object, Object> changed = new HashMap<>(random.nextInt(3) == 0 ? Map.of() : seen);
+      Map<Object, Object> changed = new HashMap<>(random.nextBoolean() ? Map.of() : seen);
       changed.put("carrier", "carrier-" + log.size());
       submitCall(
           site,
@@ -231,7 +269,7 @@ final class PhysicalPallet {
     if (random.nextInt(3) == 0) {
       Map<String, ?> arguments =
           Map.of("partition", SHARED_SITE, "pallet_id", id, "reason", DANGER);
-      if (fleet.commitAtHeadquarters("place_quarantine", arguments).execution().isSuccess()) {
+      if (!fleet.commitAtHeadquarters("place_quarantine", arguments).isRejected()) {
         log.add("hq quarantines");
         isRestricted = true;
       }
@@ -267,7 +305,7 @@ final class PhysicalPallet {
 
   private void checkClaim(Commit commit) {
     if (isRestricted && !causeCodes.contains("duplicate_pallet")) {
-      assertThat(FreightStore.formatWithCauses(commit.execution()))
+      assertThat(commit.toString())
           .as("the verdict of a restricted pallet after %s", log)
           .contains("pallet_quarantined");
     }
@@ -280,33 +318,49 @@ final class PhysicalPallet {
     if (!fields.containsKey("key")) {
       arguments.put("pallet_id", id);
     }
-    return fleet.submitCall(
-        caller,
-        procedure,
-        arguments,
-        commit -> {
-          log.add(
-              "%n%s %s %s: %s"
-                  .formatted(
-                      caller,
-                      procedure,
-                      fields,
-                      FreightStore.formatWithCauses(commit.execution())));
-          hasRejection |= !commit.execution().isSuccess();
-          commit
-              .execution()
-              .getCauses()
-              .forEach(cause -> recordCause(Values.toJavaMap(cause.reason())));
-          if (commit.execution().isSuccess()) {
-            onCommit.accept(commit);
-          }
-        });
+    boolean mustBeRefused =
+        List.of("ship_pallet", "claim_pallet").contains(procedure) && isKnownRestricted(caller);
+    boolean isGranted =
+        fleet.submitCall(
+            caller,
+            procedure,
+            arguments,
+            commit -> {
+              pendingCount--;
+              log.add("%n%s %s %s: %s".formatted(caller, procedure, fields, commit));
+              hasRejection |= !commit.isSuccess();
+              commit.listCauses().forEach(cause -> recordCause(cause, procedure, fields));
+              if (commit.isSuccess()) {
+                onCommit.accept(commit);
+              }
+            });
+    pendingCount += isGranted ? 1 : 0;
+    assertThat(isGranted && mustBeRefused)
+        .as(
+            "a granted %s of a pallet that its site knew to be restricted, after %s",
+            procedure, log)
+        .isFalse();
+    return isGranted;
   }
 
-  private void recordCause(Map<String, Object> cause) {
+  /** An exception excuses only a site that could not know, so this one must answer no. */
+  private boolean isKnownRestricted(String caller) {
+    return isRestricted
+        && !fleet.isCut(caller)
+        && pendingCount == 0
+        && !hasRejection
+        && !causeCodes.contains("duplicate_pallet");
+  }
+
+  private void recordCause(Map<String, Object> cause, String procedure, Map<String, ?> fields) {
     causeCodes.add((String) cause.get("code"));
+    Object shipmentId = ((Map<?, ?>) cause.get("details")).get("shipment_id");
+    if (cause.get("code").equals("receipt_corrected")) {
+      hasEarlyCorrection |=
+          !procedure.equals("receive_pallet") || !shipmentId.equals(fields.get("shipment_id"));
+    }
     if (cause.get("code").equals("pallet_quarantined")) {
-      unlistedShipmentIds.remove(((Map<?, ?>) cause.get("details")).get("shipment_id"));
+      unlistedShipmentIds.remove(shipmentId);
     }
   }
 }

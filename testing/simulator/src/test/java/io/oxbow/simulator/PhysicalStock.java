@@ -1,10 +1,9 @@
-package io.oxbow.freight;
+package io.oxbow.simulator;
 
-import static io.oxbow.freight.CutFleet.SHARED_SITE;
+import static io.oxbow.simulator.CutFleet.SHARED_SITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oxbow.engine.analysis.RevertPlanner.NotRevertibleException;
-import io.oxbow.freight.CutFleet.Commit;
+import io.oxbow.simulator.CutFleet.Commit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,10 +19,15 @@ final class PhysicalStock {
   private final CutFleet fleet;
   private final RandomGenerator random;
   private final String sku;
-  private final List<Commit> mistakes = new ArrayList<>();
+  private final List<String> mistakeCsns = new ArrayList<>();
   private final List<String> log = new ArrayList<>();
   private long shelfUnits;
+
+  /** The argument of a {@code revert --after} that has run, and that an admin repeats; else 0. */
+  private long revertedAfterCsn;
+
   private boolean hasMistake;
+  private boolean hasTriedRevert;
   private boolean isCorrected;
 
   PhysicalStock(CutFleet fleet, RandomGenerator random, String sku) {
@@ -33,7 +37,7 @@ final class PhysicalStock {
     receiveUnits(100);
   }
 
-  void runStep() throws NotRevertibleException {
+  void runStep() {
     int action = random.nextInt(4);
     if (action == 0) {
       receiveUnits(random.nextInt(1, 10));
@@ -45,17 +49,23 @@ final class PhysicalStock {
       submitCall(
           "count_stock",
           Map.of("sku", sku, "counted", counted),
-          commit -> isCorrected |= commit.execution().isSuccess());
-    } else {
-      for (Commit mistake : mistakes.reversed()) {
-        boolean isReverted = fleet.revertWrite(mistake);
-        log.add("revert of " + mistake.write().getProcedure() + ": " + isReverted);
-        isCorrected |= isReverted;
-      }
+          commit -> isCorrected |= commit.isSuccess());
+    } else if (hasTriedRevert) {
+      receiveUnits(1);
+    } else if (revertedAfterCsn != 0) {
+      hasTriedRevert = true;
+      revertWrites(Map.of("after", revertedAfterCsn));
+    } else if (!mistakeCsns.isEmpty()) {
+      hasTriedRevert = true;
+      revertWrites(Map.of("csns", String.join(",", mistakeCsns)));
+    }
+    if (!fleet.isCut(SHARED_SITE)) {
+      // A later count would hide a difference.
+      checkRecords();
     }
   }
 
-  /** Every site has been healed. Returns whether the units were checked. */
+  /** Its site is connected. Returns whether the units were checked. */
   boolean checkRecords() {
     if (hasMistake && !isCorrected) {
       return false;
@@ -68,15 +78,30 @@ final class PhysicalStock {
 
   private void makeMistake() {
     hasMistake = true;
-    if (random.nextBoolean()) {
-      submitCall("receive_stock", Map.of("sku", sku, "quantity", 900), mistakes::add);
+    int kind = random.nextInt(5);
+    if (kind == 0) {
+      Map<String, ?> arguments = Map.of("partition", SHARED_SITE, "sku", sku, "quantity", 40);
+      revertedAfterCsn = fleet.commitAtHeadquarters("receive_stock", arguments).csn() - 1;
+      revertWrites(Map.of("after", revertedAfterCsn));
+    } else if (kind < 3) {
+      submitCall("receive_stock", Map.of("sku", sku, "quantity", 40), this::recordMistake);
     } else {
       submitCall(
           "reserve_stock",
           Map.of("sku", sku, "reservation_id", sku, "quantity", 30),
-          mistakes::add);
-      submitCall("pick_stock", Map.of("reservation_id", sku), mistakes::add);
+          this::recordMistake);
+      submitCall("pick_stock", Map.of("reservation_id", sku), this::recordMistake);
     }
+  }
+
+  private void recordMistake(Commit commit) {
+    mistakeCsns.add(Long.toString(commit.verdict().csn()));
+  }
+
+  private void revertWrites(Map<String, ?> selection) {
+    boolean isReverted = fleet.revertWrites(selection, () -> {});
+    log.add("revert " + selection + ": " + isReverted);
+    isCorrected |= isReverted;
   }
 
   private void receiveUnits(int quantity) {
@@ -93,8 +118,7 @@ final class PhysicalStock {
             procedure,
             arguments,
             commit -> {
-              log.add(
-                  procedure + fields + ": " + FreightStore.formatWithCauses(commit.execution()));
+              log.add(procedure + fields + ": " + commit);
               onVerdict.accept(commit);
             });
     assertThat(isAccepted).as("%s after %s", procedure, log).isTrue();

@@ -19,8 +19,38 @@ A seed takes about 1 s of CPU time, against 55 ms before. Much of that links the
 | A wrong receipt has 40 units | With 900, a wrong revert failed for lack of stock |
 | Each visit has a bay of its own | A correction that replaced the receipt of a return changed only the location |
 
+## Each fix taken out
+
+Each row is a build with that one change, run from seed 1 until the test failed. The unchanged build passes those seeds.
+
+| Area | Taken out | First failing seed | What the model finds |
+| --- | --- | --- | --- |
+| Binding conflicts | The default policy is `submit` | 1 | A refused scan takes effect |
+| | The commit group ignores a binding reason | 1 | The same |
+| Recalls | `pallet_guard`, for a record | 1 | A restricted pallet leaves unlisted |
+| | `title_guard`, for a title | 8 | The same |
+| | `handover_guard`, for a leg | 13 | A site that knows grants a shipment |
+| | `handover_audit`, for a provisional record's shipment | 6 | A restricted pallet leaves unlisted |
+| | `handover_audit`, when the title passes | 22 | The same |
+| | `retained_restrictions` | 5 | The same |
+| | A second quarantine's `additions` | 8 | The same |
+| Single titles | `pallet_audit` | 1 | An unlisted second pallet passes a restriction |
+| | Its check of titles in transit | 2 | Two titles |
+| | `received_pallet/` | 2 | A record without a title |
+| | The title follows a corrected receipt | 1 | A title in the wrong partition |
+| | `replaced_ids` | 22 | A restricted pallet leaves unlisted |
+| | `keeps_receipt` | 27 | A wrong bay |
+| Late attributes | The observed digest | 2 | Attributes are overwritten |
+| Reverts | `pick_inverse` compares the count | 6 | Wrong units |
+| | `stock_inverse` compares the count | 1 | Wrong units |
+| | A count observes `undo~SKU` | 6 | Wrong units |
+| | `LaterChanges` | 2 | A wrong bay |
+| | `checked_csn` | 1 | A wrong bay |
+| | A repeated `--after` ends with its first run | 3 | Wrong units |
+
 ## What it does not check
 
 - The clients' and the HTTP parser's own defaults. It takes the policy from `ConflictPolicy.parse`. The clients' tests and `WriteApiTest` cover those.
+- The stored keys of a call with a fallback pallet, since its workers name one pallet. `QuarantineTest` covers them.
 - Retries, deferred answers and failed nodes, which the simulator's other runs cover.
 - A correction that commits before its title leaves a provisional record at the hub. The model excuses that record, since the write is listed as `receipt_corrected`. Without the excuse, seeds 38, 62 and 83 failed.

@@ -4,6 +4,7 @@
 
 | Check | Change | Why |
 | --- | --- | --- |
+| `ImportAfterGapTest` | Its expected failure is a plain assertion. It waits for the record of the gap's end before it adds the site | The leader stores [that record](bug-ended-gap-refuses-imports.md) up to 2 s after the last node has followed |
 | `HintValidationTest.anUnauditedWrongExecutionChangesNoRecord` | A healthy member verifies the hint, where its faulty preparer did. It requires one refuted hint, in place of no unconfirmed one | The old set-up had [two faulty members](bug-wrong-hinted-result-is-installed.md), once a verifier executes |
 | `MemberAgreementTest.aHintOnAWrongValueIsReportedAndChangesNoRecord`, `WorkerHandOffTest` | Their hints without a confirmation now have one that confirms no record. `WorkerHandOffTest` no longer requires `commit_unconfirmed_hints` | A hint without a confirmation is ignored, so it would no longer reach the comparison with the member's own records |
 | `BlockPreparerTest.aBlockAndItsSuccessorsAwaitItsConfirmation`, `VerifiersTest` | The first needs no cold records, and only its second block's confirmation is late. The second gets the verifier from a callback | Every prepared block now waits, and may get a second verifier |
@@ -13,7 +14,7 @@
 | `RestorePlanTest.generationOfAnOverrideThatLeftNoEvidenceIsNotUsedAgain`, an expected failure | Replaced by `UnwitnessedOverrideTest`, which requires that nothing commits while most sites are cut, and that the next restore takes a higher generation | It let three witnesses record the override and then rolled all of them back, in a fleet without `backup_directory`, which no topology with witnesses can be. The new test has the open case itself: no witnesses and no directory |
 | `ExpiredOrderTest`, `ExactRestoreTest.fleetCursorContinuesAtEveryMember` | Stricter. Three tests that accepted a listed change require the former order. Both cursors must give their changes at all five members | [The order is kept](bug-gap-reorders-expired-writes.md) and [so are the cursors](bug-restore-expires-feed-cursor.md) |
 | `RestartRuleOverrideTest.runningMemberDropsLostCommitsThatItHasNotFlushed` | Its fleet gets a backup directory before the override. The assertions are unchanged | Its witnesses are down and its sites cut, so [nothing else can record the generation](bug-unseen-override-generation-is-reused.md) |
-| The simulator's `GroupLosses` | Stricter. The final history must contain every CSN that a lost or replaced member has executed. Seeds with the default protection repeat the restore more often, by a separate random stream | Only one seed in 32 mixed it with an override and a restore |
+| The simulator's `GroupLosses` | Stricter. The final history must contain every CSN that a lost or replaced member has executed. Seeds with the default protection repeat the restore more often, by a separate random stream. One seed in 16 always has that protection | Only one seed in 32 mixed it with an override and a restore |
 | `BlockPreparerTest` | `aLinkGetsNoLookaheadWhileOtherLinksKeepTheGroupBusy` is replaced by `theEarliestLinksAreServedAheadUntilTheirChainsAreLong`. `fewerBlocksArePreparedAtOnceWhileOrderedCommandsWait` expects 5, 4 and 3 preparations at delays of 0, 30 and 250 ms, where it expected 8, 5 and 3 at 0, 25 and 250 ms | The earliest links are now prepared several blocks ahead, and at most five eighths of the threads prepare, so that few sites share the block cache |
 | `ScannerDevice.drainOutbox`, in every simulated run | After the faults, it no longer restarts a client whose blocked write names the partition of the site where the device already is. Such a client must now drain without a restart. Seeds, limits and checks are unchanged | [The restarts never ended](bug-simulated-device-restarts-forever.md), and failed seed 7 |
 | `TailMergeTest.nodesThatNeverSplit...` and `tokenWithNewWritesOfTwoNodes...`, without concurrent writes | **Looser.** One request may be forwarded before node A has its first block of the other tail. After that none may be, and every answer is checked as before | A node names its view only once it is merging. A trace showed node B with its first block 100 ms before node A, and one read forwarded in between, with the right answer. The old schedule had no request in that window |

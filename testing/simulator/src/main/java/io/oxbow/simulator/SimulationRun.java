@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -160,7 +161,11 @@ public final class SimulationRun {
     cluster =
         new SimulatedCluster(
             simulation, siteSettings, commitSettings, /* hasPeerSites= */ seed % 3 == 0);
-    protectionOperator = new ProtectionOperator(cluster, settings.getSuspensionDelayMillis());
+    // These seeds mix overrides, outdated topologies and restores under the default protection.
+    boolean keepsProtection = scenario == Scenario.FAULTS && seed % 16 == 3;
+    protectionOperator =
+        new ProtectionOperator(
+            cluster, keepsProtection ? OptionalLong.empty() : settings.getSuspensionDelayMillis());
     cluster.setSuspendsProtection(!protectionOperator.isSynchronous());
     WriteLedger ledger = new WriteLedger(cluster, recorder, retention);
     run =

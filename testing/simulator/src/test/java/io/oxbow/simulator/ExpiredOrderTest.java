@@ -139,6 +139,7 @@ final class ExpiredOrderTest extends RecoveryTestBase {
   @Test
   void damagedCommitOrderIsCopiedAgain() {
     commitAndExpireWriteOfCutSite(() -> {});
+    flushSiteStores();
     fleet.killNodes(List.of(LAST_OTHER_NODE));
     var _ = fleet.getDisk(LAST_OTHER_NODE).flipRandomBit("commit-order/progress");
     fleet.startNodes(List.of(LAST_OTHER_NODE));
@@ -152,14 +153,19 @@ final class ExpiredOrderTest extends RecoveryTestBase {
   void commitOrderIsFilledFromTheStoredVerdicts() {
     WriteRequest lastReservation = commitWriteOfCutSite(() -> {});
     List<String> nodes = SimulatedCluster.getNodeNames(OTHER_SITE);
-    commitFillers("flushed", 300);
-    fleet.simulation.runFor(30_000);
+    flushSiteStores();
     fleet.killNodes(nodes);
     nodes.forEach(node -> fleet.getDisk(node).delete("commit-order"));
     fleet.startNodes(nodes);
     expireVerdicts(OTHER_NODE, lastReservation);
 
     assertNoVerdictChanges();
+  }
+
+  /** A restart then applies none of the earlier frames again. */
+  private void flushSiteStores() {
+    commitFillers("flushed", 300);
+    fleet.simulation.runFor(30_000);
   }
 
   private void commitAndExpireWriteOfCutSite(Runnable beforeHeal) {

@@ -6,7 +6,6 @@ import static io.oxbow.systemtests.Commands.runForJson;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.cluster.LocalCluster;
-import io.oxbow.testkit.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -54,14 +53,22 @@ final class ImportAfterGapTest {
       Files.writeString(second, "sku,quantity\nnew,1\n");
       runForJson(load + " --site site-001", second, directory);
 
+      Commands.waitUntil(
+          "site-001 has the record of the gap's end",
+          () ->
+              runCommand("get _system gap_end --site site-001 --dir %s", directory).exitCode()
+                  == 0);
       runForJson(
           "write put_site --args %s --wait 60s --timeout 120s --dir %s",
           "{\"site\":\"new-site\",\"subscriptions\":[\"global\"],\"writable_partitions\":[]}",
           directory);
       Files.writeString(second, "sku,quantity\nlater,1\n");
       Commands.Result later = runCommand(load, second, directory);
-      ExpectedFailure.expectFailure(
-          "ended-gap-refuses-imports", () -> assertThat(later.exitCode()).isZero());
+      assertThat(later.exitCode()).as("%s", later).isZero();
+
+      // An import at a site no longer reads the gap report.
+      Files.writeString(second, "sku,quantity\nat-site,1\n");
+      runForJson(load + " --site site-001", second, directory);
     }
   }
 }

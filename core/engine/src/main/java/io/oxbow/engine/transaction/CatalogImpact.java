@@ -2,6 +2,7 @@ package io.oxbow.engine.transaction;
 
 import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.FeatureVersion;
+import io.oxbow.engine.catalog.GapEnd;
 import io.oxbow.engine.catalog.Guard;
 import io.oxbow.engine.catalog.IndexRecord;
 import io.oxbow.engine.catalog.ProcedureRecord;
@@ -97,6 +98,7 @@ public final class CatalogImpact implements ExecutionFilter {
           changedRestrictionIds.add(rest);
       case FeatureVersion.KEY -> hasChangedFeatureVersion = true;
       case AcceptanceKey.RECORD_NAME -> hasChangedAcceptanceKey = true;
+      case GapEnd.RECORD_NAME -> {}
       default -> affectsAllWrites = true;
     }
   }

@@ -6,6 +6,7 @@ import io.oxbow.commit.execution.records.WorkingSet;
 import io.oxbow.commit.state.GapRecords;
 import io.oxbow.commit.state.SessionRecord;
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.GapEnd;
 import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.engine.record.Execution;
 import io.oxbow.engine.write.VersionVector;
@@ -154,11 +155,18 @@ record Resubmission(Source source, ResubmissionStep step, List<Item> items)
     for (RestoreRecord restore : catalog.getRestores().listRecords()) {
       if (restore.generation() == step.getAuthorizedGeneration()
           && !restore.authorize().equals(restore)) {
-        Execution update = restore.authorize().createUpdate();
-        records.write(records.getSlot(update.getEffectKey(0)), csn, update.getEffectValue(0));
-        pass.getRecorder().setCatalog(catalog.withEffects(update, csn));
+        updateCatalog(pass, restore.authorize().createUpdate(), csn);
       }
     }
+    if (step.hasGapEnded()) {
+      updateCatalog(pass, GapEnd.createUpdate(step.getGapEnded()), csn);
+    }
+  }
+
+  private static void updateCatalog(CommandPass pass, Execution update, long csn) {
+    WorkingSet records = pass.getRecords();
+    records.write(records.getSlot(update.getEffectKey(0)), csn, update.getEffectValue(0));
+    pass.getRecorder().setCatalog(pass.getRecorder().getCatalog().withEffects(update, csn));
   }
 
   private static void advanceVector(CommandPass pass, VectorAdvance advance, long csn) {

@@ -7,6 +7,8 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.commit.state.GapRecords;
 import io.oxbow.engine.builtin.GapConfirmation;
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.FeatureVersion;
+import io.oxbow.engine.catalog.GapEnd;
 import io.oxbow.engine.catalog.LostCatalogChanges;
 import io.oxbow.engine.catalog.RestoreRecord;
 import io.oxbow.engine.catalog.Restores;
@@ -179,8 +181,39 @@ final class ResubmissionCoordinator {
       step.getMessage().setAuthorizedGeneration(latest.generation());
       submitProgress(step);
     }
+    if (progressStepsInFlight == 0 && hasGapEnded(records, latest)) {
+      LOG.info("every known site node has resubmitted, or follows the restored history");
+      PendingStep step = new PendingStep();
+      step.getMessage().setGapEnded(true);
+      submitProgress(step);
+    }
     sendRequests();
     mergeChunks();
+  }
+
+  /** Returns whether the {@link GapEnd} is due. */
+  private boolean hasGapEnded(GapRecords records, RestoreRecord latest) {
+    Catalog catalog = records.catalog();
+    return latest.authorized()
+        && catalog.hasFeatureVersion(FeatureVersion.RELEASE_0_8)
+        && GapEnd.hasOpenGap(catalog)
+        && links.stream().allMatch(NodeLink::isReleased)
+        && records.progressByNode().values().stream()
+            .noneMatch(stored -> isUnlistedAndForked(catalog, stored.progress()))
+        && records.lostChanges().stream().noneMatch(ResubmissionCoordinator::isMissingSite)
+        && GapReport.listMissingNodes(catalog.getSites(), records, latest, admission.getReports())
+            .isEmpty();
+  }
+
+  /** A retired or removed node never counts as missing. */
+  private static boolean isUnlistedAndForked(Catalog catalog, NodeProgress node) {
+    return node.getState() != NodeProgress.State.RESUBMITTED
+        && catalog.getSites().stream().noneMatch(site -> site.nodes().contains(node.getNodeName()));
+  }
+
+  private static boolean isMissingSite(GapRecords.LostChange lost) {
+    return lost.status() == LostCatalogChanges.Status.MISSING
+        && lost.change().getKey().startsWith(Catalog.SITE_PREFIX);
   }
 
   /**
@@ -238,6 +271,9 @@ final class ResubmissionCoordinator {
         link.getOfferedCsn());
     PendingStep step = new PendingStep();
     step.addProgress(link.createProgress(progress));
+    if (catalog.getGapEndCsn() > 0) {
+      step.getMessage().setGapEnded(false);
+    }
     link.getOffer().getCatalogDigestsList().stream()
         .filter(digest -> !catalog.getRestores().containsCsn(digest.getCsn()))
         .forEach(step.getMessage()::addLostCatalogChanges);

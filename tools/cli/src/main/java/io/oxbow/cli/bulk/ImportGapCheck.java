@@ -6,7 +6,7 @@ import io.oxbow.cli.Connection;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.OxbowException;
 import io.oxbow.engine.catalog.Catalog;
-import io.oxbow.engine.catalog.RestoreRecord;
+import io.oxbow.engine.catalog.GapEnd;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -20,8 +20,7 @@ final class ImportGapCheck {
 
   /** Throws {@link CommandException} unless no node can still resubmit an import's calls. */
   static void checkNoNodeMissing(Connection connection, CallValidator validator) {
-    if (validator.getCatalog().getRestores().listRecords().stream()
-        .noneMatch(restore -> restore.kind() == RestoreRecord.Kind.GAP)) {
+    if (!GapEnd.hasOpenGap(validator.getCatalog())) {
       return;
     }
     JsonNode status;

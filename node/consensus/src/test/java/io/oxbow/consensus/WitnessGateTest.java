@@ -2,6 +2,7 @@ package io.oxbow.consensus;
 
 import static io.oxbow.consensus.TestGroup.SMALL_LIMITS;
 import static io.oxbow.consensus.TestGroup.TIMEOUT_MILLIS;
+import static io.oxbow.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -159,6 +160,32 @@ class WitnessGateTest {
     waitUntil(() -> group.awaitLeader().getName().equals(connected));
     group.commitEverywhere(5);
     waitUntilState(State.PROTECTED);
+  }
+
+  @Test
+  void leaderHandsOverAboutAsSoonAfterAOneWayCutAsAfterAFullOne() {
+    startGroup(GateSettings.DEFAULTS);
+    String leader = group.awaitLeader().getName();
+    WITNESSES.subList(0, 2).forEach(name -> group.simulation.getNetwork().cutOneWay(leader, name));
+
+    group.simulation.runFor(10_000);
+
+    assertThat(isLeader(leader)).isFalse();
+    group.commitEverywhere(5);
+  }
+
+  @Test
+  void leaderWithSlowPathsToTwoWitnessesHandsOver() {
+    startGroup(GateSettings.DEFAULTS);
+    String leader = group.awaitLeader().getName();
+    WITNESSES
+        .subList(0, 2)
+        .forEach(name -> group.simulation.getNetwork().setDelayMillis(leader, name, 1250));
+
+    group.simulation.runFor(60_000);
+
+    group.commitEverywhere(1);
+    expectFailure("leader-keeps-slow-witness-path", () -> assertThat(isLeader(leader)).isFalse());
   }
 
   /** The new disk counts only once both other witnesses have vouched for it. */

@@ -89,6 +89,14 @@ final class WitnessLink implements LinkListener {
     isOpen = false;
   }
 
+  /** The timeout applies to each step, since a slow path needs several round trips. */
+  @Override
+  public void onSetUpStep(Link link) {
+    if (connection != null && connection.link().equals(link)) {
+      connection.activity().resetSilence();
+    }
+  }
+
   @Override
   public void onOpen(Link link) {
     if (connection == null || !connection.link().equals(link)) {

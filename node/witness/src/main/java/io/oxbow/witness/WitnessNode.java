@@ -44,6 +44,10 @@ public final class WitnessNode implements LinkListener {
   private static final String COMMIT_SITE = "hq";
   private static final long TICK_MILLIS = 500;
   private static final int MAX_SILENT_TICKS = 20;
+
+  /** Later heartbeats would hide from a leader that its messages no longer arrive. */
+  private static final int MAX_ANSWERED_SILENT_TICKS = 2;
+
   private static final int MAX_READ_BYTES = 8 << 20;
   private static final int MAX_PENDING_READ_COUNT = 8;
 
@@ -70,6 +74,7 @@ public final class WitnessNode implements LinkListener {
     final WitnessLog.Bookmark bookmark = new WitnessLog.Bookmark();
     @Nullable Branch branch;
     boolean acceptsAppends;
+    boolean hasReceived;
     long requestId;
     int pendingReadCount;
 
@@ -171,6 +176,7 @@ public final class WitnessNode implements LinkListener {
       return;
     }
     session.activity.resetSilence();
+    session.hasReceived = true;
     try {
       handleRequest(session, Messages.parse(Request.parser(), message));
     } catch (MalformedDataException e) {
@@ -435,10 +441,10 @@ public final class WitnessNode implements LinkListener {
       return;
     }
     for (Session session : List.copyOf(sessions.values())) {
-      if (session.activity.recordTick() > MAX_SILENT_TICKS
-          || session.link.getQueuedBytes() > MAX_QUEUED_BYTES) {
+      long silentTicks = session.activity.recordTick();
+      if (silentTicks > MAX_SILENT_TICKS || session.link.getQueuedBytes() > MAX_QUEUED_BYTES) {
         closeLink(session.link);
-      } else {
+      } else if (!session.hasReceived || silentTicks <= MAX_ANSWERED_SILENT_TICKS) {
         session.activity.sendHeartbeatIfIdle();
       }
     }

@@ -12,8 +12,12 @@
   A second view that takes the peers' new writes doubles the view's memory.
 - **Second fix.** If the first node failed during the merge, the next one refused the client's reads until the merge ended. A merging node now names its published view in each block. That view holds the causal past
   of its writes, so the receiver appends them ahead of the merged ones, as it does its own (`PeerViews`). A node does not name a view in which a write follows one that only its running rebase has.
-- **What remains.** A view takes only writes that sort after its last. If two nodes accept writes at the same moment, one of them cannot append the other's until the merge ends, and forwards the reads as before.
-  If that other node then dies, its clients' reads are refused until the merge ends. Inline writes, built-in procedures and retries of exceptions are not forwarded.
-  One writer is enough if its peer begins to merge first: until a node has its first block of the other tail, it names no view. An independent reader (a model) found that case in [a loosened check](changed-checks.md). It shows in the simulator. Seven attempts on real processes missed the short interval, in which one node merges and the other does not. No fix was attempted.
-- **Test.** `TailMergeTest.tokenWithNewWritesOfTwoNodesIsServedDuringTheMerge`, `writeIsAcceptedOnceAlthoughThePeerThatTookItDoesNotAnswer` and `scannerWhoseFirstNodeDiesReadsDuringTheMerge`.
-  `scannerWhoseFirstNodeDiesReadsAlthoughBothNodesHaveAcceptedWrites` is expected to fail; its fix needs the second view. `scannerWhoseFirstNodeDiesReadsAWriteThatPrecededThatNodesMerge` is expected to fail too.
+- **Third fix.** Two cases were left. A node that had no block of the other tail yet named no view, although its peer was merging; an independent reader (a model) found that in [a loosened check](changed-checks.md).
+  Every block within a site now names the elements of the view that have changed, and the receiver uses them only while it merges. And a view takes only writes that sort after its last, so two writes that two nodes accepted
+  at the same moment stopped one of them. While the merge waits for the other tail, a short rebase now inserts the peer's view alone (`InsertionPlanner.findShortInsertion`). It replays only the writes behind those.
+- **What remains.** No short rebase can run inside the merging one, which on a fast network is probably most of a merge. If two nodes accept writes at the same moment then, one cannot append the other's until it ends, and forwards the reads.
+  If that other node then dies, its clients' reads are refused until the rebase ends. So are those of a scanner from the other side of the split, whose view holds the other tail. Inline writes, built-in procedures and retries of exceptions are not forwarded.
+  Sending every write to one node during the rebase would prevent the first case, but a pause of that node would then stall all writes. It was not built.
+- **Test.** `TailMergeTest`. The cases `scannerWhoseFirstNodeDiesReadsAlthoughBothNodesHaveAcceptedWrites` and `...ReadsAWriteThatPrecededThatNodesMerge` failed before the third fix.
+  `scannerWhoseFirstNodeDiesReadsAfterConcurrentWritesDuringTheRebase` is expected to fail; its fix needs the second view.
+- **Cost.** About 15 more bytes in a block within a site, and two operations on vectors at each end. A peer of release 0.7.0 gets the whole vector, and only during a merge.

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two sides of a split site accept long tails on one record, and then rejoin. */
@@ -34,6 +35,13 @@ final class TailMergeTest extends SessionTestBase {
   private static final int SIDE_WRITE_COUNT = 40_000;
   private static final int BATCH_WRITE_COUNT = 1_000;
   private static final long SLOW_BYTES_PER_SECOND = 1_000_000;
+
+  enum Scenario {
+    ONE_WRITER,
+    CONCURRENT_WRITES,
+    /** The same, while no node can use its peer's view, so that it must forward. */
+    NO_VIEWS
+  }
 
   private int answeredBatchCount;
 
@@ -44,25 +52,17 @@ final class TailMergeTest extends SessionTestBase {
 
     for (String node : SITE_NODES) {
       assertThat(readStock(node)).isEqualTo(2L * SIDE_WRITE_COUNT);
-      assertThat(
-              cluster.getSimulation().getNode(node).getMetrics().readGauge("site_replayed_writes"))
-          .as(node)
-          .isLessThanOrEqualTo(SIDE_WRITE_COUNT);
+      assertThat(readReplayCount(node)).as(node).isLessThanOrEqualTo(SIDE_WRITE_COUNT);
     }
   }
 
-  /** A node shows its peer's writes itself, unless its own sort among them. */
+  /** A node shows its peer's writes itself, unless that peer names no view. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void nodesThatNeverSplitReadEachOthersWritesDuringTheMerge(boolean hasConcurrentWrites) {
-    startSlowMerge();
-    if (hasConcurrentWrites) {
-      acceptConcurrentWrites();
-    }
+  @EnumSource
+  void nodesThatNeverSplitReadEachOthersWritesDuringTheMerge(Scenario scenario) {
+    startSlowMerge(scenario);
 
-    long earlyCount = 0;
     for (long sequence = 1; sequence <= 40; sequence++) {
-      boolean isEarly = isFirstNodeUnawareOfMerge();
       scanner.logWrite(
           NODE_A,
           WriteRequest.createCall(
@@ -81,45 +81,34 @@ final class TailMergeTest extends SessionTestBase {
                       responder));
       assertThat(Values.toJavaMap(record.value())).containsEntry("available", sequence);
       assertThat(record.tentative()).isTrue();
-      earlyCount =
-          isEarly ? cluster.getSimulation().getCounterTotal("site_forwarded_reads") : earlyCount;
       cluster.getSimulation().runFor(100);
     }
 
-    assertThat(earlyCount).isLessThanOrEqualTo(1);
-    assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_reads") - earlyCount)
-        .matches(count -> hasConcurrentWrites ? count > 5 : count == 0);
+    assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_reads"))
+        .matches(count -> scenario == Scenario.NO_VIEWS ? count > 5 : count == 0);
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void tokenWithNewWritesOfTwoNodesIsServedDuringTheMerge(boolean hasConcurrentWrites) {
-    startSlowMerge();
-    if (hasConcurrentWrites) {
-      acceptConcurrentWrites();
-    }
+  @EnumSource
+  void tokenWithNewWritesOfTwoNodesIsServedDuringTheMerge(Scenario scenario) {
+    startSlowMerge(scenario);
 
     List<ErrorCode> refusalCodes = new ArrayList<>();
-    long earlyCount = 0;
     for (long sequence = 1; sequence <= 20; sequence++) {
-      boolean isEarly = isFirstNodeUnawareOfMerge();
       scanner.logWrite(NODE_A, createReceipt("first", sequence, 1));
       scanner.logWrite(NODE_B, createReceipt("second", sequence, 1));
       SimulatedCluster.Answer<RecordResult> answer = requestStock(NODE_B);
       if (answer.refusal() != null) {
         refusalCodes.add(answer.refusal().code());
       }
-      earlyCount =
-          isEarly ? cluster.getSimulation().getCounterTotal("site_forwarded_writes") : earlyCount;
       cluster.getSimulation().runFor(200);
     }
     cluster.getSimulation().runFor(10_000);
 
     assertThat(readStock(NODE_B)).isEqualTo(SIDE_WRITE_COUNT + 40L);
     assertThat(refusalCodes).isEmpty();
-    assertThat(earlyCount).isLessThanOrEqualTo(1);
-    assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_writes") - earlyCount)
-        .matches(count -> hasConcurrentWrites ? count > 0 : count == 0);
+    assertThat(cluster.getSimulation().getCounterTotal("site_forwarded_writes"))
+        .matches(count -> scenario == Scenario.NO_VIEWS ? count > 0 : count == 0);
   }
 
   @Test
@@ -135,7 +124,37 @@ final class TailMergeTest extends SessionTestBase {
     startSlowMerge();
     acceptConcurrentWrites();
 
-    SimulatedCluster.Answer<RecordResult> answer = readAfterFirstNodeDies();
+    assertThat(readAfterFirstNodeDies().refusal()).isNull();
+  }
+
+  @Test
+  void concurrentWritesDuringTheMergeDoNotReplayTheTail() {
+    startSlowMerge(Scenario.CONCURRENT_WRITES);
+    cluster.getSimulation().runFor(10_000);
+
+    assertThat(readStock(NODE_B)).isEqualTo((long) SIDE_WRITE_COUNT);
+    assertThat(readReplayCount(NODE_B)).isLessThan(SIDE_WRITE_COUNT / 2 + BATCH_WRITE_COUNT);
+  }
+
+  /** The other tail has arrived, and the rebase that inserts it takes seconds. */
+  @Test
+  void scannerWhoseFirstNodeDiesReadsAfterConcurrentWritesDuringTheRebase() {
+    acceptTailsAndRejoin(SIDE_WRITE_COUNT / 2);
+    Simulation simulation = cluster.getSimulation();
+    SITE_NODES.forEach(node -> simulation.getNode(node).setYieldMillis(200));
+    simulation.runUntil(
+        () -> cluster.findService(NODE_B).getStatus().tentativeCount() == SIDE_WRITE_COUNT,
+        NodePair.TIMEOUT_MILLIS);
+    simulation.runFor(1000);
+    acceptConcurrentWrites();
+    scanner.logWrite(NODE_A, createReceipt("live", 1, 1));
+    simulation.getNode(NODE_A).kill();
+
+    SimulatedCluster.Answer<RecordResult> answer = requestStock(NODE_B);
+    SITE_NODES.forEach(node -> simulation.getNode(node).setYieldMillis(0));
+    simulation.runFor(10_000);
+
+    assertThat(readStock(NODE_B)).isEqualTo(SIDE_WRITE_COUNT + 1L);
     ExpectedFailure.expectFailure(
         "tail-merge-refuses-reads", () -> assertThat(answer.refusal()).isNull());
   }
@@ -149,9 +168,7 @@ final class TailMergeTest extends SessionTestBase {
     waitUntilMerging();
     assertThat(isFirstNodeUnawareOfMerge()).isTrue();
 
-    SimulatedCluster.Answer<RecordResult> answer = readAfterFirstNodeDies();
-    ExpectedFailure.expectFailure(
-        "tail-merge-refuses-reads", () -> assertThat(answer.refusal()).isNull());
+    assertThat(readAfterFirstNodeDies().refusal()).isNull();
   }
 
   @Test
@@ -183,8 +200,7 @@ final class TailMergeTest extends SessionTestBase {
 
   @Test
   void writeIsAcceptedOnceAlthoughThePeerThatTookItDoesNotAnswer() {
-    startSlowMerge();
-    acceptConcurrentWrites();
+    startSlowMerge(Scenario.NO_VIEWS);
     for (long sequence = 1;
         cluster.getSimulation().getCounterTotal("site_forwarded_writes") == 0;
         sequence++) {
@@ -216,8 +232,7 @@ final class TailMergeTest extends SessionTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void writeThatAPeerMayHoldGetsNoFinalRefusal(boolean restartsPeer) {
-    startSlowMerge();
-    acceptConcurrentWrites();
+    startSlowMerge(Scenario.NO_VIEWS);
     Simulation simulation = cluster.getSimulation();
     scanner.logWrite(NODE_A, createReceipt("forwarded", 1, 1));
     int[] replyCount = {0};
@@ -273,7 +288,6 @@ final class TailMergeTest extends SessionTestBase {
         .toByteArray();
   }
 
-  /** Until its first block of the other tail, node A names no view, and node B may forward. */
   private boolean isFirstNodeUnawareOfMerge() {
     return cluster.findService(NODE_A).getStatus().tentativeCount()
         < SIDE_WRITE_COUNT / 2 + BATCH_WRITE_COUNT;
@@ -339,6 +353,33 @@ final class TailMergeTest extends SessionTestBase {
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalArgumentException(e);
     }
+  }
+
+  private double readReplayCount(String node) {
+    return cluster.getSimulation().getNode(node).getMetrics().readGauge("site_replayed_writes");
+  }
+
+  private void startSlowMerge(Scenario scenario) {
+    startSlowMerge();
+    if (scenario == Scenario.NO_VIEWS) {
+      cluster
+          .getSimulation()
+          .getNetwork()
+          .interceptMessages(Channel.PEER, (message, send) -> send.accept(removeView(message)));
+    }
+    if (scenario != Scenario.ONE_WRITER) {
+      acceptConcurrentWrites();
+    }
+  }
+
+  private static byte[] removeView(byte[] message) {
+    Envelope envelope = parseEnvelope(message);
+    return envelope.getBlock().hasView()
+        ? envelope.toBuilder()
+            .setBlock(envelope.getBlock().toBuilder().clearView())
+            .build()
+            .toByteArray()
+        : message;
   }
 
   /** Execution takes no simulated time, so a slow link prolongs the merge. */

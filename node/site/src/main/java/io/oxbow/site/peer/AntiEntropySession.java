@@ -73,6 +73,9 @@ public final class AntiEntropySession {
   private VersionVector initialPeerVector = VersionVector.EMPTY;
   private long initialPeerCsn;
 
+  /** The sum of what the blocks on this link have said of the peer's view. */
+  private VersionVector peerView = VersionVector.EMPTY;
+
   private @Nullable Position reportedPosition;
   private @Nullable Flags reportedFlags;
   private List<String> reportedSelection = List.of();
@@ -280,7 +283,8 @@ public final class AntiEntropySession {
         }
         replica.receiveEntries(Blocks.decodeEntries(block));
         if (block.hasView()) {
-          replica.addPeerView(link.getPeerName(), Vectors.fromWire(block.getView()));
+          peerView = peerView.merge(Vectors.fromWire(block.getView()));
+          replica.addPeerView(link.getPeerName(), peerView);
         }
         heldBlocks.removeFirst();
         heldBytes -= block.getSerializedSize();

@@ -42,6 +42,7 @@ final class PeerSender {
 
   private VersionVector sentVector = VersionVector.EMPTY;
   private VersionVector announcedCommitted = VersionVector.EMPTY;
+  private VersionVector announcedView = VersionVector.EMPTY;
   private long sentBlockBytes;
   private long consumedBlockBytes;
   private long sentCsn;
@@ -203,12 +204,29 @@ final class PeerSender {
               ? builder.build(/* allowCompression= */ false)
               : builder.buildCompressed(replica.getPrefix().getCatalog());
       sentBlockBytes += block.getRawBytes();
-      VersionVector view = peer.isSameSite() ? replica.findMergingViewVector() : null;
+      VersionVector view = peer.isSameSite() ? takeViewVector() : null;
       link.send(
           Envelope.newBuilder()
               .setBlock(
                   view == null ? block : block.toBuilder().setView(Vectors.toWire(view)).build()));
     }
     windowFull = true;
+  }
+
+  /**
+   * Returns what a block says of this node's view, or null. The peer may be merging although this
+   * node is not, so every block names the elements that have changed.
+   */
+  private @Nullable VersionVector takeViewVector() {
+    if (!link.hasProtocol(LinkProtocol.RELEASE_0_8)) {
+      return replica.isMerging() ? replica.findViewVector() : null;
+    }
+    VersionVector view = replica.findViewVector();
+    if (view == null) {
+      return null;
+    }
+    VersionVector changed = view.subtract(announcedView);
+    announcedView = view;
+    return changed;
   }
 }

@@ -95,7 +95,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     this.maxInsertionCount = maxInsertionCount;
     this.listener = listener;
     placement = new WritePlacement(parts, this::getPrefix);
-    peerViews = new PeerViews(tail, this::subtractCommitted);
+    peerViews = new PeerViews(tail, this::subtractCommitted, this::isMerging);
     appender =
         new ViewAppender(
             originId,
@@ -104,7 +104,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
             placement,
             peerViews,
             () -> pass == null ? null : pass.insertedVector());
-    planner = new InsertionPlanner(tail, appender, placement, maxInsertionCount);
+    planner = new InsertionPlanner(tail, appender, placement, peerViews, maxInsertionCount);
     recoveredVector = tail.getReceivedVector();
     prefix = applier.getLatestPrefix();
     appender.recordCommits(prefix.getVector());
@@ -255,13 +255,11 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
   }
 
   /**
-   * Returns a vector for {@link #addPeerView} at the peers: during a merge, that of the published
-   * view if it holds the causal past of all its writes, and otherwise null.
+   * Returns a vector for {@link #addPeerView} at the peers: that of the published view if it holds
+   * the causal past of all its writes, and otherwise null.
    */
-  public @Nullable VersionVector findMergingViewVector() {
-    return getPublishedVector().dominates(tail.getReceivedVector())
-            || appender.hasWriteAfterInsertion()
-            || !isMerging()
+  public @Nullable VersionVector findViewVector() {
+    return appender.hasWriteAfterInsertion()
         ? null
         : getPublishedVector().merge(getCommittedVector());
   }
@@ -398,10 +396,15 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
 
   private void beginRebase(FrameApplier.@Nullable Batch batch) {
     CommittedPrefix target = batch == null ? prefix : batch.prefix();
-    if (batch == null
-        && (getPublishedVector().dominates(tail.getReceivedVector())
-            || !planner.checkInsertionDue())) {
+    if (batch == null && getPublishedVector().dominates(tail.getReceivedVector())) {
       return;
+    }
+    VersionVector peerView = null;
+    if (batch == null && !planner.checkInsertionDue()) {
+      peerView = planner.findShortInsertion();
+      if (peerView == null) {
+        return;
+      }
     }
     VersionVector committed = target.readVector(tail.getReceivedVector());
     List<Stamp> removals = new ArrayList<>();
@@ -418,7 +421,7 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     VersionVector insertedVector =
         defersInsertions
             ? VersionVector.EMPTY
-            : planner.collectInsertions(committed, target.getCsn(), insertions, removals);
+            : planner.collectInsertions(committed, peerView, target.getCsn(), insertions, removals);
     if (batch != null || !insertedVector.isEmpty()) {
       insertionsDeferred = defersInsertions;
       pass = new Pass(batch, insertedVector);
@@ -447,7 +450,8 @@ public final class Replica implements WriteAcceptor, AutoCloseable {
     pass =
         new Pass(
             null,
-            inserted.merge(planner.collectInsertions(inserted, getCsn(), insertions, removals)));
+            inserted.merge(
+                planner.collectInsertions(inserted, null, getCsn(), insertions, removals)));
     return insertions.size() >= maxInsertionCount;
   }
 

@@ -92,6 +92,7 @@ final class ViewAppender {
     publishedVector = vector;
     isAppendBlocked = false;
     hasWriteAfterInsertion = false;
+    peerViews.finishRebase();
   }
 
   /** Saves or loads the state that goes with a view of the entries in {@code vector}. */

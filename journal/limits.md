@@ -10,6 +10,7 @@ Most arguments have one form: two runs that a node cannot tell apart need differ
 | A `single_disk` write is lost with its disk | A lone node must stay writable, and has one disk | The reply says so, `min_copies: 2` refuses, and the clients resend from their outboxes |
 | Damage to a log's last append passes for a torn tail. So can damage to the 16 before it, if a power loss has also torn an append across sectors | A power loss within an append leaves the same bytes. A torn append can destroy both trailers, and only a second disk write for each acknowledgement would keep one | Damage before a later sync mark or trailer stops the node. A peer or an outbox has the writes |
 | A token that names a lost write gets `session_ahead` | A lost disk and a cut-off node look alike, and answering in the second case would break read-your-writes | Resending the write ends it |
+| A catalog change that affects most of a long tail delays the site's verdicts | The read after a verdict needs a view at its CSN, so [each affected write must first commit or run again](bug-catalog-change-stalls-drain.md#still-open). No independent reader has checked this argument | The site's CSN lags the group's |
 | Losing all five commit disks loses headquarters' unarchived writes, and CSNs change | No copy exists, and the gaps cannot be filled. Reusing a CSN would make old cursors and tokens silently wrong | The report has the missing CSNs and the changed verdicts. Old cursors get `history_forked` |
 | A recovery lacks writes beyond `site.retained_write_bytes` | A site's disk is bounded, and the age of the last backup is not | The report has the missing CSNs |
 | A gap names headquarters' lost writes only by a range, and omits a catalog change that neither a site nor the key directory has recorded | No surviving disk has them, so a group that made them and one that did not leave the same evidence. Witnesses or an archive keep them | `lost_csns`, and a line of the report that says so |

@@ -25,6 +25,8 @@ Most arguments have one form: two runs that a node cannot tell apart need differ
 | Tentative outcomes change, two cut sites both win, and a firm prediction can change through the site's other nodes | Each side of a split accepts writes without the other | Every changed prediction is listed |
 | A clone of an outbox can deliver a write that the original skipped, or overturn its binding conflict | Neither the original nor any node that it reaches knows of the copy | It runs once, and is listed |
 | Verdicts expire | Disks are bounded, and a client may never return | The answer is `expired`, and the write never runs again |
+| A session keeps a row for good | A resend and a first copy are the same request, and may come at any time. Telling them apart for n sessions [takes at least n bits](bug-session-records-never-expire.md#why-no-fix-is-possible) | The capacity guide states the size |
+| A claim whose reply was lost, or whose confirmation failed, waives a later recall | Its node [logs it before it can know that](bug-withheld-choice-waives-recall.md), and the entry equals that of a claim that a worker has acted on | It is listed with `pallet_quarantined` |
 | A scheduled call has no deadline, and a dead node delays an expiry | That node may be cut off, and may have acknowledged a pick | `pending_seal` names the node |
 | A result can be withheld | It can quote records that the token may not read | The verdict itself is always given |
 | A compromised site node writes as any principal | A cut site authenticates its scanners alone, and sees their bearer tokens | The commit group limits it to the site's partitions |

@@ -25,6 +25,7 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 | Choices and import claims | [values of hidden records](bug-kept-choice-uses-hidden-records.md), [a withheld choice and a recall](bug-withheld-choice-waives-recall.md), [a wrong clock](bug-clock-expires-import-claims.md) | More calls that rank a range need `choose`. A claim of a pallet that is accepted without `attempt` while a peer is down stays `deferred` until its verdict |
 | Tools | [the mirror's cursor](bug-mirror-cursor-outlives-table.md), [freezing](bug-mirror-prevents-freezing.md), [its exits](bug-mirror-stops-in-ordinary-databases.md), [bulk loads](bug-bulk-import-reads-differently.md), [repeated calls](bug-import-ledger-is-local.md), [upgrade checks](bug-upgrade-checks-miss-old-nodes.md), [built-in names](bug-built-in-hides-stored-procedure.md) | Three commits for each 1,000 imported calls, and a record of each call for 7 days |
 | Replay | [catalog changes](bug-catalog-change-stalls-drain.md), [stock](counter-runs.md), [uploads after a restore](bug-upload-waits-for-replay-after-restore.md), [a healed split](bug-split-heal-stalls-writes.md), [resends](bug-resent-write-waits-for-rebase.md) | A cut site traces its writes on counters. View checkpoints have version 6. More `single_disk` answers after a split |
+| Rebases | [after a snapshot](bug-rebase-reads-every-key.md) | 1 MiB of hashes for a large snapshot or a full queue |
 | Renewed tokens and the dashboard | [signed scans at a site of 0.7.0](bug-renewal-strands-signed-scans.md), [Retry of an invalid call](bug-invalid-call-offers-retry.md), ["Drains in"](bug-drain-estimate-ends-early.md) | One more claim in a signing key's certificate |
 | A peer site on a thin uplink | [copies, statuses and false moves](bug-peer-site-starves-uplink.md) | While a slow uplink is busy, peer sites see only each other's committed writes |
 | Thin uplinks | [copies for a peer site](bug-copies-fill-thin-uplink.md) | The two recorded seeds pass in 120 and 155 s, against a limit of 180 |

@@ -98,3 +98,46 @@ All on five 8-core members at 00b9a9a4, with the standard workload, once each an
 
 The question, which one machine cannot answer: with 905 real nodes, are all answers right and does no site stall, when 120 sites return over a minute, 30 of them behind the truncated log, the leader is killed, and a recall is placed?
 A tenth of the fleet rehearses it first, and has to show that the snapshots happen.
+
+### Method
+
+The machines were taken as they came. The members kept their log for 38 s longer than the outage of 200 s, so the sites that returned last were behind it. The leader's process was killed 20 s after the first return, and restarted at once.
+
+The checker's model has no recalls, so each site got one more owned partition with three pallets, and a script of its own checked those. After 25 s it recalled two of them at every site, and claimed one of the two and the third.
+That claim had to be rejected, or to commit from a view without the recall and be listed. Once all sites had confirmed the recall, the claim of the second pallet had to be rejected.
+
+Each node's status was sampled once a second, with a thread dump whenever its CSN had stood still for 10 s.
+
+### A tenth
+
+At 65bb6fb0, five of twelve sites took a snapshot. The worst site healed in 30 s, and 6,135,486 writes had no violation. But twelve nodes stood still for 10 to 23 s, while the group was two thirds idle.
+Five of the eight dumps that were inside a rebase showed it [reading every key of the tail](bug-rebase-reads-every-key.md). The sites of the full run have that fix.
+
+### The whole fleet
+
+[performance.md](../docs/reference/performance.md#the-whole-fleet) has the figures. **All answers were right, but sites did stall.**
+
+- **Answers.** 64,007,428 writes and 4,560 digests had no violation. Of the 300 first claims, 153 were rejected, and 147 committed and were listed. All 300 later claims were rejected. The script had also expected each of those to be predicted as a conflict, but two were answered `deferred`, which the API allows.
+- **Snapshots.** 31 sites took one.
+- **The leader.** Its death delayed live verdicts by at most 1.1 s. It was ready again after 28 s. The next leader was deposed as slow after 38 s.
+- **The recall** was in force after 1.3 s, and every site had confirmed it when the last one healed.
+
+| From the first return, s | Half of the sites | 90% | The last |
+| --- | --- | --- | --- |
+| Healed | 88 | 115 | 146 |
+
+| Share of the cores' time | Members, in the first 100 s | Site machines, in the first 120 s: median, and range |
+| --- | --- | --- |
+| Computing | 52 to 61% | 35% (27 to 55) |
+| In the kernel | 18 to 22% | 18% (14 to 27) |
+| Idle, with a thread waiting for the disk | 3 to 9% | 2% (1 to 4) |
+| Idle otherwise | 15 to 20% | 41% (7 to 56) |
+| Taken by the host | 0 to 2% | 2.5% (0 to 16) |
+
+The group had decided everything after about 118 s. It gave 370,000 verdicts a second while one member caught up and the snapshots were served, and 560,000 afterwards.
+
+The last two sites each waited for one node, on a machine that was 4% idle. The longest time without a new CSN was 9 s at the median cut node, 14 s at the 90th percentile, and 44 s at the worst; at a connected node it was 4 s.
+That is one rebase. The worst node's loop got 30% of a core, and replayed nothing for the first 20 s. It was probably testing its 410,000 writes against the recall, as 16 dumps show elsewhere.
+Acknowledgements took up to 13 s at its site, although that node never held one for over 2.2 s.
+
+A healing node replayed a median of 74,700 writes, where it had replayed 350,000. Those that clients use rebase every two seconds, and replayed up to 313,500.

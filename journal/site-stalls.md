@@ -69,7 +69,7 @@ Twelve views of 310 MB may also exceed the kernel's threshold for writing dirty 
 
 ## The CSNs that stood still
 
-**The cause is not established.** Only one node of each site stood still, and both were on one machine. That points away from the feed, its flow control and the uplink's failover, which the three nodes share.
+[A later run of the fleet](fleet-warehouse.md#release-080) showed the same symptom, and thread dumps confirmed the guess below. Only one node of each site stood still, and both were on one machine. That points away from the feed, its flow control and the uplink's failover, which the three nodes share.
 
 The first guess was `PacingPolicy`, which lets a node without clients wait 16 s for a rebase. But the benchmark's requests for verdicts make every node wait 4 s at most.
 
@@ -81,4 +81,4 @@ A temporary build held back a backlog of 400,000 while another site's changes ar
 | The default queue | 8.0 | Not run |
 | A queue of 32 KiB, which fills as in a storm | 10.3; typically 9 | 7.4; typically 4 |
 
-The fleet's stores were over ten times as large, and by estimate its shared records changed over a hundred times as often. Only another run of the fleet can show whether the stall remains.
+The fleet's stores were over ten times as large, and by estimate its shared records changed over a hundred times as often.

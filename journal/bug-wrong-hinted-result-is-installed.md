@@ -29,4 +29,25 @@ Blocks that await confirmations also count towards the preparer's queue. Without
 
 The group executes each backlog write twice in place of once, and a large live block waits for one more execution and a round trip. The preparer sends the block and its inputs to one member. `Hint.derivation` replaces a field of protocol 8, and no stored format changes.
 
-On three shared cores, one pair of runs of `bench commit --workload reservations` took 10.3 µs of a member's CPU time for each write before, and 15.0 µs after.
+The build before both fixes (65bb6fb0) and one with them and [the digests of changes](bug-diverged-member-feeds-sites.md) ran alternately. The second also has 40 minutes of unrelated commits.
+All five members and the driver shared three cores of a machine with a load average of over 100, so the times are noisy. Every verdict was checked.
+
+```
+oxbow bench commit --workload reservations --sites 10 --writes 600000 --keys 300000 --live-sites 1 --live-rate 10 --outage 1s --no-witnesses --seed N --jvm-options=-Xmx1200m
+```
+
+| Seeds 1, 2 and 3 | Before | After |
+| --- | --- | --- |
+| A member's CPU time, µs a verdict | 12.5, 11.7, 13.0 | 14.8, 13.1, 16.9 |
+| Of that in `commit-verify` | 0.3, 0.3, 0.3 | 2.4, 2.1, 2.4 |
+| Of that in `commit-feed` | 0.5, 0.5, 0.5 | 0.8, 0.7, 0.9 |
+| A member's executions, without its verifier's | 139,000, 134,000, 140,000 | 153,000, 151,000, 150,000 |
+| Heal, s | 13.6, 12.7, 14.2 | 15.9, 13.9, 18.2 |
+| Live verdict p99 in the drain, ms | 478, 384, 502 | 732, 736, 399 |
+
+**A verdict costs each member about 2.5 µs more, or 20%, and the heal took 18% longer.** Two earlier pairs, with other timeouts, were worse: 10.3 against 15.0 µs, and 17 against 32 µs for `--workload standard` with two live sites. The second was not repeated.
+The storm on five machines was not run again. Its members are limited by their CPUs at about 10.5 µs a verdict, so expect it to take about a fifth longer than [102 s](storm-0.8.md).
+
+In one profile of the verifier, 45% of the samples were in the executions, 20% in the encoder, 14% in the reads and 10% in decoding the block. So a checker that encodes nothing would save at most 0.5 µs, and would repeat every rule of the format.
+
+`AdmissionTest.leaderShedsItsSitesInAStorm` failed for seed 8 with the second attempt above, and passes with the third. That was the known tie between the leader's third upload and the followers' measured paces, which any change of timing draws again.

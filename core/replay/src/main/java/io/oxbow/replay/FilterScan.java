@@ -103,7 +103,7 @@ final class FilterScan {
 
   boolean matchesWrite(int writeNode) {
     return filter.matchesExecution(
-        writes.loadWrite(writeNode),
+        () -> writes.loadWrite(writeNode),
         writes.getCatalogUses(writeNode),
         () -> listAccesses(writeNode));
   }

@@ -276,7 +276,7 @@ final class RandomHistory implements AutoCloseable {
             removals,
             insertions,
             null,
-            hasFilter ? (write, _, accesses) -> matchesExecution(write, accesses) : null,
+            hasFilter ? (write, _, accesses) -> matchesExecution(write.get(), accesses) : null,
             key -> newBase.getChanges().stream().anyMatch(change -> change.key().equals(key)));
     insertions.stream()
         .filter(Rebase.Insertion::replaysLaterWrites)

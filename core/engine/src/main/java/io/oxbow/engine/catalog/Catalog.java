@@ -364,14 +364,19 @@ public final class Catalog {
   public boolean hasSameRecords(Catalog other) {
     return equals(other)
         || (records.recordVersions.equals(other.records.recordVersions)
-            && records
-                .revokedCredentials
-                .byName()
-                .hasSameEntries(other.records.revokedCredentials.byName())
-            && records
-                .revokedPrincipals
-                .byName()
-                .hasSameEntries(other.records.revokedPrincipals.byName()));
+            && hasSameRevocations(other));
+  }
+
+  /** Does the same as {@link #hasSameRecords} for the revocations alone. */
+  public boolean hasSameRevocations(Catalog other) {
+    return records
+            .revokedCredentials
+            .byName()
+            .hasSameEntries(other.records.revokedCredentials.byName())
+        && records
+            .revokedPrincipals
+            .byName()
+            .hasSameEntries(other.records.revokedPrincipals.byName());
   }
 
   /**

@@ -401,6 +401,9 @@ public final class WriteExecutor {
 
   private Execution dispatch(Catalog catalog, Write write, RecordReader reader) {
     checkObserved(write);
+    if (write.isInline() || write.getProcedureVersion() == 0) {
+      context.addCatalogUse(CatalogUse.ANY);
+    }
     if (write.isInline()) {
       checkRole(write, Role.ADMIN);
       Procedure procedure = linkInline(write);
@@ -432,6 +435,7 @@ public final class WriteExecutor {
     if (retry == null) {
       return runStoredProcedure(catalog, write, record, reader);
     }
+    context.addCatalogUse(CatalogUse.ANY);
     checkRole(write, Role.SUPERVISOR);
     return RetryExecutor.runCall(
         retry, catalog, write, reader, () -> runRetry(catalog, write, record, reader));

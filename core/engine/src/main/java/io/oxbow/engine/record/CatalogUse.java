@@ -8,7 +8,10 @@ public final class CatalogUse {
   /** It tested the restrictions of a value that is none of its rows, or their cost may matter. */
   public static final int RESTRICTIONS = 2;
 
-  /** It discarded effects that the catalog had been applied to. */
+  /**
+   * It is no plain call of a stored procedure, or it discarded effects that the catalog had been
+   * applied to.
+   */
   public static final int ANY = 4;
 
   public static final int BIT_COUNT = 3;

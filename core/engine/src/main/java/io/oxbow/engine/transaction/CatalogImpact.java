@@ -43,12 +43,17 @@ public final class CatalogImpact implements ExecutionFilter {
   /** The guards of both catalogs that may decide differently in the other. */
   private final List<Guard> changedGuards;
 
+  /** The keys that the changed restrictions name. */
+  private final Set<String> changedRestrictionKeys = new HashSet<>();
+
   // A matcher caches the selectors of one catalog.
   private final RestrictionMatcher matcherBefore = new RestrictionMatcher();
   private final RestrictionMatcher matcherAfter = new RestrictionMatcher();
 
   private final boolean hasChangedFieldNames;
   private final boolean hasChangedRules;
+  private final boolean mayAffectCalls;
+  private boolean hasChangedValueRestriction;
   private boolean hasChangedSites;
   private boolean hasChangedIndexes;
   private boolean hasChangedFeatureVersion;
@@ -78,6 +83,20 @@ public final class CatalogImpact implements ExecutionFilter {
         Stream.concat(before.getGuards().stream(), after.getGuards().stream())
             .filter(guard -> hasChangedSelection || isChanged(guard.getRecord()))
             .toList();
+    mayAffectCalls =
+        !changedProcedures.isEmpty()
+            || hasChangedSites
+            || hasChangedAcceptanceKey
+            || !before.hasSameRevocations(after);
+    Stream.concat(
+            before.getRestrictions().getAll().stream(), after.getRestrictions().getAll().stream())
+        .filter(restriction -> changedRestrictionIds.contains(restriction.id()))
+        .forEach(this::addChangedRestriction);
+  }
+
+  private void addChangedRestriction(Restriction restriction) {
+    changedRestrictionKeys.addAll(restriction.keys());
+    hasChangedValueRestriction |= restriction.index() != null;
   }
 
   /** Returns true if the filter must not be used, because it does not know what changed. */
@@ -120,16 +139,25 @@ public final class CatalogImpact implements ExecutionFilter {
 
   @Override
   public boolean matchesExecution(
-      Write write, int catalogUses, Supplier<List<RowAccess>> accesses) {
+      Supplier<Write> write, int catalogUses, Supplier<List<RowAccess>> accesses) {
     boolean hasChangedRestrictions = !changedRestrictionIds.isEmpty() || !changedGuards.isEmpty();
-    if (affectsCall(write)
-        || (catalogUses & CatalogUse.ANY) != 0
+    if ((catalogUses & CatalogUse.ANY) != 0
         || ((catalogUses & CatalogUse.TOPOLOGY) != 0 && hasChangedSites)
-        || ((catalogUses & CatalogUse.RESTRICTIONS) != 0 && hasChangedRestrictions)) {
+        || ((catalogUses & CatalogUse.RESTRICTIONS) != 0 && hasChangedRestrictions)
+        || (mayAffectCalls && affectsCall(write.get()))) {
       return true;
     }
     return (hasChangedIndexes || hasChangedFieldNames || hasChangedRestrictions)
-        && accesses.get().stream().anyMatch(this::affectsRow);
+        && affectsAnyRow(accesses.get());
+  }
+
+  private boolean affectsAnyRow(List<RowAccess> accesses) {
+    for (RowAccess access : accesses) {
+      if (affectsRow(access)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Compares what every execution looks up: its procedure, its caller and its site. */
@@ -138,7 +166,6 @@ public final class CatalogImpact implements ExecutionFilter {
     return site == null
         || write.getProcedureVersion() == 0
         || write.isInline()
-        || write.getRetry() != null
         || (!changedProcedures.isEmpty() && changedProcedures.contains(write.getProcedure()))
         || ((hasChangedRules || hasChangedSites) && before.isSuperseded(write))
         || isRevocationChanged(
@@ -181,6 +208,14 @@ public final class CatalogImpact implements ExecutionFilter {
         || (access.isWritten() && (hasChangedIndex(key) || mayChangeLayout(access)))
         || (!changedRestrictionIds.isEmpty()
             && isGuarded(before.getGuards(), key)
+            && mayBeSelected(access));
+  }
+
+  /** Returns whether a changed restriction selects the row. Only one by value needs its content. */
+  private boolean mayBeSelected(RowAccess access) {
+    RecordKey key = access.getKey();
+    return changedRestrictionKeys.contains(key.getKey())
+        || (hasChangedValueRestriction
             && (isRestrictionChanged(key, access.loadInput())
                 || isRestrictionChanged(key, access.loadOutput())));
   }

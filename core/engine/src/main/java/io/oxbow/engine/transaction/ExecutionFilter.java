@@ -24,9 +24,10 @@ public interface ExecutionFilter {
   }
 
   /**
-   * Returns whether {@code write} must run again.
+   * Returns whether {@code write} must run again. Both suppliers read pages of the view.
    *
    * @param catalogUses the {@link CatalogUse} bits of its last execution
    */
-  boolean matchesExecution(Write write, int catalogUses, Supplier<List<RowAccess>> accesses);
+  boolean matchesExecution(
+      Supplier<Write> write, int catalogUses, Supplier<List<RowAccess>> accesses);
 }

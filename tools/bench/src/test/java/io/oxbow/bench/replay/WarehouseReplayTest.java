@@ -18,6 +18,8 @@ import io.oxbow.engine.record.PartitionSet;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.record.RecordReader;
 import io.oxbow.engine.transaction.CatalogImpact;
+import io.oxbow.engine.transaction.ExecutionFilter;
+import io.oxbow.engine.transaction.ExecutionFilter.RowAccess;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Caller;
 import io.oxbow.engine.write.Role;
@@ -45,6 +47,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,6 +87,30 @@ final class WarehouseReplayTest {
     @Override
     public List<RecordKey> listKeys(RecordKey start, RecordKey end, int limit) {
       return rows.subMap(start, end).keySet().stream().limit(limit).toList();
+    }
+  }
+
+  private record CountedAccess(RowAccess access, AtomicInteger loadCount) implements RowAccess {
+    @Override
+    public RecordKey getKey() {
+      return access.getKey();
+    }
+
+    @Override
+    public boolean isWritten() {
+      return access.isWritten();
+    }
+
+    @Override
+    public byte[] loadInput() {
+      loadCount.incrementAndGet();
+      return access.loadInput();
+    }
+
+    @Override
+    public byte[] loadOutput() {
+      loadCount.incrementAndGet();
+      return access.loadOutput();
     }
   }
 
@@ -197,6 +224,44 @@ final class WarehouseReplayTest {
         .isBetween(1L, fewCount);
     assertThat(changeCatalog("revoke", "{`principal`:`scanners`,`all_pending_writes`:true}"))
         .isEqualTo(tail.size());
+  }
+
+  @Test
+  void recallByKeysLoadsNeitherWritesNorRows() throws WriteRefusedException {
+    appendWrites(TAIL_LENGTH);
+    commitCall(
+        "place_restriction",
+        Map.of("name", "n", "reason", "recall", "keys", List.of("pallet/none")));
+    CatalogImpact impact = new CatalogImpact(viewCatalog, catalog);
+    AtomicInteger loadCount = new AtomicInteger();
+    ExecutionFilter countingFilter =
+        (write, uses, accesses) ->
+            impact.matchesExecution(
+                () -> {
+                  loadCount.incrementAndGet();
+                  return write.get();
+                },
+                uses,
+                () ->
+                    accesses.get().stream()
+                        .<RowAccess>map(access -> new CountedAccess(access, loadCount))
+                        .toList());
+
+    assertThat(view.estimateReplayRatio(countingFilter)).isLessThan(0.1);
+    assertThat(loadCount).hasValue(0);
+  }
+
+  @Test
+  void recallReplaysABuiltInProcedure() throws WriteRefusedException {
+    Map<String, Object> arguments =
+        Map.of("partition", SITE, "records", Map.of("note/1", Map.of("text", "a")));
+    Operation operation = new Operation("put_records", arguments);
+    appendWrite(createWrite(new WorkloadWrite(0, "import", 1, operation, 0, false), SITE));
+
+    assertThat(
+            changeCatalog(
+                "place_restriction", "{`name`:`n`,`reason`:`recall`,`keys`:[`pallet/none`]}"))
+        .isOne();
   }
 
   @Test

@@ -65,8 +65,6 @@ export class PendingWrite {
   /** The value of `performance.now()` at its submission, unless it is resumed. */
   monotonicSubmissionMillis: number | undefined;
   prediction: WriteReply | undefined;
-  /** Whether its prediction held for an only copy, and another copy may exist. */
-  withholdsPredictions = false;
   /** The refusal because of which it is sent with `"on_refusal": "submit"`. */
   submittedRefusal: Problem | undefined;
   /** Whether its last refusal was of such an attempt. */

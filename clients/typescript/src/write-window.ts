@@ -231,6 +231,7 @@ export class WriteWindow {
     { answeringDestination, isOnlyCopy }: BatchDelivery,
   ): Promise<BatchFailure | undefined> {
     const conflicts: PendingWrite[] = [];
+    let hasUnconfirmedPrediction = false;
     for (const [index, result] of results.entries()) {
       const write = batch[index]!;
       write.possiblyAccepted ||= !("error" in result) || result.error.code === "outcome_unknown";
@@ -238,11 +239,17 @@ export class WriteWindow {
         const isBinding =
           isPredictedConflict(result) && write.body.on_predicted_conflict !== "submit";
         // The node may have taken its copy for the only one.
-        write.withholdsPredictions ||= !isOnlyCopy && (isBinding || hasChoice(result));
+        hasUnconfirmedPrediction ||= !isOnlyCopy && (isBinding || hasChoice(result));
         if (isOnlyCopy && isBinding) {
           conflicts.push(write);
         }
       }
+    }
+    if (hasUnconfirmedPrediction) {
+      // The node then confirms or withholds each prediction, and logs what the application is told,
+      // on which the listing of the verdict depends.
+      this.resendFrom(batch[0]!.sequence);
+      return undefined;
     }
     await this.#keepAcknowledgements(batch, results);
     if (conflicts.length > 0) {
@@ -378,16 +385,9 @@ export class WriteWindow {
     const changed: PendingWrite[] = [];
     for (const [index, result] of results.entries()) {
       const write = batch[index]!;
-      if (
-        !("error" in result) &&
-        result.observations &&
-        !write.observations &&
-        !(write.withholdsPredictions && hasChoice(result))
-      ) {
+      if (!("error" in result) && result.observations && !write.observations) {
         write.observations = result.observations;
-        write.firstPrediction = write.withholdsPredictions
-          ? undefined
-          : findPrediction(write.body, result);
+        write.firstPrediction = findPrediction(write.body, result);
         changed.push(write);
       }
     }
@@ -497,9 +497,7 @@ export class WriteWindow {
       write.body.on_predicted_conflict === "reject" &&
       isPredictedConflict(reply) &&
       !this.queue.hasBindingConflict(write);
-    return isUnbound || (write.withholdsPredictions && reply.status === "tentative")
-      ? deferPrediction(reply)
-      : reply;
+    return isUnbound ? deferPrediction(reply) : reply;
   }
 
   #updatePrediction(write: PendingWrite, prediction: WriteReply): void {

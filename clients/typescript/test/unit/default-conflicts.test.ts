@@ -53,15 +53,26 @@ test("a write that waited asks for a listing", async (context) => {
 });
 
 for (const fields of [{ outcome: "conflict" }, { observations: "Ag", result: { dock: "D1" } }]) {
-  test(`after an unanswered attempt, ${Object.keys(fields)} is withheld`, async (context) => {
+  test(`after an unanswered attempt, the node withholds ${Object.keys(fields)}`, async (context) => {
     const site = new MockSite(context);
     site.answerBatch = (writes) =>
       site.batches.length === 1
         ? Promise.reject(new TypeError("Failed to fetch"))
-        : answerWrites(writes, (write) => ({ ...createReply(write, "tentative"), ...fields }));
+        : answerWrites(writes, (write) => ({
+            ...createReply(write, "tentative"),
+            ...(site.batches.length === 2 ? fields : { outcome: "deferred" }),
+          }));
     const { session } = await site.openSession();
     const { outcome, result } = await (await session.submitWrite(CALL)).acknowledgement;
     assert.deepEqual([outcome, result], ["deferred", undefined]);
+    assert.deepEqual(
+      site.sentWrites.map((write) => [write.attempt, write.observations]),
+      [
+        ["first", undefined],
+        [undefined, undefined],
+        [undefined, undefined],
+      ],
+    );
   });
 }
 

@@ -192,7 +192,7 @@ test("a conflict is deferred after an unanswered attempt", async (context) => {
   assert.deepEqual([outcome, reason], ["deferred", undefined]);
   assert.deepEqual(
     site.sentWrites.map((sent) => sent.attempt),
-    ["first", undefined],
+    ["first", undefined, undefined],
   );
 });
 

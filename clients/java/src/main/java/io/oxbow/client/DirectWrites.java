@@ -79,9 +79,16 @@ final class DirectWrites {
       return fetchReply(later, verdictWait);
     }
     WriteReply reply = Objects.requireNonNull(result.value());
-    return !result.isOnlyCopy() && BindingConflicts.needsOnlyCopy(reply, policy)
-        ? BindingConflicts.deferPrediction(reply)
-        : reply;
+    if (result.isOnlyCopy() || !BindingConflicts.needsOnlyCopy(reply, policy)) {
+      return reply;
+    }
+    try {
+      // The node confirms or withholds the prediction, and lists the verdict accordingly.
+      WriteReply confirmed = fetchReply(later, verdictWait);
+      return isRejecting ? BindingConflicts.deferConflict(confirmed) : confirmed;
+    } catch (RefusedException | UnavailableException e) {
+      return BindingConflicts.deferPrediction(reply);
+    }
   }
 
   private WriteReply fetchReply(JsonNode body, Duration verdictWait) {

@@ -397,8 +397,9 @@ final class BatchSender {
 
   private void handleReply(Batch batch, List<BatchReply.Result> results, Result<BatchReply> result)
       throws IOException {
-    if (!result.isOnlyCopy()) {
-      withholdPredictions(batch, results);
+    if (!result.isOnlyCopy() && hasUnconfirmedPrediction(batch, results)) {
+      resendAsLaterAttempt(batch, results);
+      return;
     }
     keepAcknowledgements(batch, results);
     int firstErrorIndex = -1;
@@ -444,15 +445,31 @@ final class BatchSender {
   }
 
   /** The node may have taken its copy of each first attempt for the only one. */
-  private void withholdPredictions(Batch batch, List<BatchReply.Result> results) {
+  private boolean hasUnconfirmedPrediction(Batch batch, List<BatchReply.Result> results) {
     for (int index = 0; index < batch.writes().size(); index++) {
-      ChainedWrite write = batch.writes().get(index);
       WriteReply reply = results.get(index).write();
-      write.withholdsPredictions |=
-          reply != null
-              && sentWrites.get(index).isFirstAttempt()
-              && BindingConflicts.needsOnlyCopy(reply, write.conflictPolicy);
+      if (reply != null
+          && sentWrites.get(index).isFirstAttempt()
+          && BindingConflicts.needsOnlyCopy(reply, batch.writes().get(index).conflictPolicy)) {
+        return true;
+      }
     }
+    return false;
+  }
+
+  /**
+   * Treats the reply as lost. The node then confirms or withholds each prediction, and logs what
+   * the application is told, on which the listing of the verdict depends.
+   */
+  private void resendAsLaterAttempt(Batch batch, List<BatchReply.Result> results) {
+    for (int index = 0; index < batch.writes().size(); index++) {
+      Problem problem = results.get(index).error();
+      if (problem == null || problem.hasCode(ErrorCode.OUTCOME_UNKNOWN)) {
+        batch.writes().get(index).markOutcomeUnknown();
+        queue.markHeld(batch.writes().get(index).sequence);
+      }
+    }
+    rewindTo(batch.getFirst().sequence);
   }
 
   /** Precedes the acknowledgements, since the application may act on them and stop. */
@@ -464,8 +481,7 @@ final class BatchSender {
       if (write != null
           && reply != null
           && reply.observations() != null
-          && write.stored.observations() == null
-          && !(write.withholdsPredictions && BindingConflicts.hasChoice(reply))) {
+          && write.stored.observations() == null) {
         write.stored =
             write.stored.withAcknowledgement(
                 reply.observations(), Predictions.findPrediction(write, reply));

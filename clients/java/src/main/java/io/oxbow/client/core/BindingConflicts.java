@@ -35,7 +35,7 @@ public final class BindingConflicts {
     return hasChoice(reply) || (isPredictedConflict(reply) && !SUBMIT.equals(policy));
   }
 
-  static boolean hasChoice(WriteReply reply) {
+  private static boolean hasChoice(WriteReply reply) {
     String observations = reply.observations();
     return !reply.hasVerdict()
         && observations != null

@@ -35,9 +35,6 @@ final class ChainedWrite {
   /** The refusal because of which the write is sent with {@code "on_refusal": "submit"}. */
   @Nullable Problem submittedRefusal;
 
-  /** Whether its prediction held for an only copy, and another copy may exist. */
-  boolean withholdsPredictions;
-
   int refusalCount;
   @Nullable WriteReply prediction;
   @Nullable WriteReply verdict;

@@ -20,7 +20,6 @@ final class Predictions {
   static @Nullable Prediction findPrediction(ChainedWrite write, WriteReply reply) {
     // A binding conflict is either withheld, or certain to be the verdict.
     return reply.outcome() == Outcome.DEFERRED
-            || write.withholdsPredictions
             || (write.rejectsOnConflict && reply.outcome() == Outcome.CONFLICT)
         ? null
         : new Prediction(reply.outcome(), reply.result());

@@ -168,9 +168,6 @@ final class WriteChain {
 
   /** The application takes such a write's conflict as final, but another copy may still commit. */
   private static WriteReply withholdUnboundConflict(ChainedWrite write, WriteReply reply) {
-    if (write.withholdsPredictions) {
-      return BindingConflicts.deferPrediction(reply);
-    }
     return write.rejectsOnConflict && !write.stored.hasBindingConflict()
         ? BindingConflicts.deferConflict(reply)
         : reply;

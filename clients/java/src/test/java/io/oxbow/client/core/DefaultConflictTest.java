@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The fields with which a call without {@code on_predicted_conflict} is sent. */
 class DefaultConflictTest {
@@ -50,18 +52,26 @@ class DefaultConflictTest {
     assertThat(listSentFields()).containsExactly("first submit", "null submit");
   }
 
-  @Test
-  void hedgedConflictAndChoiceAreDeferred() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"CONFLICT, AQ", "APPLIED, Ag"})
+  void hedgedConflictAndChoiceAreLeftToTheNodeToWithhold(Outcome outcome, String observations)
+      throws IOException {
     device.learnValidationScopes();
     site.replyDroppingNodes.add(0);
+    site.fieldRefusals =
+        write -> {
+          boolean isWithheld = site.receivedWrites.size() > 2;
+          site.predictedOutcome = isWithheld ? Outcome.DEFERRED : outcome;
+          site.observations = isWithheld ? null : observations;
+          return null;
+        };
     device.submitWrite("claim");
-    site.predictedOutcome = Outcome.APPLIED;
-    site.observations = "Ag";
-    site.replyDroppingNodes.clear();
-    site.replyDroppingNodes.add(1);
-    device.submitWrite("choose");
-    assertThat(device.acknowledgedOutcomes).containsExactly(Outcome.DEFERRED, Outcome.DEFERRED);
-    assertThat(device.core.listPendingWrites().get(1).write().observations()).isNull();
+    site.runMillis(1000);
+    assertThat(site.receivedWrites)
+        .extracting(OutgoingWrite::attempt)
+        .containsExactly("first", null, null);
+    assertThat(device.acknowledgedOutcomes).containsExactly(Outcome.DEFERRED);
+    assertThat(device.core.listPendingWrites().get(0).write().observations()).isNull();
   }
 
   @Test

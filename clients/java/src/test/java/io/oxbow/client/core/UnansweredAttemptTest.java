@@ -194,7 +194,7 @@ class UnansweredAttemptTest {
     assertThat(device.events).isEmpty();
     assertThat(site.receivedWrites)
         .extracting(OutgoingWrite::attempt)
-        .containsExactly("first", null);
+        .containsExactly("first", null, null);
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.oxbow.client.ExceptionFilter;
 import io.oxbow.client.Freight;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
+import io.oxbow.engine.write.Role;
 import io.oxbow.fleet.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -178,6 +180,55 @@ abstract class DeviceScenarios extends ClientScenarios {
               .extracting(entry -> entry.procedure())
               .containsExactly("reserve_stock", "receive_stock");
         });
+  }
+
+  /** The first node answers only once a hedge is on its way, which never arrives. */
+  @Test
+  void conflictThatIsDeferredAfterAHedgeIsListed() {
+    String token = cluster.getKeys().issueToken("scanner", Role.SCANNER, List.of(SITE, OTHER_SITE));
+    cluster.cut(SITE);
+    fixture.waitUntilDisconnected();
+    runForEachClient(
+        (driver, name) -> {
+          CountDownLatch hedge = new CountDownLatch(1);
+          try (FaultyProxy network =
+              new FaultyProxy(
+                  cluster.getNodes(SITE),
+                  (nodeIndex, target, _) -> {
+                    if (target.getPath().endsWith("/batch") && nodeIndex > 0) {
+                      hedge.countDown();
+                      Thread.sleep(TIMEOUT);
+                    } else if (target.getPath().endsWith("/batch")) {
+                      hedge.await();
+                    }
+                    return null;
+                  })) {
+            driver.runCommand(createOpenCommand(network, token, name));
+            Map<String, ?> claim =
+                Map.of("partition", REGION, "sku", name, "reservation_id", name, "quantity", 1);
+            assertThat(
+                    acknowledgeWrite(driver, createCall("reserve_stock", claim))
+                        .path("outcome")
+                        .asText())
+                .isEqualTo("deferred");
+            driver.runCommand("close");
+          }
+        });
+    cluster.heal(SITE);
+    OxbowClient admin = cluster.createAdminClient();
+    ExceptionFilter filter = ExceptionFilter.NONE.withSite(SITE);
+    runForEachClient(
+        (_, name) ->
+            assertThat(
+                    Polling.waitUntil(
+                        TIMEOUT,
+                        () ->
+                            admin
+                                .getExceptions(filter, ExceptionFilter.State.OPEN, 0, 1000)
+                                .exceptions()
+                                .stream()
+                                .anyMatch(entry -> entry.session().startsWith(name + "."))))
+                .isTrue());
   }
 
   @Test

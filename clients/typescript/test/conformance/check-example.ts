@@ -26,6 +26,7 @@ await page.getByRole("button", { name: "Receive" }).click();
 await waitForText(page, "#write-4", "refused: ");
 await pressButton(page, "Show stock", "1");
 await waitForText(page, "#stock", `${SKU}: 0 available (tentative)`);
+await checkOutcomesSurviveAnOfflineReload(page);
 
 const secondTab = await browser.newPage();
 await connectScanner(secondTab);
@@ -67,6 +68,25 @@ await secondTab.getByLabel("Token").waitFor();
 assert.equal(await secondTab.getByLabel("Token").inputValue(), "");
 await browser.close();
 process.exit();
+
+async function checkOutcomesSurviveAnOfflineReload(target: Page): Promise<void> {
+  await target.evaluate(() => navigator.serviceWorker.ready.then(() => {}));
+  await browser.setOffline(true);
+  await target.reload();
+  await waitForText(target, "#write-1", "at the site, not yet final");
+  await waitForText(target, "#notices #write-2.partial", "only 3 of 5");
+  await waitForText(target, "#notices #write-3.rejected", "conflict");
+  const [granted, ...others] = await Promise.all(
+    [1, 2, 3].map((sequence) =>
+      target.locator(`#write-${sequence}`).evaluate((item) => {
+        const { color, backgroundColor, borderLeftColor } = getComputedStyle(item);
+        return [color, backgroundColor, borderLeftColor].join();
+      }),
+    ),
+  );
+  assert.ok(!others.includes(granted!), "neither has the colors of a granted scan");
+  await browser.setOffline(false);
+}
 
 async function checkImplausibleQuantity(target: Page): Promise<void> {
   await target.getByLabel("SKU").fill("bulk");

@@ -93,7 +93,9 @@ async function checkWitnessFaults(): Promise<void> {
       return value.scrollWidth - value.clientWidth;
     });
   assert.equal(valueOverflow, 0, "the longest state fits its tile at a phone's width");
-  await injectFaults("heal witness-2", "heal witness-3");
+  await injectFaults("cut witness-1");
+  await waitForTile("Loss of headquarters", "Waiting0 of 3");
+  await injectFaults("heal witness-1", "heal witness-2", "heal witness-3");
   await waitForText(pages, "#problems", HEALTHY);
 }
 

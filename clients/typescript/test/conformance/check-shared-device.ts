@@ -1,12 +1,14 @@
 // Operates the example page on a device that two workers and several tabs share, at a disconnected
-// site. It is run like check-offline-example.ts, with the same four lines of input.
+// site. It is run like check-offline-example.ts, with the same four lines of input. Each further
+// line is a token of `ana` that the site refuses.
 import assert from "node:assert/strict";
 import type { Page } from "playwright-core";
 import { OxbowClient } from "../../src/index.js";
 import { startBrowserCheck } from "./chromium.js";
 
 const { browser, pageUrl, nodeUrls, token } = await startBrowserCheck();
-const [firstToken = "", secondToken = "", adminToken = "", commitUrl = ""] = token.split("\n");
+const [firstToken = "", secondToken = "", adminToken = "", commitUrl = "", ...refusedTokens] =
+  token.split("\n");
 
 let page = await openPage();
 await signIn(page, firstToken);
@@ -14,6 +16,7 @@ await waitForText(page, "#connection", "Connected · ana");
 await page.evaluate(() => navigator.serviceWorker.ready.then(() => {}));
 await checkRejectionsStandOut();
 await checkOtherTabsAreSignedOut();
+await checkRefusedTokensDoNotSignIn();
 await checkTruncatedTokenShowsNothing();
 await checkDeviceHasOneOutbox();
 await checkDeliveredScansAreListed();
@@ -52,6 +55,19 @@ async function checkOtherTabsAreSignedOut(): Promise<void> {
     assert.equal(await tab.evaluate(() => sessionStorage.getItem("token")), null);
     assert.equal(await tab.getByLabel("Token").inputValue(), "");
     await tab.close();
+  }
+}
+
+async function checkRefusedTokensDoNotSignIn(): Promise<void> {
+  const [expiredToken = "", otherSiteToken = ""] = refusedTokens;
+  for (const [refusedToken, reason] of [
+    [expiredToken, "the token expired"],
+    [otherSiteToken, "is not valid"],
+  ] as const) {
+    await signIn(page, refusedToken);
+    await waitForText(page, "#error", reason);
+    await page.locator("#sign-in:visible").waitFor();
+    assert.equal(await page.locator("li:visible").count(), 0, "the worker's notices are hidden");
   }
 }
 

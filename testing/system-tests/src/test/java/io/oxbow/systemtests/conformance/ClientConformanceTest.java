@@ -19,6 +19,7 @@ import io.oxbow.client.Freight;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.cluster.ClusterNode;
+import io.oxbow.engine.write.Role;
 import io.oxbow.fleet.Polling;
 import io.oxbow.systemtests.Commands;
 import java.io.IOException;
@@ -358,7 +359,13 @@ class ClientConformanceTest extends ClientScenarios {
             cluster.issueToken("ana", SITE),
             cluster.issueToken("bo", SITE),
             cluster.getAdminToken(),
-            cluster.getNodes("hq").getFirst().url().toString()));
+            cluster.getNodes("hq").getFirst().url().toString(),
+            cluster
+                .getKeys()
+                .issueTokens(List.of("ana"), Role.SCANNER, List.of(SITE), Duration.ofMillis(1))
+                .getFirst()
+                .bearerToken(),
+            cluster.issueToken("ana", ClientFixture.OTHER_SITE)));
   }
 
   private static void runBrowserCheck(String script) throws Exception {

@@ -8,3 +8,12 @@
 - **Limit.** A merge is not listed before the upgrade is finalized.
 - **Tests.** `DefaultConflictTest`: `rejectionOfADeliveredScanIsListed`, `deliveredScanWhoseFirstReplyWasLostIsListedOnce`, `deliveredScanWhoseWorkerWasToldIsNotListed`, `partialGrantOfADeliveredScanIsListed` and `partialGrantOfAQueuedScanIsListedOnce`.
 - **Cost.** Two bytes in each unattended write, in write format 6, and one more copy of each that has a conflict, or that is resent after a merge or a deferral.
+
+## A verdict that overtook the resend
+
+- **Found by** an independent tester (a model) of the clients' history.
+- **Symptom.** A scan's reply was lost, and its device returned after the rejection. The worker may have left, and nothing was listed.
+- **Cause.** The verdict stream resolved the write, so the resend with `list` was never sent. The TypeScript client did so only behind a blocked write.
+- **Fix.** The rejection or merge of a write that was never acknowledged waits for the answer to its resend, unless that write is itself blocked.
+- **Cost.** Such a verdict is reported up to one backoff later.
+- **Tests.** The Java client's `DefaultConflictTest.unansweredWriteAsksForAListingAlthoughTheStreamHasItsVerdict`, and `older-node.test.ts`.

@@ -338,13 +338,29 @@ export class WriteWindow {
     write.verdict = status;
     if (this.#findNoopRefusal(write)) {
       this.resendFrom(write.sequence);
-    } else if (write.acknowledged || this.chain?.block) {
+    } else if (write.acknowledged || (this.chain?.block && !this.#needsListing(write, status))) {
       this.setOutcome(write, { kind: "verdict", verdict: status });
     } else if (write.decided) {
       // Only the answer to sending the write shows that the id is its own.
       this.resendFrom(write.sequence);
     }
     return true;
+  }
+
+  /**
+   * Returns whether `verdict`, of a write behind a blocked one, must wait for the answer to sending
+   * it. Only a resend tells a node that the worker got no answer, so that it lists a rejection or a
+   * merge.
+   */
+  #needsListing(write: PendingWrite, verdict: WriteReply): boolean {
+    return (
+      write.sequence > this.chain!.block!.sequence &&
+      verdict.outcome !== "applied" &&
+      write.body.on_predicted_conflict === undefined &&
+      !write.wasEverAcknowledged() &&
+      !write.decided &&
+      !this.queue.isHeldElsewhere(write)
+    );
   }
 
   setOutcome(write: PendingWrite, outcome: Outcome): void {

@@ -81,3 +81,25 @@ test("a queued call of a new procedure waits for the upgrade", async (context) =
   await waitUntil(() => errors.length + events.length > 0);
   assert.equal(session.listPendingWrites()[0]?.blockingProblem?.code, "unknown_procedure");
 });
+
+test("an unanswered write behind a blocked one asks for the listing of its rejection", async (context) => {
+  const site = new MockSite(context);
+  const store = await acknowledgeWrites(site, 1);
+  site.answerBatch = () => Promise.reject(new TypeError("Failed to fetch"));
+  const { session } = await site.openSession({ store });
+  const unanswered = await session.submitWrite(CALL);
+  await session.close();
+  const rejection = { ...createReply(unanswered, "rejected"), outcome: "conflict" };
+  const policies: unknown[] = [];
+  site.answerBatch = (writes) => {
+    if (writes[0]!.sequence === 1) {
+      return answerWrites(writes, () => refuseField("observations"));
+    }
+    policies.push(writes[0]!.on_predicted_conflict);
+    return answerWrites(writes, () => rejection);
+  };
+  site.streamedVerdicts = [createReply(site.sentWrites[0]!), rejection];
+  const { events } = await site.openSession({ store });
+  await waitUntil(() => events.length === 2);
+  assert.deepEqual([events, policies], [["1 committed", "2 rejected"], ["list"]]);
+});

@@ -95,6 +95,9 @@ final class WriteChain {
       resolveWrite(write);
     } else {
       updatePrediction(write, reply);
+      if (write.verdict != null && isOwnId(write)) {
+        resolveWrite(write);
+      }
     }
   }
 
@@ -111,6 +114,8 @@ final class WriteChain {
         // It overtook the acknowledgement, so it is unknown which of the two is newer.
         follower.markPredictionsStale();
       }
+    } else if (isOwnId(write) && needsListing(write, status)) {
+      write.verdict = status;
     } else if (isOwnId(write)) {
       applyAcknowledgement(write, status);
     } else {
@@ -149,6 +154,18 @@ final class WriteChain {
   private boolean isOwnId(ChainedWrite write) {
     return !write.stored.session().equals(queue.core.name)
         || (write.hasOwnAnswer() && write.stored.noopCause() == null);
+  }
+
+  /**
+   * Returns whether {@code verdict} must wait for the answer to sending {@code write}. Only a
+   * resend tells a node that the worker got no answer, so that it lists a rejection or a merge.
+   */
+  private boolean needsListing(ChainedWrite write, WriteReply verdict) {
+    return verdict.outcome() != WriteReply.Outcome.APPLIED
+        && write.conflictPolicy == null
+        && !write.wasEverAcknowledged()
+        && !write.awaitsVerdict()
+        && queue.core.findHoldingSite(write.stored) == null;
   }
 
   private void markAcknowledged(ChainedWrite write, WriteReply reply) {

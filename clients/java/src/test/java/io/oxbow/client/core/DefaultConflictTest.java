@@ -43,6 +43,23 @@ class DefaultConflictTest {
   }
 
   @Test
+  void unansweredWriteAsksForAListingAlthoughTheStreamHasItsVerdict() throws IOException {
+    device.submitWrite("pending");
+    site.replyDroppingNodes.addAll(List.of(0, 1, 2));
+    device.submitWrite("claim");
+    site.runMillis(1000);
+    site.commitLog();
+    site.replyDroppingNodes.clear();
+    site.isReachable = false;
+    site.runMillis(15_000);
+    site.receivedWrites.clear();
+    site.isReachable = true;
+    site.runMillis(3000);
+    assertThat(listSentFields()).containsExactly("null list");
+    assertThat(device.events).hasSize(2);
+  }
+
+  @Test
   void submittedConflictBindsNothing() throws IOException {
     device.core.submitWrites(
         List.of(ProcedureCall.of("claim", Map.of()).withSubmissionOnConflict().toBody("", 0, 0)));

@@ -84,6 +84,7 @@
 | `LongSessionTokenTest` | Replaced by `ClientSecurityTest.mergesTheTokensOfAThousandPendingSessionsIntoOneThatCoversThem`, which merges as many sessions through a node, requires 8 KiB in place of 16, and checks that each write stays covered. Its marks have stamps | No node since release 0.5.0 issues a pending mark without a stamp, and the [fix](bug-many-outboxes-exceed-token-limit.md) is in the node, not in `merge` |
 | `RevocationTimeTest.pendingWriteOfARevokedNodeIsListed`, and the last row in `BulkImportInputTest.cellThatEqualsTheKeyColumnNameIsData` | Stricter. Expected failures became assertions | Fixed |
 | `ArchitectureTest`'s methods of `Catalog` | Executions may call `getNodeRevocationCsn` | `CatalogImpact` replays all writes when its record changes |
+| The tester's script `prometheus_rules_miss_series` | Its scrape has `honor_labels: true`. Without that, a real Prometheus still renames the gauges' label to `exported_site` | The manual [now requires that setting](bug-alerts-miss-series.md) |
 | The clients' tests of a conflict or a choice after an unanswered attempt | They require one more send. With the default policy, the scripted node answers that one `deferred`, where the client had to replace the prediction | [Only the node can list what it withholds](bug-client-deferred-conflict-is-not-listed.md). A conformance case checks the `deferred` and the listing at real nodes |
 | `SegmentLogFaultTest`, `MissingSegmentTest`, `DigestPaceTest` | Stricter. Expected failures became assertions, and damage to each of the 17 groups before the last must be found. The first two select the files `*.log`, and the third gives the site node the product's own source | [A log's directory has a marker file](bug-damage-passes-for-old-disk.md), and [a site node estimates its records](bug-divergence-is-found-late.md) |
 | `DuplicateBacklogTest` | It counts each command's seeks on the executor loop, in place of its duplicates, with the same limit of 100 | The seeks moved to the workers, as its journal file had foreseen |

@@ -88,9 +88,18 @@ public final class WriteForwarding {
     }
 
     private void respond(List<WriteResult> results, SessionToken token) {
-      if (tryEnd()) {
+      if (isEnded) {
+        return;
+      }
+      // The reply names this node's scope, so the client could never satisfy a peer with another.
+      if (results.stream().noneMatch(result -> hasCode(result, ErrorCode.SCOPE_CHANGED))) {
+        var _ = tryEnd();
         forwardedWrites.add(results.size());
         responder.respond(results, token);
+      } else if (results.stream().allMatch(WriteForwarding::isRefusedForScope)) {
+        askNextPeer();
+      } else {
+        acceptSecondCopy();
       }
     }
 
@@ -142,6 +151,15 @@ public final class WriteForwarding {
       timer.cancel();
       return wasRunning;
     }
+  }
+
+  private static boolean isRefusedForScope(WriteResult result) {
+    return hasCode(result, ErrorCode.SCOPE_CHANGED)
+        || hasCode(result, ErrorCode.PREDECESSOR_REFUSED);
+  }
+
+  private static boolean hasCode(WriteResult result, ErrorCode code) {
+    return result instanceof Refusal refusal && refusal.code() == code;
   }
 
   private static Refusal qualifyRefusal(Refusal refusal) {

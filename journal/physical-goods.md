@@ -19,6 +19,12 @@ A seed takes about 1 s of CPU time, against 55 ms before. Much of that links the
 | A wrong receipt has 40 units | With 900, a wrong revert failed for lack of stock |
 | Each visit has a bay of its own | A correction that replaced the receipt of a return changed only the location |
 
+## 1,000 seeds
+
+Seeds 1 to 1,000 pass. They check the location of 3,575 of 5,000 pallets, the units of 2,856 of 3,000 SKUs, and 912 of 1,000 bays. The others end with a listed write, a refused receipt or an uncorrected mistake.
+
+The model found no new fault of the store. Three seeds failed at first through the test's own faults: in seed 79 a scheduled heal ended a later cut, and in seeds 792 and 852 a worker's answer arrived after the next move.
+
 ## Each fix taken out
 
 Each row is a build with that one change, run from seed 1 until the test failed. The unchanged build passes those seeds.

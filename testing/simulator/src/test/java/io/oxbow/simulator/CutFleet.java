@@ -96,6 +96,7 @@ final class CutFleet implements AutoCloseable {
   private final Map<String, List<Pending>> pendingBySite = new HashMap<>();
   private final Map<String, Long> sequencesBySite = new HashMap<>();
   private final Set<String> cutSites = new HashSet<>();
+  private boolean hasStartedCalls;
 
   CutFleet(long seed) {
     simulation = new Simulation(seed);
@@ -172,12 +173,16 @@ final class CutFleet implements AutoCloseable {
         arguments.stream()
             .map(each -> new WriteSubmission(createCall(Catalog.HEADQUARTERS, procedure, each)))
             .toList();
+    hasStartedCalls = true;
     commitNode.submitWrites(
         CONTEXT,
         submissions,
         0,
         Responders.create(
-            (results, _) -> onVerdicts.accept(results),
+            (results, _) -> {
+              hasStartedCalls = false;
+              onVerdicts.accept(results);
+            },
             refusal -> {
               throw new AssertionError(refusal);
             }));
@@ -243,6 +248,7 @@ final class CutFleet implements AutoCloseable {
   }
 
   private void waitUntilSettled() {
+    simulation.runUntil(() -> !hasStartedCalls, TIMEOUT_MILLIS);
     List<String> connectedSites = SITES.stream().filter(site -> !isCut(site)).toList();
     for (long startMillis = simulation.getNowMillis();
         !connectedSites.stream().allMatch(this::isCurrent); ) {

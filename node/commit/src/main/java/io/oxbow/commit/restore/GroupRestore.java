@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -141,7 +142,9 @@ public final class GroupRestore {
 
   private CompletableFuture<RestoreReport> claimGeneration(int generation) {
     RestorePlan.checkGeneration(generation);
-    return pollWitnesses(waitMillis -> client.claim(generation, historyId, waitMillis))
+    LongFunction<CompletableFuture<WitnessSurvey>> claim =
+        waitMillis -> client.claim(generation, historyId, waitMillis);
+    return pollWitnesses(claim)
         .thenCompose(
             survey -> {
               if (survey.isRefused()) {
@@ -153,7 +156,7 @@ public final class GroupRestore {
                             + " the old group, so start them and restore again")
                         .formatted(generation, survey.describe()));
               }
-              return plan.updatePlan(survey)
+              return plan.updatePlan(survey, claim)
                   .thenCompose(
                       updated ->
                           // An override may have started this generation since the first plan.

@@ -1,6 +1,7 @@
 package io.oxbow.commit.restore;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.oxbow.commit.BackupDirectory.StoredBackup;
 import io.oxbow.commit.Backups;
@@ -15,12 +16,15 @@ import io.oxbow.storage.Disk;
 import io.oxbow.storage.UnusableDirectoryException;
 import io.oxbow.witness.Lineage;
 import io.oxbow.witness.WitnessClient;
+import io.oxbow.witness.WitnessException;
 import io.oxbow.witness.WitnessSurvey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -120,31 +124,86 @@ final class RestorePlan {
     StoredCommits stored = new StoredCommits(sources, namedBackup.historyId());
     return WitnessPolls.pollWitnesses(client::inspect)
         .thenCompose(
-            survey -> {
-              if (!survey.hasQuorum() && !acceptsGap) {
-                throw new UnusableDirectoryException(
-                    ("a restore needs two witnesses with their disks, but %s%s. Start them; if they"
-                            + " are lost, restore with --accept-gap, which may lose commits")
-                        .formatted(
-                            survey.describe(),
-                            revokedNames.isEmpty()
-                                ? ""
-                                : "; the revoked %s were not asked".formatted(revokedNames)));
+            first ->
+                followWithRetry(
+                    first,
+                    client::inspect,
+                    survey -> {
+                      checkSurvey(survey, acceptsGap, revokedNames);
+                      return followSurvey(survey, stored);
+                    }));
+  }
+
+  private static void checkSurvey(
+      WitnessSurvey survey, boolean acceptsGap, List<String> revokedNames) {
+    if (!survey.hasQuorum() && !acceptsGap) {
+      throw new UnusableDirectoryException(
+          ("a restore needs two witnesses with their disks, but %s%s. Start them; if they"
+                  + " are lost, restore with --accept-gap, which may lose commits")
+              .formatted(
+                  survey.describe(),
+                  revokedNames.isEmpty()
+                      ? ""
+                      : "; the revoked %s were not asked".formatted(revokedNames)));
+    }
+    if (survey.hasQuorum() && !survey.hasQuorumWithSpace()) {
+      throw new UnusableDirectoryException(
+          ("two witnesses must store the start record, but %s. Enlarge their disks or"
+                  + " raise witness.max_log_bytes, and restore again")
+              .formatted(survey.describe()));
+    }
+    checkGeneration(survey.getPromisedGeneration() + 1);
+  }
+
+  /**
+   * Repeats the plan with the answers to a claim. It replays only what is new, if it can.
+   *
+   * @param repeatClaim makes the same claim again, and gets the time to wait
+   */
+  CompletableFuture<Result> updatePlan(
+      WitnessSurvey claimed, LongFunction<CompletableFuture<WitnessSurvey>> repeatClaim) {
+    StoredCommits stored = new StoredCommits(sources, namedBackup.historyId());
+    return followWithRetry(claimed, repeatClaim, survey -> followSurvey(survey, stored));
+  }
+
+  /**
+   * A witness may fail after it has answered {@code survey}, as when a read finds damage to its
+   * log. If a read then times out, {@code follow} runs once more with a new result of {@code poll}.
+   * That needs a quorum, so that a retry never loses a released entry.
+   */
+  private CompletableFuture<Result> followWithRetry(
+      WitnessSurvey survey,
+      LongFunction<CompletableFuture<WitnessSurvey>> poll,
+      Function<WitnessSurvey, CompletableFuture<Result>> follow) {
+    Selection previous = followed;
+    return follow
+        .apply(survey)
+        .exceptionallyCompose(
+            failure -> {
+              Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+              if (!(cause instanceof WitnessException)) {
+                return failedFuture(failure);
               }
-              if (survey.hasQuorum() && !survey.hasQuorumWithSpace()) {
-                throw new UnusableDirectoryException(
-                    ("two witnesses must store the start record, but %s. Enlarge their disks or"
-                            + " raise witness.max_log_bytes, and restore again")
-                        .formatted(survey.describe()));
-              }
-              checkGeneration(survey.getPromisedGeneration() + 1);
-              return followSurvey(survey, stored);
+              return WitnessPolls.pollWitnesses(poll)
+                  .thenCompose(
+                      next -> {
+                        if (!next.hasQuorum() || hasSameWitnesses(survey, next)) {
+                          return failedFuture(failure);
+                        }
+                        LOG.warn("a witness has failed; continuing with: {}", next.describe());
+                        if (!Objects.equals(followed, previous)) {
+                          // The replay may have executed entries that only that witness had.
+                          installNamedBackup();
+                          followed = null;
+                        }
+                        return follow.apply(next);
+                      });
             });
   }
 
-  /** Repeats the plan with the answers to a claim. It replays only what is new, if it can. */
-  CompletableFuture<Result> updatePlan(WitnessSurvey claimed) {
-    return followSurvey(claimed, new StoredCommits(sources, namedBackup.historyId()));
+  private static boolean hasSameWitnesses(WitnessSurvey first, WitnessSurvey second) {
+    return first.listUnusedNames().equals(second.listUnusedNames())
+        && first.listSilentNames().equals(second.listSilentNames());
   }
 
   static void checkGeneration(int generation) {

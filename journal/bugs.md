@@ -12,7 +12,7 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 | Stale answers | [a cut member](bug-stale-member-reports-fleet-state.md), [a recall's CSN](bug-latest-read-omits-recall.md) | A read index for each such request, which fails while the group cannot commit |
 | Final refusals | [forwarded writes](bug-forwarded-write-refused-but-committed.md), [linked writes](bug-linked-write-passes-refused-predecessor.md) | More `outcome_unknown`. Command version 5 |
 | Wrong records | [hints](bug-wrong-value-spreads-through-hints.md), [repairs](bug-repair-copies-diverged-peer.md) | The members read each cold record twice. At first that about doubled the heal time of the storm on five machines. **It is [still 14% longer](storm-0.8.md)** than with 0.7.0, in one run against three |
-| Witnesses | [commits without them](bug-commits-without-witnesses.md), [outdated files](bug-outdated-topology-drops-witnesses.md), [a restore's wait for sites](bug-restore-misses-site-positions.md) | No verdict and no `latest` read while two are down, until an admin suspends the protection |
+| Witnesses | [commits without them](bug-commits-without-witnesses.md), [outdated files](bug-outdated-topology-drops-witnesses.md), [a restore's wait for sites](bug-restore-misses-site-positions.md), [a witness that fails during a restore](bug-damaged-witness-fails-restore.md) | No verdict and no `latest` read while two are down, until an admin suspends the protection |
 | Restores | [repeated restores](bug-repeated-restore-loses-commits.md), [the drill](bug-drill-passes-where-restore-refuses.md), [the schedule](bug-schedule-destroys-good-backups.md), [branches](bug-restore-confuses-override-branches.md) | An empty backup or archive directory needs an admin's file |
 | Gaps | [replaced disks](bug-gap-loses-write-of-replaced-disks.md), [revocations](bug-gap-omits-unseen-revocation.md) (also [after a second restore](bug-second-restore-unblocks-revocation.md)), [deletions](bug-gap-omits-deleted-lifting.md), [causes](bug-gap-drops-cause-of-rejection.md), [details](bug-gap-loses-rejection-details.md), [amended verdicts](bug-amended-verdict-truncates-run.md), [an override's generation](bug-unseen-override-generation-is-reused.md) (also [beside a backup](bug-override-waits-for-backup.md)) | A new site disk copies up to 2 GiB from its peers. After an override, no write until two witnesses or the backup directory answer |
 | Orders and cursors after a restore | [expired verdicts](bug-gap-reorders-expired-writes.md), [feed cursors](bug-restore-expires-feed-cursor.md), [an ended gap](bug-ended-gap-refuses-imports.md), [a damaged witness](bug-damaged-witness-stays-full.md), [links to witnesses](bug-witness-link-faults.md), [an override without a backup directory](bug-unseen-override-generation-is-reused.md) | A site node logs CSNs, in up to 128 MiB. A backup holds the retained log. After such an override, no commit until most sites connect |

@@ -615,3 +615,10 @@ A model that had not written 15f45c90 reviewed it, and ran both tests with their
 
 - The first keeps every assertion, and its old scenario gains one. The new set-up forwards no write, so only the test's own writes can make the count positive.
 - The second still reaches its fault: `site_unanswered_forwards` goes from 0 to 1 at the last write. Neither version asserts that, so both would pass if that write were never forwarded.
+
+## The poor uplink's timeout with short tombstones
+
+`simulate --seed 51` at 40004f98 failed the check of a poor uplink. The seed keeps tombstones for 3.4 s and a log of 4.7 KB, and its site was 85 CSNs behind when the uplink began to flap.
+So that site needed all its records twice, about 700 KB each time in chunks of 256 bytes. A trace of the chunks showed no pause while the uplink was up, and no range sent twice within a snapshot. The uplink carries about 1 MB in the check's 180 s, so no node could have passed.
+
+`ProgressCheck` now adds the thinnest uplink's time for the snapshot bytes that the node has staged beyond the large write, up to 600 s. It does so only in seeds whose tombstones expire within the 180 s. A transfer that stalls earns no time. The seed passes with that.

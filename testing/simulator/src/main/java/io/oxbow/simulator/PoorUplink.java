@@ -9,6 +9,7 @@ final class PoorUplink {
   static final long MAX_BYTES_PER_SECOND = 16_000;
 
   private static final long MIN_UP_MILLIS = 5000;
+  private static final int MAX_DOWN_MILLIS = 8000;
 
   private final RunContext run;
   private final FaultActions actions;
@@ -40,13 +41,19 @@ final class PoorUplink {
     scheduleCut();
   }
 
+  /** Returns how long the thinnest flapping uplink needs for {@code byteCount} bytes. */
+  static long computeMaxTransferMillis(long byteCount) {
+    long upMillis = byteCount * 1000 / (MAX_BYTES_PER_SECOND / 2);
+    return upMillis * (MIN_UP_MILLIS + MAX_DOWN_MILLIS) / MIN_UP_MILLIS;
+  }
+
   private void scheduleCut() {
     actions.scheduleStep(
         MIN_UP_MILLIS,
         () -> {
           forEachLink(network::cut);
           actions.scheduleStep(
-              random.nextInt(4000, 8000),
+              random.nextInt(4000, MAX_DOWN_MILLIS),
               () -> {
                 forEachLink(network::heal);
                 scheduleCut();

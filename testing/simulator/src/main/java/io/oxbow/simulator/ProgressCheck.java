@@ -31,6 +31,7 @@ final class ProgressCheck {
 
   private static final long FAILOVER_TIMEOUT_MILLIS = 30_000;
   private static final long POOR_UPLINK_TIMEOUT_MILLIS = 180_000;
+  private static final long MAX_FULL_SNAPSHOT_MILLIS = 600_000;
   private static final long LARGE_WRITE_POLL_MILLIS = 5000;
 
   /** More than the uplink carries in one period. */
@@ -99,7 +100,9 @@ final class ProgressCheck {
     new PoorUplink(run, actions, site).startFlapping();
     WriteRequest request = createLargeWrite();
     long[] verdictCsn = {Long.MAX_VALUE};
-    for (long millis = 0; millis < POOR_UPLINK_TIMEOUT_MILLIS; millis += LARGE_WRITE_POLL_MILLIS) {
+    long initialSnapshotBytes = getSnapshotBytes(node);
+    long timeoutMillis = POOR_UPLINK_TIMEOUT_MILLIS;
+    for (long millis = 0; millis < timeoutMillis; millis += LARGE_WRITE_POLL_MILLIS) {
       NodeService service = cluster.findService(node);
       if (service != null && service.getStatus().csn() >= verdictCsn[0]) {
         actions.stop();
@@ -118,9 +121,29 @@ final class ProgressCheck {
             });
       }
       cluster.getSimulation().runFor(LARGE_WRITE_POLL_MILLIS);
+      timeoutMillis =
+          POOR_UPLINK_TIMEOUT_MILLIS
+              + computeFullSnapshotMillis(getSnapshotBytes(node) - initialSnapshotBytes);
     }
     return "%s did not get the frame of a large write in %d ms under %s"
-        .formatted(node, POOR_UPLINK_TIMEOUT_MILLIS, faults);
+        .formatted(node, timeoutMillis, faults);
+  }
+
+  private long getSnapshotBytes(String node) {
+    return cluster.getSimulation().getNode(node).getMetrics().getCount("snapshot_received_bytes");
+  }
+
+  /**
+   * Returns the uplink's time for the staged bytes beyond the large write, if the drawn tombstones
+   * expire within the check. A lagging site then needs all its records again.
+   */
+  private long computeFullSnapshotMillis(long stagedBytes) {
+    return cluster.getCommitSettings().retention().tombstoneMillis() >= POOR_UPLINK_TIMEOUT_MILLIS
+        ? 0
+        : Math.clamp(
+            PoorUplink.computeMaxTransferMillis(stagedBytes - LARGE_WRITE_BYTES),
+            0,
+            MAX_FULL_SNAPSHOT_MILLIS);
   }
 
   private WriteRequest createLargeWrite() {

@@ -148,3 +148,9 @@ A run fails on any finding of [the checker](../docs/reference/torture.md#the-che
 | `Progress`: 180,000 bytes took over 6 periods of 5 s at 256 kbit/s | Failed | **Failed** | [Traffic with the peer site](bug-peer-site-starves-uplink.md) filled the uplink |
 
 That last failure, of `PoorUplinkCheck`, is fixed. It was also the only violation of `--sites 3 --restores 10 --seed 137310318117537`, at 65bb6fb0 on 32 idle cores.
+
+With that fix, seed 5 ran twice on six cores, the second time with a trace of its links. Both runs passed that check in five periods of the six, and their histories had no wrong answer.
+In the trace the first period was lost: the upload had not yet measured the slow link, so it went to another member after the cut.
+
+Both runs **failed** as the one on four cores did, with 4 and 13 violations of `AlwaysWritable`, and a recall of site-001 without a verdict after 180 s. That write was sent after about 100 s, and its site's uplink had faults until about 250 s.
+In the traced run, the site then uploaded for a second, and next 74 s later, over the same open link. Its backlog probably held the peer site's 600 costly writes, which the saturated members execute slowly. That was not checked.

@@ -15,13 +15,14 @@
 
 ## The wait
 
-A late confirmation now costs five executions, where it cost some reads. So every prepared block waits for its confirmation, and the wait had to change three times.
+A late confirmation now costs five executions, where it cost some reads. So every prepared block waits for its confirmation, and the wait had to change four times.
 
 | Attempt | Result |
 | --- | --- |
 | The former timeout of 0.4 s | On three saturated cores, a member executed 354,000 of 600,000 writes in place of 150,000. Those executions starved the verifiers further. A stalled verifier also cost a lone backlog too much in `AdmissionTest` |
 | 3 s while any confirmations arrive, and a second verifier for an overdue block | 214,000 executions. But the simulator's seed 8 loses many hints, and made too little progress |
-| 160 ms plus eight times the median delay, up to 3 s, and a second verifier after 35% of that | Kept |
+| 160 ms plus eight times the median delay, up to 3 s, and a second verifier after 35% of that | In seed 3, a site drained nine blocks every 2 s. A second verifier's delay included the wait for the first, so lost hints raised the timeout, which raised that delay |
+| The same, with each delay counted from its own request. A hint without a reply lowers the median, and no block waits while most get none | Kept. `VerifiersTest` has both cases |
 
 Blocks that await confirmations also count towards the preparer's queue. Without that, late backlogs overtook early ones in `AdmissionTest`.
 
@@ -46,8 +47,8 @@ oxbow bench commit --workload reservations --sites 10 --writes 600000 --keys 300
 | Live verdict p99 in the drain, ms | 478, 384, 502 | 732, 736, 399 |
 
 **A verdict costs each member about 2.5 µs more, or 20%, and the heal took 18% longer.** Two earlier pairs, with other timeouts, were worse: 10.3 against 15.0 µs, and 17 against 32 µs for `--workload standard` with two live sites. The second was not repeated.
-The storm on five machines was not run again. Its members are limited by their CPUs at about 10.5 µs a verdict, so expect it to take about a fifth longer than [102 s](storm-0.8.md).
+The storm on five machines cost less. One run of 0c18c2f1 healed in 102 s, [as before](storm-0.8.md) but on other machines, at 10.2 µs a verdict, of which 1.4 to 2.2 were verification. Both measurements precede the last change of the wait.
 
 In one profile of the verifier, 45% of the samples were in the executions, 20% in the encoder, 14% in the reads and 10% in decoding the block. So a checker that encodes nothing would save at most 0.5 µs, and would repeat every rule of the format.
 
-`AdmissionTest.leaderShedsItsSitesInAStorm` failed for seed 8 with the second attempt above, and passes with the third. That was the known tie between the leader's third upload and the followers' measured paces, which any change of timing draws again.
+`AdmissionTest.leaderShedsItsSitesInAStorm` failed for seed 8 with the second attempt above, and passed with the third. That was the known tie between the leader's third upload and the followers' measured paces, which any change of timing draws again.

@@ -246,7 +246,8 @@ public final class HintExchange {
     switch (message.getBodyCase()) {
       case HINTS_AFTER_INDEX -> history.resendHints(link, message.getHintsAfterIndex());
       case HINT -> receiveHint(message.getHint(), link);
-      case HINT_CONFIRMATION -> receiveConfirmation(message.getHintConfirmation().toByteArray());
+      case HINT_CONFIRMATION ->
+          receiveConfirmation(message.getHintConfirmation().toByteArray(), link);
       case UNCONFIRMED_VALUES -> verifyValues(message.getUnconfirmedValues().toByteArray(), link);
       case VERIFIER_LAGS -> verifiers.recordLag(link.getPeerName());
       case CONFIRMED_VALUES -> receiveValues(message.getConfirmedValues().toByteArray());
@@ -271,11 +272,11 @@ public final class HintExchange {
     }
   }
 
-  private void receiveConfirmation(byte[] encoded) {
+  private void receiveConfirmation(byte[] encoded, MessageLink link) {
     HintConfirmation confirmation = HintConfirmation.decode(encoded);
     if (confirmation != null) {
       store.getConfirmations().addConfirmation(confirmation);
-      verifiers.endWait(confirmation.blockDigest());
+      verifiers.endWait(confirmation.blockDigest(), link.getPeerName());
     }
   }
 

@@ -34,6 +34,11 @@ final class Verifiers {
   private static final int TIMEOUT_DELAY_FACTOR = 8;
   private static final int MEDIAN_SAMPLE_COUNT = 15;
 
+  /**
+   * The delay of a hint that no verifier answered. It lowers the median, since waiting was useless.
+   */
+  private static final long NO_REPLY = -1;
+
   /** A second verifier is asked after this share of the timeout. */
   private static final double HEDGE_SHARE = 0.35;
 
@@ -73,7 +78,16 @@ final class Verifiers {
     }
   }
 
-  private record Wait(Verifier verifier, long startMillis, CompletableFuture<Void> end) {}
+  /** One hint's requests, until {@link #MAX_TIMEOUT_MILLIS} after the first. */
+  private static final class Wait {
+    final Map<String, Long> requestMillisByName = new HashMap<>();
+    final CompletableFuture<Void> end;
+    boolean hasReply;
+
+    Wait(CompletableFuture<Void> end) {
+      this.end = end;
+    }
+  }
 
   private final Clock clock;
   private final EventLoop loop;
@@ -108,32 +122,61 @@ final class Verifiers {
       return;
     }
     String name = selectSetVerifier(replicaSet, memberNames);
-    Wait wait = new Wait(getVerifier(name), clock.getMonotonicMillis(), end);
+    Wait wait = new Wait(end);
     waitsByDigest.put(blockDigest, wait);
-    requestConfirmation.accept(name);
+    Consumer<String> sendRequest =
+        verifierName -> {
+          wait.requestMillisByName.put(verifierName, clock.getMonotonicMillis());
+          requestConfirmation.accept(verifierName);
+        };
+    sendRequest.accept(name);
+    loop.schedule(
+        MAX_TIMEOUT_MILLIS,
+        () -> {
+          waitsByDigest.remove(blockDigest, wait);
+          if (!wait.hasReply) {
+            addDelaySample(NO_REPLY);
+          }
+        });
     long timeoutMillis = computeTimeoutMillis();
+    if (timeoutMillis == 0) {
+      end.complete(null);
+      return;
+    }
     // One more verification costs less than the block's execution at every member.
     loop.schedule(
         (long) (HEDGE_SHARE * timeoutMillis),
         () -> {
-          if (memberNames.size() > 1 && waitsByDigest.remove(blockDigest, wait)) {
-            wait.verifier().recordOverdueReply();
-            String secondName =
+          if (!wait.hasReply && memberNames.size() > 1) {
+            getVerifier(name).recordOverdueReply();
+            sendRequest.accept(
                 selectSetVerifier(
-                    replicaSet, memberNames.stream().filter(other -> !other.equals(name)).toList());
-            waitsByDigest.put(
-                blockDigest, new Wait(getVerifier(secondName), wait.startMillis(), end));
-            requestConfirmation.accept(secondName);
+                    replicaSet,
+                    memberNames.stream().filter(other -> !other.equals(name)).toList()));
           }
         });
-    loop.schedule(timeoutMillis, () -> expireWait(blockDigest, wait));
+    loop.schedule(
+        timeoutMillis,
+        () -> {
+          if (end.complete(null)) {
+            wait.requestMillisByName.keySet().forEach(this::recordLag);
+          }
+        });
   }
 
+  private void addDelaySample(long delayMillis) {
+    recentDelaysMillis[nextSampleIndex] = delayMillis;
+    nextSampleIndex = (nextSampleIndex + 1) % MEDIAN_SAMPLE_COUNT;
+  }
+
+  /** Returns 0 while most hints get no reply, so that the timeout does not pace the uploads. */
   private long computeTimeoutMillis() {
     long[] sorted = recentDelaysMillis.clone();
     Arrays.sort(sorted);
-    long excessMillis = sorted[sorted.length / 2] - INITIAL_DELAY_MILLIS;
-    return Math.min(MAX_TIMEOUT_MILLIS, TIMEOUT_MILLIS + TIMEOUT_DELAY_FACTOR * excessMillis);
+    long medianMillis = sorted[sorted.length / 2];
+    long timeoutMillis =
+        TIMEOUT_MILLIS + TIMEOUT_DELAY_FACTOR * (medianMillis - INITIAL_DELAY_MILLIS);
+    return medianMillis == NO_REPLY ? 0 : Math.min(MAX_TIMEOUT_MILLIS, timeoutMillis);
   }
 
   private String selectSetVerifier(String replicaSet, List<String> memberNames) {
@@ -146,27 +189,22 @@ final class Verifiers {
     return name;
   }
 
-  private void expireWait(ByteString blockDigest, Wait first) {
+  /** Ends the wait for the confirmation of a block's hint, if this member has asked for it. */
+  void endWait(ByteString blockDigest, String verifierName) {
     Wait wait = waitsByDigest.get(blockDigest);
-    if (wait != null && wait.startMillis() == first.startMillis()) {
-      wait.verifier().recordOverdueReply();
-      // A late confirmation still counts towards the median.
-      loop.schedule(MAX_TIMEOUT_MILLIS, () -> waitsByDigest.remove(blockDigest, wait));
+    Long requestMillis = wait == null ? null : wait.requestMillisByName.remove(verifierName);
+    if (wait == null || requestMillis == null) {
+      return;
     }
-    first.end().complete(null);
-  }
-
-  /** Ends the wait for the confirmation of a block's hint, if this member has one. */
-  void endWait(ByteString blockDigest) {
-    Wait wait = waitsByDigest.remove(blockDigest);
-    if (wait != null) {
-      double averageMillis = wait.verifier().getDelayMillis();
-      long delayMillis = clock.getMonotonicMillis() - wait.startMillis();
-      wait.verifier()
-          .setDelayMillis(averageMillis + (delayMillis - averageMillis) / DELAY_SAMPLE_COUNT);
-      recentDelaysMillis[nextSampleIndex] = delayMillis;
-      nextSampleIndex = (nextSampleIndex + 1) % MEDIAN_SAMPLE_COUNT;
-      wait.end().complete(null);
+    // A delay that included the wait for the first verifier would raise the timeout without end.
+    long delayMillis = clock.getMonotonicMillis() - requestMillis;
+    Verifier verifier = getVerifier(verifierName);
+    double averageMillis = verifier.getDelayMillis();
+    verifier.setDelayMillis(averageMillis + (delayMillis - averageMillis) / DELAY_SAMPLE_COUNT);
+    if (!wait.hasReply) {
+      wait.hasReply = true;
+      addDelaySample(delayMillis);
+      wait.end.complete(null);
     }
   }
 

@@ -60,7 +60,7 @@ final class VerifiersTest {
     List<String> names = new ArrayList<>();
     verifiers.startWait(DIGEST, "site", MEMBERS, names::add, end);
     simulation.runFor(Verifiers.TIMEOUT_MILLIS / 2);
-    verifiers.endWait(DIGEST);
+    verifiers.endWait(DIGEST, names.getLast());
 
     assertThat(names).hasSize(2).doesNotHaveDuplicates();
     assertThat(end).isCompleted();
@@ -76,6 +76,27 @@ final class VerifiersTest {
     range(0, 7).forEach(_ -> assertThat(isConfirmedInTime(1_000)).isFalse());
     assertThat(isConfirmedInTime(1_000)).isTrue();
     assertThat(isConfirmedInTime(Verifiers.MAX_TIMEOUT_MILLIS + 50)).isFalse();
+  }
+
+  @Test
+  void promptRepliesOfSecondVerifiersDoNotRaiseTheTimeout() {
+    for (int count = 0; count < 60; count++) {
+      List<String> names = new ArrayList<>();
+      verifiers.startWait(DIGEST, "site", MEMBERS, names::add, new CompletableFuture<>());
+      simulation.runUntil(() -> names.size() == 2, Verifiers.MAX_TIMEOUT_MILLIS);
+      verifiers.endWait(DIGEST, names.getLast());
+    }
+
+    assertThat(isConfirmedInTime(Verifiers.TIMEOUT_MILLIS)).isFalse();
+  }
+
+  @Test
+  void noBlockWaitsWhileMostHintsGetNoReply() {
+    range(0, 8).forEach(_ -> isConfirmedInTime(Verifiers.MAX_TIMEOUT_MILLIS + 50));
+    assertThat(isConfirmedInTime(0)).isFalse();
+
+    range(0, 15).forEach(_ -> isConfirmedInTime(10));
+    assertThat(isConfirmedInTime(10)).isTrue();
   }
 
   @Test
@@ -99,10 +120,11 @@ final class VerifiersTest {
 
   private boolean isConfirmedInTime(long delayMillis) {
     CompletableFuture<Void> end = new CompletableFuture<>();
-    verifiers.startWait(DIGEST, "site", MEMBERS, _ -> {}, end);
+    List<String> names = new ArrayList<>();
+    verifiers.startWait(DIGEST, "site", MEMBERS, names::add, end);
     simulation.runFor(delayMillis);
     boolean isInTime = !end.isDone();
-    verifiers.endWait(DIGEST);
+    verifiers.endWait(DIGEST, names.getFirst());
     return isInTime;
   }
 
@@ -115,7 +137,7 @@ final class VerifiersTest {
     List<String> names = new ArrayList<>();
     verifiers.startWait(DIGEST, replicaSet, MEMBERS, names::add, end);
     simulation.runFor(delayMillis);
-    verifiers.endWait(DIGEST);
+    verifiers.endWait(DIGEST, names.getFirst());
     assertThat(end).isCompleted();
     assertThat(names).hasSize(1);
     return names.getFirst();

@@ -93,7 +93,10 @@ final class RedundantTransfers {
             : peer.isReceivingSnapshot());
   }
 
-  /** A peer that still prefetches the new partitions has later commits, but cannot serve those. */
+  /**
+   * A peer that still prefetches the new partitions has later commits, but cannot serve those. One
+   * that has them is ahead even at the same CSN.
+   */
   private boolean isAhead(PeerState peer, Position own) {
     Position other = peer.getPosition();
     return peer.isSameSite()
@@ -102,7 +105,9 @@ final class RedundantTransfers {
         && other.getHistoryId() == own.getHistoryId()
         && other.getSubscriptionVersion()
             >= Math.max(own.getSubscriptionVersion(), handoff.getTargetSubscriptionVersion())
-        && other.getCsn() > own.getCsn();
+        && (other.getCsn() > own.getCsn()
+            || (other.getCsn() == own.getCsn()
+                && other.getSubscriptionVersion() > own.getSubscriptionVersion()));
   }
 
   private boolean checkLinkRedundant(PeerState peer, MessageLink link, long elapsedMillis) {

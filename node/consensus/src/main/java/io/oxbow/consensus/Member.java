@@ -199,6 +199,10 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
     if (handover.runTick(leadership != null, core.getLeader() != null)) {
       supervisor.deposeLeader(core, core.getTerm(), "only other members reach the witnesses");
     }
+    String successor = handover.findFasterLeader();
+    if (successor != null) {
+      supervisor.resignLeadership(core, successor, "the witnesses answer " + successor + " faster");
+    }
     sendReports();
     if (leadership != null) {
       leadership.runTick();
@@ -518,6 +522,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
             .setHasReachedFloor(restartRule.hasReachedFloor())
             .setFenceReason(metadata.getContent().getFenceReason())
             .setReachesWitnesses(handover.reachesWitnesses())
+            .setWitnessRoundTripMillis(handover.getRoundTripMillis())
             .setLogLost(metadata.getContent().getLogLost());
     Long neededAfterIndex = catchUp.getNeededAfterIndex(core.getCommitIndex());
     if (neededAfterIndex != null) {

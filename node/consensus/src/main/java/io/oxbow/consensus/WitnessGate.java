@@ -48,6 +48,11 @@ final class WitnessGate {
     return latestDecision.getIsDisconnected();
   }
 
+  /** Returns whether the latest leader has said that two witnesses answer it only slowly. */
+  boolean isLeaderSlow() {
+    return latestDecision.getIsSlow();
+  }
+
   /** Returns whether the latest leader has said that it waits for the witnesses. */
   boolean isWaiting() {
     return latestDecision.getIsWaiting();

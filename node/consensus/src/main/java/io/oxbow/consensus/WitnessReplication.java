@@ -42,6 +42,9 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
   /** Leaves a new leader time to dial the witnesses. */
   private static final int MAX_DISCONNECTED_TICKS = 2 * MemberContext.HEARTBEATS_PER_LEADER_TIMEOUT;
 
+  /** Exceeds the time in which a cut closes a link, and the bursts of a drain. */
+  private static final int MAX_SLOW_TICKS = 3 * MemberContext.HEARTBEATS_PER_LEADER_TIMEOUT;
+
   /** The indexes of the oldest and the newest verified backup; 0 without any. */
   record Backups(long oldestIndex, long newestIndex) {
     static final Backups NONE = new Backups(0, 0);
@@ -62,11 +65,15 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
 
   private final WitnessLag queryLag;
 
+  /** Measures the age of the oldest round that two witnesses have not answered. */
+  private final WitnessLag roundLag;
+
   private @Nullable WitnessShipper shipper;
   private Backups backups = Backups.NONE;
   private long lagMillis;
   private boolean isWaiting;
   private int disconnectedTicks;
+  private int slowTicks;
   private boolean closed;
 
   /** The number of the latest round of queries, which continues across shippers. */
@@ -98,6 +105,7 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
     this.lag = new WitnessLag(context.getMonotonicMillis());
     this.syncLag = new WitnessLag(context.getMonotonicMillis());
     this.queryLag = new WitnessLag(context.getMonotonicMillis());
+    this.roundLag = new WitnessLag(context.getMonotonicMillis());
     this.policy = new PolicyMaintainer(context, group, core, log, gate);
     this.reads = new WitnessedReads(core, policy::requiresWitnesses);
   }
@@ -113,6 +121,11 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
     boolean isDisconnected = shipper != null && !shipper.reachesQuorum();
     disconnectedTicks =
         isDisconnected ? Math.min(disconnectedTicks + 1, MAX_DISCONNECTED_TICKS) : 0;
+    long confirmedRound = shipper == null ? 0 : shipper.getConfirmedRound();
+    long delayMillis =
+        roundLag.measureMillis(context.getMonotonicMillis(), queryRound, confirmedRound);
+    boolean isSlow = confirmedRound > 0 && delayMillis >= WitnessHandover.SLOW_ROUND_TRIP_MILLIS;
+    slowTicks = isSlow ? Math.min(slowTicks + 1, MAX_SLOW_TICKS) : 0;
   }
 
   void suspendProtection(CompletableFuture<Boolean> result) {
@@ -164,7 +177,8 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
           .setIsFounded(witnessedIndex > 0)
           .setIsWaiting(isWaiting)
           .setIsSuspended(policy.isSuspended())
-          .setIsDisconnected(disconnectedTicks == MAX_DISCONNECTED_TICKS);
+          .setIsDisconnected(disconnectedTicks == MAX_DISCONNECTED_TICKS)
+          .setIsSlow(slowTicks == MAX_SLOW_TICKS);
     }
     gate.recordDecision(decision.build());
     return gate.describeDecision();

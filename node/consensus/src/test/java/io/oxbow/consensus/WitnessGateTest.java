@@ -2,7 +2,6 @@ package io.oxbow.consensus;
 
 import static io.oxbow.consensus.TestGroup.SMALL_LIMITS;
 import static io.oxbow.consensus.TestGroup.TIMEOUT_MILLIS;
-import static io.oxbow.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -185,7 +184,47 @@ class WitnessGateTest {
     group.simulation.runFor(60_000);
 
     group.commitEverywhere(1);
-    expectFailure("leader-keeps-slow-witness-path", () -> assertThat(isLeader(leader)).isFalse());
+    assertThat(isLeader(leader)).isFalse();
+  }
+
+  @Test
+  void slowLeaderHandsOverToTheOnlyMemberWithFastPaths() {
+    startGroup(GateSettings.DEFAULTS);
+    long term = group.awaitLeader().getLeaderTerm();
+    String fastMember = group.getFollowers().getLast();
+    group.founders.stream().filter(name -> !name.equals(fastMember)).forEach(this::delayWitnesses);
+
+    group.simulation.runFor(15_000);
+
+    assertThat(isLeader(fastMember)).isTrue();
+    assertThat(group.awaitLeader().getLeaderTerm()).isEqualTo(term + 1);
+  }
+
+  @Test
+  void witnessesThatAreSlowForAllMembersCauseNoElection() {
+    startGroup(GateSettings.DEFAULTS);
+    long term = group.awaitLeader().getLeaderTerm();
+    group.founders.forEach(this::delayWitnesses);
+
+    group.simulation.runFor(60_000);
+
+    group.commitEverywhere(1);
+    assertThat(group.awaitLeader().getLeaderTerm()).isEqualTo(term);
+  }
+
+  /** The delay follows the leadership, as the congestion by a leader's own appends does. */
+  @Test
+  void successorOfSlowLeaderHandsOverOnlyAfterFiveMinutes() {
+    startGroup(GateSettings.DEFAULTS);
+    delayWitnesses(group.awaitLeader().getName());
+    group.simulation.runFor(15_000);
+    String successor = group.awaitLeader().getName();
+    delayWitnesses(successor);
+
+    group.simulation.runFor(280_000);
+    assertThat(isLeader(successor)).isTrue();
+    group.simulation.runFor(30_000);
+    assertThat(isLeader(successor)).isFalse();
   }
 
   /** The new disk counts only once both other witnesses have vouched for it. */
@@ -540,6 +579,10 @@ class WitnessGateTest {
     group.getNode(name).crash();
     group.getNode(name).getDisk().wipe();
     startWitness(name);
+  }
+
+  private void delayWitnesses(String member) {
+    WITNESSES.forEach(name -> group.simulation.getNetwork().setDelayMillis(member, name, 1250));
   }
 
   private void killTwoWitnesses() {

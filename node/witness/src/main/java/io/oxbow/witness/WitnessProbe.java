@@ -35,14 +35,37 @@ public final class WitnessProbe {
     return isQuorum(targets.values().stream().map(target -> target.status));
   }
 
+  /** Sends another query to each witness that has answered the last one. */
+  public void repeatQueries() {
+    for (Target target : targets.values()) {
+      if (!target.awaitsReply) {
+        target.startWait();
+        target.sendQuery();
+      }
+    }
+  }
+
+  /**
+   * Returns the time in which two usable witnesses answer, or {@code Long.MAX_VALUE} without two. A
+   * pending query counts with its age, and the first one includes the link's set-up.
+   */
+  public long getRoundTripMillis() {
+    return targets.values().stream()
+        .filter(target -> target.status == null || isUsable(target.status))
+        .mapToLong(Target::getRoundTripMillis)
+        .sorted()
+        .skip(WitnessShipper.QUORUM_SIZE - 1)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /**
    * Returns whether a leader with these answers, null for none, has no reason to hand over. One of
    * two witnesses that cannot acknowledge is a reason, since another member may reach the third.
    */
   static boolean isQuorum(Stream<@Nullable Status> statuses) {
     List<Status> answers = statuses.filter(Objects::nonNull).toList();
-    long usableCount =
-        answers.stream().filter(status -> status.getIsIntact() && !status.getIsFull()).count();
+    long usableCount = answers.stream().filter(WitnessProbe::isUsable).count();
     return answers.size() > WitnessShipper.QUORUM_SIZE
         || (answers.size() == WitnessShipper.QUORUM_SIZE && usableCount != 1);
   }
@@ -50,6 +73,10 @@ public final class WitnessProbe {
   public void close() {
     closed = true;
     retainTargets(List.of());
+  }
+
+  private static boolean isUsable(Status status) {
+    return status.getIsIntact() && !status.getIsFull();
   }
 
   private void runTick() {
@@ -74,19 +101,44 @@ public final class WitnessProbe {
   private final class Target implements WitnessLink.Handler {
     final WitnessLink link;
     @Nullable Status status;
+    boolean awaitsReply;
+    private long waitStartMillis;
+    private long lastRoundTripMillis;
 
     Target(String name) {
       link = new WitnessLink(environment, loop, name, this);
+      startWait();
+    }
+
+    void startWait() {
+      awaitsReply = true;
+      waitStartMillis = environment.getClock().getMonotonicMillis();
+    }
+
+    void sendQuery() {
+      var _ = link.send(Request.newBuilder().setQuery(Query.getDefaultInstance()));
+    }
+
+    long getRoundTripMillis() {
+      return Math.max(lastRoundTripMillis, awaitsReply ? getWaitMillis() : 0);
+    }
+
+    private long getWaitMillis() {
+      return environment.getClock().getMonotonicMillis() - waitStartMillis;
     }
 
     @Override
     public void onOpen() {
-      var _ = link.send(Request.newBuilder().setQuery(Query.getDefaultInstance()));
+      sendQuery();
     }
 
     @Override
     public void onReply(Reply reply) {
-      status = reply.hasStatus() ? reply.getStatus() : status;
+      if (reply.hasStatus()) {
+        status = reply.getStatus();
+        lastRoundTripMillis = awaitsReply ? getWaitMillis() : lastRoundTripMillis;
+        awaitsReply = false;
+      }
     }
 
     @Override

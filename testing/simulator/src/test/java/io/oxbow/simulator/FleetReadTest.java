@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The reads across partitions, and the change feed that continues them. */
 final class FleetReadTest extends SessionTestBase {
@@ -81,6 +83,26 @@ final class FleetReadTest extends SessionTestBase {
     assertRefused(listPartitions(NODE_A).refusal(), ErrorCode.COMMIT_UNREACHABLE);
     assertRefused(
         listChanges(NODE_A, first.csn(), null, 100).refusal(), ErrorCode.COMMIT_UNREACHABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void siteCursorExpiresWhenTheSiteGainsOrLosesAPartition(boolean isGained) {
+    startWithRecords(Map.of());
+    long csn = readPage(NODE_A, null, 100).value().csn();
+    Map<String, Object> site = new HashMap<>(cluster.describeSite("site-001", false, List.of()));
+    site.put("writable_partitions", isGained ? PARTITIONS : List.of("global", "site-001"));
+    commitAtHeadquarters("put_site", site);
+    putRecords("global", Map.of("item/2", Map.of("n", 2)));
+
+    assertRefused(listChanges(NODE_A, csn, null, 100).refusal(), ErrorCode.EXPIRED);
+
+    assertThat(listChanges(COMMIT_NODE, csn, null, 100).refusal()).isNull();
+    assertThat(listChanges(OTHER_SITE_NODE, csn, null, 100).refusal()).isNull();
+    long laterCsn = readPage(NODE_A, null, 100).value().csn();
+    putRecords("global", Map.of("item/3", Map.of("n", 3)));
+    assertThat(formatRecords(listChanges(NODE_A, laterCsn, null, 100).value().page().changes()))
+        .containsExactly("global/item/3=3");
   }
 
   @Test

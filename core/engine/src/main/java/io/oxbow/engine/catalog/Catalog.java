@@ -453,6 +453,16 @@ public final class Catalog {
         || caller.sites().stream().anyMatch(site -> canRead(site, partition));
   }
 
+  /** Returns a CSN since which {@link #canReadPartition} has not changed for {@code caller}. */
+  public long getReadRightsCsn(Caller caller) {
+    return caller.isValidAt(HEADQUARTERS)
+        ? 0
+        : caller.sites().stream()
+            .mapToLong(site -> records.recordVersions.getOrDefault(SITE_PREFIX + site, 0L))
+            .max()
+            .orElse(0);
+  }
+
   /** Returns one version, the latest for {@link WriteRequest#LATEST_VERSION}, or null. */
   public @Nullable ProcedureRecord getProcedure(String name, int version) {
     ProcedureRecord[] versions = procedureVersions.get(name);

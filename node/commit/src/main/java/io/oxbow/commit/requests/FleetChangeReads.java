@@ -81,6 +81,9 @@ final class FleetChangeReads {
     /** The caller may read no change between the request's CSN and this one. */
     private long scannedCsn;
 
+    /** The caller's copy has the partitions that it could read at this CSN. */
+    private final long copyRightsCsn;
+
     PendingRead(
         Caller caller,
         SessionToken token,
@@ -92,6 +95,8 @@ final class FleetChangeReads {
       this.responder = responder;
       deadlineMillis = clock.getMonotonicMillis() + request.waitMillis();
       scannedCsn = request.afterCsn();
+      // The copy at CSN 0 is empty, so it fits the current rights.
+      copyRightsCsn = scannedCsn == 0 ? getReadRightsCsn() : scannedCsn;
     }
 
     void startScan() {
@@ -115,7 +120,16 @@ final class FleetChangeReads {
                 this::refuseRead);
         case FleetChangeScan.Changes(FleetChangePage changes) -> {
           long toCsn = changes.page().toCsn();
-          if (toCsn >= changes.nodeCsn()
+          long rightsCsn = getReadRightsCsn();
+          if (rightsCsn > copyRightsCsn) {
+            refuseRead(
+                new Refusal(
+                    ErrorCode.EXPIRED,
+                    "the site's partitions may have changed at CSN %d, which is after CSN %d; scan all partitions"
+                        .formatted(rightsCsn, request.afterCsn()),
+                    "after",
+                    0));
+          } else if (toCsn >= changes.nodeCsn()
               && changes.page().changes().isEmpty()
               && isAtBoundary()
               && !isFollowingGroup.getAsBoolean()) {
@@ -139,6 +153,10 @@ final class FleetChangeReads {
           }
         }
       }
+    }
+
+    private long getReadRightsCsn() {
+      return state.getApplied().catalog().getReadRightsCsn(caller);
     }
 
     private void refuseRead(Refusal refusal) {

@@ -1,7 +1,7 @@
 import { hasErrorCode } from "./errors.js";
 import { formatJson, type Json } from "./json.js";
 import { readPages, readRecords } from "./pages.js";
-import type { ChangesReply } from "./protocol.js";
+import type { ChangesReply, RecordRestriction } from "./protocol.js";
 import { formatTarget, type NodeRequest } from "./request.js";
 
 /** A member reads at low priority, and may flush first. A hedged page would pin a second view. */
@@ -25,6 +25,8 @@ export interface FleetRecord<Value = Json> {
   key: string;
   value: Value;
   version: number;
+  /** Set only in a read of one key. */
+  restriction?: RecordRestriction;
 }
 
 /** All pages of one read have the same `csn`. */

@@ -147,12 +147,21 @@ export interface SessionReply {
   pending: WriteReply[];
 }
 
+/** The restrictions, such as recalls, that select a record. `reason` belongs to `name`. */
+export interface RecordRestriction {
+  name: string;
+  reason: string;
+  names: string[];
+}
+
 export interface RecordReply<Value = Json> {
   key: string;
   value: Value;
   version: number;
   tentative: boolean;
   csn: number;
+  /** Set only in a node's reply to a read of one key. */
+  restriction?: RecordRestriction;
 }
 
 export interface ScanReply<Value = Json> {

@@ -109,6 +109,7 @@ async function checkPalletInTransit(): Promise<void> {
   });
   for (const page of [headquartersPage, sitePage]) {
     await findText(page, PALLET_ID, /From site-001 to site-002In transit.*ana at site-001/);
+    await findText(page, PALLET_ID, /recallNot checked until the handover is complete/);
   }
   await saveScreenshots(sitePage, "in-transit");
 }

@@ -14,6 +14,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -68,6 +69,12 @@ final class RecallCommandTest {
     assertThat(predictClaim("B")).contains("pallet_quarantined", "mould");
     assertThat(fetchBody("/v1/records/*/pallet/B")).contains("\"names\":[\"lot-1\"]");
     assertThat(fetchBody("/v1/records/depot/pallet/B")).contains("\"names\":[\"lot-1\"]");
+    for (String partition : List.of(PARTITION, "*")) {
+      String command = "get " + partition + " pallet/B --view latest";
+      assertThat(run(command).findPath("restriction").path("reason").asText()).isEqualTo("mould");
+      assertThat(runCommand(command + " --dir %s", cluster.getDirectory()).toString())
+          .contains("restricted by lot-1: mould");
+    }
     run("recall lift lot-1");
     waitUntil("the site learns of the lifting", () -> predictClaim("B").contains("applied"));
   }

@@ -24,8 +24,13 @@ final class FleetOutput {
     for (FleetRecord record : page.records()) {
       output.printLine(
           TextTable.escapeControls(
-              "%s  %s  %s  (version %d)"
-                  .formatted(record.partition(), record.key(), record.value(), record.version())));
+              "%s  %s  %s  (version %d)%s"
+                  .formatted(
+                      record.partition(),
+                      record.key(),
+                      record.value(),
+                      record.version(),
+                      GetCommand.formatRestriction(record.restriction()))));
     }
     ScanCommand.printPageEnd(output, page.next(), page.records().isEmpty());
   }

@@ -4,6 +4,7 @@ import io.oxbow.api.FleetRecord;
 import io.oxbow.api.FleetReply;
 import io.oxbow.api.Protocol;
 import io.oxbow.api.RecordReply;
+import io.oxbow.api.RecordRestriction;
 import io.oxbow.cli.CommandException;
 import io.oxbow.cli.Connection;
 import io.oxbow.cli.Output;
@@ -11,6 +12,7 @@ import io.oxbow.cli.TextTable;
 import io.oxbow.client.FleetQuery;
 import io.oxbow.client.View;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -69,6 +71,19 @@ public final class GetCommand implements Runnable {
 
   static String formatRecord(RecordReply record) {
     String state = record.tentative() ? "tentative" : "version " + record.version();
-    return TextTable.escapeControls(record.key() + "  " + record.value() + "  (" + state + ")");
+    return TextTable.escapeControls(
+        record.key()
+            + "  "
+            + record.value()
+            + "  ("
+            + state
+            + ")"
+            + formatRestriction(record.restriction()));
+  }
+
+  static String formatRestriction(@Nullable RecordRestriction restriction) {
+    return restriction == null
+        ? ""
+        : "  restricted by " + String.join(", ", restriction.names()) + ": " + restriction.reason();
   }
 }

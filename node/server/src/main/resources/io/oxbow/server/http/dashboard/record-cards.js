@@ -16,6 +16,9 @@ export const RECORD_KINDS = [
   { name: "Reservation", prefixes: ["reservation/"] },
 ];
 
+/** A node matches recalls against a pallet's own record, which lacks its fields during a handover. */
+const UNCHECKED_RECALL_FACT = ["recall", "Not checked until the handover is complete"];
+
 function listQuarantineFacts({ quarantine }) {
   if (quarantine == null) return [];
   const { reason, principal, site, placed_at: time } = quarantine;
@@ -36,12 +39,13 @@ function describePalletValue(title, badge, value, otherFacts, restriction) {
 function describePallet({ partition, value, restriction }) {
   const badge = value.holder == null ? null : createBadge("busy", "Claimed");
   const receipt = value.provisional_receipt && `Received before shipment ${value.provisional_receipt.shipment_id} was recorded`;
-  return [describePalletValue(`In ${partition}`, badge, value, [["receipt", receipt]], restriction)];
+  const facts = [["receipt", receipt], ...(receipt && restriction == null ? [UNCHECKED_RECALL_FACT] : [])];
+  return [describePalletValue(`In ${partition}`, badge, value, facts, restriction)];
 }
 
 function describeHandover({ value }) {
   const describeShipment = ({ partition, to_partition: destination, shipment_id: shipmentId, pallet }) =>
-    describePalletValue(`From ${partition} to ${destination}`, createBadge("busy", "In transit"), { ...pallet, location: null }, [["shipment id", shipmentId]]);
+    describePalletValue(`From ${partition} to ${destination}`, createBadge("busy", "In transit"), { ...pallet, location: null }, [["shipment id", shipmentId], UNCHECKED_RECALL_FACT]);
   const describeReceipt = (receipt) => ({
     title: `Received in ${receipt.partition}`,
     badges: [createBadge("warning", "No matching shipment")],

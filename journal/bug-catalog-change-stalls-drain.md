@@ -59,6 +59,8 @@ Each affected write must therefore either commit or run again first, and the del
 | Verdicts from the store, ahead of the view | The client's next read would get `session_ahead` for the same time |
 | A view that keeps the old predictions of affected writes | It would show writes that its own catalog rejects, such as the claim of a pallet under a new guard |
 
+An independent reader (a model) agrees, for the writes that a change does affect.
+
 Three kinds of change are still treated as affecting more than they may: a change of the subscriptions, a change of the owned partitions, and any change for inline writes and built-in procedures, such as imports.
 
 `PartlyContendedDrainTest.verdictsFlowAfterNewGuardsOfEveryWrite` is expected to fail. Those three kinds have no such test.

@@ -11,6 +11,8 @@
   A node now replaces all but the last eight marks of a merged token above 6 KiB by those stamps, as it does with other principals' marks. A read then gets `session_ahead` and fails over, and a write is accepted. This needs no change of a client.
   A first version did so only above 16 KiB, and the conformance case hung on a write. Node.js refuses a response with 16 KiB of headers.
 - **Cost.** One status request for each part, only above those limits. The prediction of a tokenless resend may come from an older view.
-  A resend does not cover a stamp. If a new write is acknowledged while the node lacks the writes of more than about 50 sessions, that client's reads wait for the first copies or for `dropReadGuarantees`. Before, such a write waited for the resends. A client that wrote more than eight sessions itself already had [this limit](limits.md#no-fix-is-possible).
+  A resend does not cover a stamp. If a new write is acknowledged while the node lacks the writes of more than about 50 sessions, that client's reads wait for the first copies or for `dropReadGuarantees`. Before, such a write waited for the resends. A client that wrote more than eight sessions itself already had this wait.
+- **Still open.** That wait was recorded as a limit, since a header is bounded. An independent reader (a model) disagrees: the bound applies to one request, and a client library has a disk. It could keep each session's own token until its writes have verdicts, and fold those tokens again at the node that has the resends. That was not built.
+  `TokenScenarios.resendsOfAllOutboxesEndAReadsWait` passes with 2 outboxes, and is expected to fail with 12.
 - **Why the checks missed it.** Every test client had one or two sessions.
 - **Test.** `TokenMergeTest`, `token-merge.test.ts`, `ClientSecurityTest.mergesTheTokensOfAThousandPendingSessionsIntoOneThatCoversThem` and `TokenScenarios.nodeThatLacksTheWritesOfManyOutboxesPassesAReadOnAndTakesAWrite`.

@@ -1,6 +1,6 @@
 # `reserve_oldest_pallet` finds no pallet behind 1,000 recalled ones
 
-This bug is open, since [its only fix is a feature](limits.md#the-only-fix-is-a-feature).
+This bug is open, since [its only fix is a feature](limits.md#the-only-fix-is-a-feature). An independent reader (a model) agrees.
 
 - **Found by** a review (by a model) of the recorded limits.
 - **Symptom.** The call is rejected although a good pallet exists. The same happens behind 256 provisional ones. A claim by id works meanwhile.

@@ -1,10 +1,10 @@
 # A named session keeps its records for good
 
-**Open, and no fix keeps the promises.** Found by an independent tester (a model).
+**A limit, since no fix keeps the promises.** Found by an independent tester (a model). An independent reader (a model) agrees with the argument.
 
 - **Symptom.** Each named session leaves about 110 bytes at every member, and each opening of an outbox that writes starts one. A member's disk therefore grows without bound, however short the retention.
 - **Cause.** A resend may come at any time, and only the [session's row](session-rows.md) shows that it is a duplicate.
-- **Test.** `OneWriteSessionTest.namedSessionsLeaveNoRecordsOnceTheirVerdictsHaveExpired` is expected to fail.
+- **Test.** `OneWriteSessionTest.namedSessionLeavesTwoRecordsOnceItsVerdictsHaveExpired` checks that no more remains.
 
 ## Why no fix is possible
 

@@ -262,6 +262,16 @@ An independent reader (a model) compared each with its earlier form, and ran two
 | `RangeReadLimitsTest.callThatSelectsInTwoVariablesDoesNotMixTwoRecords` | The old test was wrong: no serial execution deletes job c and stores the id d. The new one requires the rejection, and that all three jobs remain |
 | `ScannerDevice.drainOutbox` | It corrects the simulator, and the outbox must still drain. No seed now restarts a blocked client at its own site after the faults |
 
+### A review of the limits, the alerts' script and the poor uplink's timeout
+
+An independent reader (a model) judged the [new limits](limits.md#the-review-of-release-080), and these checks.
+
+| Check | Finding |
+| --- | --- |
+| The script `prometheus_rules_miss_series` | **Accepted.** It passed with a real Prometheus. Only its scrape job differs, and both assertions are unchanged. Its first assertion is now the former control, so it shows that the manual's instruction works, and not that the product changed. `honor_labels` is Prometheus's own setting for gauges that describe another target. A fleet without it still gets `exported_site`, so the changelog now has it as an upgrade step |
+| `ProgressCheck`, for [a poor uplink with short tombstones](#the-poor-uplinks-timeout-with-short-tombstones) | **The old one was wrong for that seed, but the new one is looser than it needs to be.** By reading: two seeds in three draw such tombstones, whether or not their site lags. Each staged byte earns at least the time that it took, also if it was staged before. So a site that downloads a needless snapshot, or one snapshot several times, passes if it ends within 780 s. A stall, and a transfer without end, still fail. A stricter form would give the time only to a node that lags when the uplink starts to flap, and for at most two copies of its records |
+| `OneWriteSessionTest.namedSessionsLeaveNoRecords...`, changed by that reader | The expected failure asked for [what no design can do](bug-session-records-never-expire.md). It now requires exactly two records for each session, so further growth fails it |
+
 ## Release 0.7.0: the replaced recovery
 
 [Resubmission](resubmission.md) promises less than the former recovery where no witness survives. These tests were carried over with another expectation:

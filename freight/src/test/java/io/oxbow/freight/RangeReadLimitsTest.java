@@ -6,6 +6,7 @@ import io.oxbow.engine.record.Outcome;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Role;
 import io.oxbow.engine.write.WriteRequest;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,33 @@ final class RangeReadLimitsTest {
     List<String> verdicts = admin.commitWrites(cut);
 
     assertThat(verdicts).containsExactly("choice_unavailable");
+  }
+
+  /** The keys of 100 jobs fit the limit of a stored choice, and those of 200 exceed it. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 200})
+  void callThatSelectsManyRecordsKeepsItsChoice(int selectedCount) throws Exception {
+    for (int index = 0; index < selectedCount; index++) {
+      admin.putRecord("site", "job/a%03d%s".formatted(index, "x".repeat(400)), "{'lane':0}");
+    }
+    FreightStore cut =
+        predictCall(
+            """
+            `update`: [{`for`: `job`, `in`: `scan(partition, 'job/', %d)`,
+                        `do`: [{`delete`: {`partition`: `partition`, `key`: `job.key`}}]}]
+            """
+                .formatted(selectedCount));
+    admin.putRecord("site", "job/0", "{'lane':0}");
+
+    assertThat(admin.commitWrites(cut)).containsExactly("APPLIED");
+
+    boolean isAddedJobKept = admin.getRecord("site", "job/0") != null;
+    if (selectedCount == 100) {
+      assertThat(isAddedJobKept).isTrue();
+    } else {
+      ExpectedFailure.expectFailure(
+          "large-choice-is-not-kept", () -> assertThat(isAddedJobKept).isTrue());
+    }
   }
 
   @Test

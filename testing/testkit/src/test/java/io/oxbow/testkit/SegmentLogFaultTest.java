@@ -84,6 +84,37 @@ final class SegmentLogFaultTest {
     }
   }
 
+  /** A torn append leaves an invalid trailer, as the first flipped bit does here. */
+  @Test
+  void detectsDamageBeforeTheLastGroupAfterATornAppend() {
+    SegmentLogOptions options = new SegmentLogOptions(1 << 20, 0);
+    int headerBytes = 44;
+    List<SimulatedDisk> damagedDisks = new ArrayList<>();
+    for (int seed = 0; seed < 20; seed++) {
+      SimulatedDisk disk = new SimulatedDisk(seed);
+      SegmentLog log = SegmentLog.open(disk, "log", options);
+      List<Long> positions = new ArrayList<>();
+      while (positions.size() < 18 + seed) {
+        positions.add(log.append(new byte[10]));
+        log.sync();
+      }
+      long endPosition = log.getEndPosition();
+      disk.crash();
+      String path = listSegmentPaths(disk).getFirst();
+      disk.flipBit(path, (headerBytes + endPosition) * Byte.SIZE);
+      disk.flipBit(path, (headerBytes + positions.get(positions.size() - 2)) * Byte.SIZE);
+      damagedDisks.add(disk);
+    }
+
+    ExpectedFailure.expectFailure(
+        "damage-passes-for-old-disk",
+        () ->
+            damagedDisks.forEach(
+                disk ->
+                    assertThatThrownBy(() -> SegmentLog.open(disk, "log", options))
+                        .isInstanceOf(DamagedDataException.class)));
+  }
+
   /** A file system can zero the rest of the last block before the new size is durable. */
   @ParameterizedTest
   @ValueSource(longs = {1000, 1 << 20})

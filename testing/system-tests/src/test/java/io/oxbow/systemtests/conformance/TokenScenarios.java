@@ -9,16 +9,29 @@ import static io.oxbow.systemtests.conformance.ClientFixture.SITE;
 import static io.oxbow.systemtests.conformance.ClientFixture.THIRD_NODE;
 import static io.oxbow.systemtests.conformance.ClientFixture.createReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.oxbow.client.ClientOptions;
 import io.oxbow.client.Freight;
 import io.oxbow.client.OxbowClient;
+import io.oxbow.client.Session;
+import io.oxbow.client.View;
 import io.oxbow.cluster.ClusterNode;
+import io.oxbow.fleet.Polling;
+import io.oxbow.testkit.ExpectedFailure;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which bearer token may act as a worker, and what a restart keeps of the session token. */
 abstract class TokenScenarios extends ClientScenarios {
@@ -169,6 +182,55 @@ abstract class TokenScenarios extends ClientScenarios {
             driver.runCommand("close");
           }
         });
+  }
+
+  /** A token names eight sessions, so only the larger count loses the name of a write. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 12})
+  void resendsOfAllOutboxesEndAReadsWait(int outboxCount, @TempDir Path directory)
+      throws Exception {
+    String token = cluster.issueToken("gateway", SITE);
+    String sku = "resent-" + UUID.randomUUID();
+    cluster.cut(SITE);
+    cluster.cut(FIRST_NODE);
+    AtomicInteger reachableIndex = new AtomicInteger();
+    List<ClusterNode> nodes =
+        List.of(cluster.getNodes(FIRST_NODE).getFirst(), cluster.getNodes(SECOND_NODE).getFirst());
+    OxbowClient observer =
+        new OxbowClient(cluster.createClientOptions(SECOND_NODE, cluster.getAdminToken()));
+    List<Session> sessions = new ArrayList<>();
+    try (FaultyProxy network =
+        new FaultyProxy(nodes, (index, _, _) -> index == reachableIndex.get() ? null : NO_NODE)) {
+      OxbowClient client = new OxbowClient(new ClientOptions(network.getUrls(), token));
+      for (int index = 0; index < outboxCount; index++) {
+        sessions.add(client.openSession(sku + index, directory.resolve("o" + index), (_, _) -> {}));
+        sessions
+            .getLast()
+            .submitWrite(new Freight(SITE).receiveStock(sku, 1))
+            .awaitAcknowledgement(TIMEOUT);
+      }
+      reachableIndex.set(1);
+      assertThat(Polling.waitUntil(TIMEOUT, () -> hasStock(observer, sku, outboxCount))).isTrue();
+
+      if (outboxCount == 2) {
+        assertThat(hasStock(client, sku, outboxCount)).isTrue();
+      } else {
+        Throwable failure = catchThrowable(() -> hasStock(client, sku, outboxCount));
+        ExpectedFailure.expectFailure(
+            "many-outboxes-exceed-token-limit", () -> assertThat(failure).isNull());
+      }
+    } finally {
+      for (Session session : sessions) {
+        session.close();
+      }
+    }
+  }
+
+  private static boolean hasStock(OxbowClient client, String sku, int expectedCount) {
+    return client
+        .getRecord(SITE, "stock/" + sku, View.TENTATIVE)
+        .filter(stock -> stock.value().path("available").asInt() == expectedCount)
+        .isPresent();
   }
 
   private static void openCopy(ClientDriver driver, String token, String name) {

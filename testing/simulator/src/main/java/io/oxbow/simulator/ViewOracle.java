@@ -77,6 +77,8 @@ final class ViewOracle {
     Set<WriteId> succeededIds = new HashSet<>();
     Set<WriteId> runnableIds = findRunnableIds(published);
     Map<WriteId, Write> firstCopies = new HashMap<>();
+    // A later copy of one of these is only logged.
+    Set<WriteId> unexecutedIds = new HashSet<>();
     long unexecutedCount = 0;
     for (Entry entry : published.entries()) {
       List<Write> writes = entry.decodeWrites();
@@ -95,7 +97,9 @@ final class ViewOracle {
           expectedIds.add(id);
         }
         if (prediction == null) {
-          if (!absentPredecessors.containsKey(id) && !published.isOnlyInRebase().test(write)) {
+          if (!absentPredecessors.containsKey(id)
+              && !unexecutedIds.contains(id)
+              && !published.isOnlyInRebase().test(write)) {
             recordAbsence(id, sighting);
           }
           continue;
@@ -103,6 +107,7 @@ final class ViewOracle {
         // A successor that runs finds this write absent.
         if (published.view().isUnexecuted(entry.getStamp(index))) {
           unexecutedCount++;
+          unexecutedIds.add(id);
           continue;
         }
         boolean isLaterCopy = viewIds.contains(id);

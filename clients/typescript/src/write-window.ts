@@ -243,6 +243,8 @@ export class WriteWindow {
         if (isOnlyCopy && isBinding) {
           conflicts.push(write);
         }
+      } else if (!("error" in result) && this.#isConfirmedConflict(write, result)) {
+        conflicts.push(write);
       }
     }
     if (hasUnconfirmedPrediction) {
@@ -394,6 +396,20 @@ export class WriteWindow {
       }
     }
     this.changes.notify();
+  }
+
+  /**
+   * Returns whether `reply` to a resend is the first answer, with a conflict that the node has
+   * confirmed. A node that lacks these fields only predicts it.
+   */
+  #isConfirmedConflict(write: PendingWrite, reply: WriteReply): boolean {
+    return (
+      isPredictedConflict(reply) &&
+      write.body.on_predicted_conflict === undefined &&
+      !write.wasEverAcknowledged() &&
+      !this.#omittedFields.has("attempt") &&
+      !this.#omittedFields.has("on_predicted_conflict")
+    );
   }
 
   /** Precedes the acknowledgements, since the application may act on them and stop. */

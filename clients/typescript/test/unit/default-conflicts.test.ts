@@ -39,6 +39,23 @@ for (const [policy, expected] of [
   });
 }
 
+test("a conflict that a node confirms for a resend binds every later resend", async (context) => {
+  const site = new MockSite(context);
+  site.answerBatch = (writes) =>
+    site.batches.length === 1
+      ? Promise.reject(new TypeError("Failed to fetch"))
+      : answerWrites(writes, createConflict);
+  const store = new MemoryStore();
+  const { session } = await site.openSession({ store });
+  const write = await session.submitWrite(CALL);
+  assert.equal((await write.acknowledgement).outcome, "conflict");
+  await session.close();
+  const sentCount = site.sentWrites.length;
+  await site.openSession({ store });
+  await waitUntil(() => site.sentWrites.length > sentCount);
+  assert.equal(listSentFields(site).at(-1), "after_conflict undefined");
+});
+
 test("a write that waited asks for a listing", async (context) => {
   const site = new MockSite(context);
   site.answerBatch = (writes) =>

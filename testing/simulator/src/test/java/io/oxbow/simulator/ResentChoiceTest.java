@@ -9,6 +9,7 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Caller;
 import io.oxbow.engine.write.Role;
 import io.oxbow.engine.write.WriteRequest;
+import io.oxbow.service.ConflictPolicy;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.service.WriteSubmission.Attempt;
@@ -67,6 +68,21 @@ final class ResentChoiceTest extends SessionTestBase {
 
     assertThat(getStart(scanner.logWrite(NODE_A, booking))).isEqualTo(FIRST_SLOT);
     assertThat(getStart(scanner.logWrite(NODE_B, booking))).isEqualTo(FIRST_SLOT);
+  }
+
+  @Test
+  void cutSiteConfirmsNothingForAWriteThatAnotherTokenSubmitted() {
+    isolateNodes(SITE_NODES);
+    for (String name : List.of("first", "second", "third", "conflict")) {
+      WriteSubmission resend = createCarriedBooking(name);
+
+      for (String node : List.of(NODE_A, NODE_B)) {
+        assertThat(scanner.logWrite(node, resend).outcome()).isEqualTo(Outcome.DEFERRED);
+        cluster.getSimulation().runFor(1000);
+      }
+    }
+    WriteSubmission firstAttempt = createCarriedBooking("queued").withAttempt(Attempt.FIRST);
+    assertThat(scanner.logWrite(NODE_A, firstAttempt).outcome()).isEqualTo(Outcome.CONFLICT);
   }
 
   @Test
@@ -170,6 +186,12 @@ final class ResentChoiceTest extends SessionTestBase {
   private static Object getStart(WriteStatus status) {
     assertThat(status.outcome()).isEqualTo(Outcome.APPLIED);
     return Values.toJavaMap(status.detail()).get("start");
+  }
+
+  private static WriteSubmission createCarriedBooking(String name) {
+    return createBooking(name)
+        .withConflictPolicy(ConflictPolicy.BINDING)
+        .withSubmitterId("earlier");
   }
 
   private static WriteSubmission createBooking(String name) {

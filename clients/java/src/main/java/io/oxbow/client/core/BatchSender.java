@@ -8,6 +8,7 @@ import io.oxbow.api.WriteReply;
 import io.oxbow.client.core.OutgoingWrite.Listing;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -401,6 +402,7 @@ final class BatchSender {
       resendAsLaterAttempt(batch, results);
       return;
     }
+    Set<Long> boundSequences = findBindingConflicts(batch, results);
     keepAcknowledgements(batch, results);
     int firstErrorIndex = -1;
     for (int index = 0; index < batch.writes().size(); index++) {
@@ -414,10 +416,7 @@ final class BatchSender {
       }
       if (problem == null) {
         WriteReply reply = Objects.requireNonNull(results.get(index).write());
-        if (BindingConflicts.isPredictedConflict(reply)
-            && result.isOnlyCopy()
-            && sentWrites.get(index).isFirstAttempt()
-            && !BindingConflicts.SUBMIT.equals(write.conflictPolicy)) {
+        if (boundSequences.contains(write.sequence)) {
           queue.storeBindingConflict(write);
         }
         chain.applyAcknowledgement(write, reply);
@@ -442,6 +441,31 @@ final class BatchSender {
     if (chain.findUnresolvedWrite(write.sequence) != null) {
       handleProblem(write, Objects.requireNonNull(results.get(firstErrorIndex).error()), result);
     }
+  }
+
+  /**
+   * Returns the sequences whose conflict the application takes as final. A node reports it for a
+   * first attempt, or confirms it for a resend. A node that lacks these fields only predicts it.
+   */
+  private Set<Long> findBindingConflicts(Batch batch, List<BatchReply.Result> results) {
+    boolean confirmsConflicts =
+        !omittedFields.contains(BindingConflicts.ATTEMPT_FIELD)
+            && !omittedFields.contains(BindingConflicts.POLICY_FIELD);
+    Set<Long> sequences = new HashSet<>();
+    for (int index = 0; index < batch.writes().size(); index++) {
+      ChainedWrite write = batch.writes().get(index);
+      WriteReply reply = results.get(index).write();
+      if (reply != null
+          && BindingConflicts.isPredictedConflict(reply)
+          && (sentWrites.get(index).isFirstAttempt()
+              ? !BindingConflicts.SUBMIT.equals(write.conflictPolicy)
+              : confirmsConflicts
+                  && write.conflictPolicy == null
+                  && !write.wasEverAcknowledged())) {
+        sequences.add(write.sequence);
+      }
+    }
+    return sequences;
   }
 
   /** The node may have taken its copy of each first attempt for the only one. */

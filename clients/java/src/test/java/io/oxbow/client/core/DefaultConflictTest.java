@@ -33,6 +33,33 @@ class DefaultConflictTest {
   }
 
   @Test
+  void conflictThatANodeConfirmsForAResendBindsEveryLaterResend() throws IOException {
+    site.replyDroppingNodes.add(0);
+    device.submitWrite("claim");
+    site.runMillis(100);
+    assertThat(device.acknowledgedOutcomes).containsExactly(Outcome.CONFLICT);
+    site.replyDroppingNodes.clear();
+    site.receivedWrites.clear();
+    device.restartWith(device.outbox);
+    site.runMillis(100);
+    assertThat(listSentFields()).containsExactly("after_conflict null");
+  }
+
+  @Test
+  void conflictAfterAPredictedSuccessBindsNothing() throws IOException {
+    for (Outcome outcome : List.of(Outcome.APPLIED, Outcome.CONFLICT, Outcome.CONFLICT)) {
+      site.predictedOutcome = outcome;
+      if (site.log.isEmpty()) {
+        device.submitWrite("claim");
+      } else {
+        device.restartWith(device.outbox);
+      }
+      site.runMillis(100);
+    }
+    assertThat(listSentFields()).containsExactly("first null", "null null", "null null");
+  }
+
+  @Test
   void writeThatWaitedAsksForAListing() throws IOException {
     site.isReachable = false;
     device.submitWrite("claim");

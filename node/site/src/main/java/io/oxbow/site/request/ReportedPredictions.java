@@ -37,9 +37,11 @@ final class ReportedPredictions {
     byte[] bindingReason = logged.getBindingReason();
     if (bindingReason != null) {
       // A client that already knows of the conflict needs neither a confirmation nor a prediction.
-      return submission.attempt() == Attempt.AFTER_CONFLICT
-          ? status.withConflict(bindingReason)
-          : status;
+      return switch (submission.attempt()) {
+        case AFTER_CONFLICT -> status.withConflict(bindingReason);
+        case FIRST -> status;
+        case UNKNOWN -> mayHaveCopyAtAnotherSite(submission) ? status.withoutPrediction() : status;
+      };
     }
     boolean isConflict = status.outcome() == Outcome.CONFLICT;
     boolean isChoiceFixed = isChoiceFixed(submission, logged);
@@ -60,7 +62,7 @@ final class ReportedPredictions {
         && write.hasFeature(WriteFeature.CONFIRMED_CHOICES)
         && write.findExtension(WriteExtension.GUARDED_KEYS) == null
         && !rulesOutOtherChoices(submission, choice)
-        && !support.bindingConflicts().canFindAllCopies(caller)
+        && !canFindAllCopies(submission)
         && changesGuardedRecord(first);
   }
 
@@ -70,9 +72,10 @@ final class ReportedPredictions {
   }
 
   /** Returns the withheld prediction of {@code logged} if other copies are now ruled out. */
-  @Nullable WriteStatus findConfirmedPrediction(SessionState session, Write logged) {
+  @Nullable WriteStatus findConfirmedPrediction(
+      WriteSubmission submission, SessionState session, Write logged) {
     WriteStatus current = findWithheldPrediction(session, logged);
-    if (current == null) {
+    if (current == null || mayHaveCopyAtAnotherSite(submission)) {
       return null;
     }
     // The look-up itself withholds a binding conflict.
@@ -89,7 +92,7 @@ final class ReportedPredictions {
   }
 
   /** Returns whether the withheld prediction of {@code logged} can be confirmed or decided soon. */
-  boolean canBeConfirmed(SessionState session, Write logged) {
+  boolean canBeConfirmed(WriteSubmission submission, SessionState session, Write logged) {
     if (findWithheldPrediction(session, logged) == null) {
       return false;
     }
@@ -97,8 +100,17 @@ final class ReportedPredictions {
         logged.getBindingReason() != null
             ? !session.hasOtherCopy(logged.getSequence())
             : !logged.isPredictionWithheld() && hasOneChoice(session, logged);
-    return support.queries().isAvailable()
-        || (hasEqualCopies && support.bindingConflicts().canFindAllCopies(caller));
+    return support.queries().isAvailable() || (hasEqualCopies && canFindAllCopies(submission));
+  }
+
+  private boolean canFindAllCopies(WriteSubmission submission) {
+    return !mayHaveCopyAtAnotherSite(submission)
+        && support.bindingConflicts().canFindAllCopies(caller);
+  }
+
+  /** The token that submitted the write may be valid at other sites than the caller's. */
+  private static boolean mayHaveCopyAtAnotherSite(WriteSubmission submission) {
+    return submission.submitterId() != null;
   }
 
   /** Returns the view's prediction if it has the binding conflict or the choice of the write. */

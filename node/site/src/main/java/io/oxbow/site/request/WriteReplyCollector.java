@@ -215,11 +215,13 @@ public final class WriteReplyCollector {
         continue;
       }
       SessionState session = support.published().getSession(sessions.get(index));
-      WriteStatus confirmed = predictions.findConfirmedPrediction(session, copy.getValue());
+      WriteSubmission submission = submissions.get(index);
+      WriteStatus confirmed =
+          predictions.findConfirmedPrediction(submission, session, copy.getValue());
       if (confirmed != null) {
         results.set(index, confirmed);
       } else {
-        isWaiting = isWaiting || predictions.canBeConfirmed(session, copy.getValue());
+        isWaiting = isWaiting || predictions.canBeConfirmed(submission, session, copy.getValue());
       }
     }
     if (isWaiting && getNowMillis() < endMillis) {

@@ -16,6 +16,7 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 | Restores | [repeated restores](bug-repeated-restore-loses-commits.md), [the drill](bug-drill-passes-where-restore-refuses.md), [the schedule](bug-schedule-destroys-good-backups.md), [branches](bug-restore-confuses-override-branches.md) | An empty backup or archive directory needs an admin's file |
 | Gaps | [replaced disks](bug-gap-loses-write-of-replaced-disks.md), [revocations](bug-gap-omits-unseen-revocation.md) (also [after a second restore](bug-second-restore-unblocks-revocation.md)), [deletions](bug-gap-omits-deleted-lifting.md), [causes](bug-gap-drops-cause-of-rejection.md), [details](bug-gap-loses-rejection-details.md), [amended verdicts](bug-amended-verdict-truncates-run.md), [an override's generation](bug-unseen-override-generation-is-reused.md) (also [beside a backup](bug-override-waits-for-backup.md)) | A new site disk copies up to 2 GiB from its peers. After an override, no write until two witnesses or the backup directory answer |
 | Orders and cursors after a restore | [expired verdicts](bug-gap-reorders-expired-writes.md), [feed cursors](bug-restore-expires-feed-cursor.md), [an ended gap](bug-ended-gap-refuses-imports.md), [a damaged witness](bug-damaged-witness-stays-full.md), [links to witnesses](bug-witness-link-faults.md), [an override without a backup directory](bug-unseen-override-generation-is-reused.md) | A site node logs CSNs, in up to 128 MiB. A backup holds the retained log. After such an override, no commit until most sites connect |
+| Slow paths to the witnesses | [the leader stayed](bug-leader-keeps-slow-witness-path.md) | A drain that congests the leader's path can cause an election every five minutes |
 | Conflicts | [a refused scan](bug-refused-scan-commits-later.md), [a mistyped one](bug-refused-call-stops-reads.md), [a lagging node](bug-conflict-binds-after-read.md), [a resend's choice](bug-resend-names-another-choice.md), [its observations](bug-resend-observes-again.md) | Write format 6. A client that sends no `attempt` can get `deferred` at a cut site |
 | Freight | [recalls](bug-recalled-pallet-leaves-unlisted.md), [their audit](bug-recall-audit-is-incomplete.md), [titles](bug-pallet-has-two-titles.md), [reverts](bug-revert-ignores-later-writes.md), [attributes](bug-late-attributes-overwrite.md) | Program format 7, one more record for each pallet, and ids that are unique in the fleet. The speed is not measured |
 | Procedures | [a revert's race](bug-revert-misses-concurrent-writes.md), [deferred picks](bug-deferred-write-takes-later-holding.md), [computed keys](bug-inferred-choice-is-missed.md), [rankings](bug-ranking-call-is-rejected.md), kept choices that [overwrote a record](bug-kept-choice-overwrites-record.md), [mixed two](bug-pinned-variable-mixes-records.md) or [miscounted](bug-kept-choice-stores-wrong-count.md), [returns](bug-return-replaces-corrected-receipt.md), [early receipts](bug-shipment-within-partition.md), [expiry at a new owner](bug-expiry-needs-right-of-site.md), [index names](bug-computed-index-name-is-unchecked.md), [unlisted partitions](bug-import-denies-unlisted-partition.md), [hot records](bug-explanation-omits-sites-of-hot-record.md), [dock days](bug-full-dock-day-import.md), [titles in transit](bug-audit-misses-titles-in-transit.md), [imported receipts](bug-import-drops-needed-receipt.md) | Reverts take a final pass, and keep one more record for each that they change. An expiry waits for a new owner's seal. The speed is not measured |

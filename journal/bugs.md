@@ -37,6 +37,7 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 | Damage | [the end of a log](bug-damage-passes-for-old-disk.md), [a torn truncation](bug-torn-truncation-passes-for-damage.md), [the pace of digests](bug-divergence-is-found-late.md) | 20 more bytes in each synced write, and no sync. A site node with over 10 GiB causes more digest reads at the members |
 | Traffic that stalled the fleet | [duplicates and range reads](bug-duplicates-are-not-charged.md), [costly blocks](bug-costly-block-is-logged-repeatedly.md), [reads that wait for a flush](bug-log-read-has-no-deadline.md) | Command version 5. Such backlogs share the costly lane, and drain without hints |
 | A site's latency | [lists of verdicts](bug-verdict-list-blocks-the-loop.md), [sessions in a long drain](bug-session-refresh-blocks-the-loop.md), [a node with a slow path](bug-slow-node-keeps-uplink.md), [a slower uplink's snapshot](bug-slower-uplink-replaces-snapshot.md) | A large reply takes two thread switches. A slow uplink carries twice as many trials |
+| Caveats of the manual | [a site's feed](bug-fleet-feed-ignores-changed-rights.md), [`get` and recalls](bug-get-omits-recall.md), local copies [after a restore](bug-restore-resets-local-copies.md) and [from headquarters](bug-local-copy-goes-back-at-site.md) | Any change of a site's catalog record expires its cursors of the fleet's feed |
 | Reads at a paused member | [`latest` reads](bug-latest-read-waits-for-paused-member.md) | One more idle link for each site node that sends queries |
 | A slow site node | [the test of a recall](bug-recall-scan-stalls-site.md), [forwarded writes](bug-forwarded-write-loops-on-scope.md), [reads during a merge](bug-tail-merge-refuses-reads.md) (in part) | About 15 more bytes in each block within a site |
 | Failed members | [a refused leader](bug-member-refuses-reinstated-leader.md), [pauses and slow leaders](member-failover.md) | A leader that pauses for 0.6 s loses its term, once in 30 s at most. A member that is cut from its leader for 20 s causes an election |

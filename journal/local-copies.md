@@ -80,7 +80,7 @@ It fetches all records again, and swaps them in at once, in these cases:
 
 - The node no longer has a deletion that the copy lacks. A site node keeps deletions for at least a day (a fourteenth of `retention.tombstone_millis`), and a commit node for 14 days.
 - The node has received a full snapshot since the copy's last refresh.
-- The commit group has been restored. After a gap, the application's next read from a node still fails once with [`history_forked`](../docs/developers/clients.md#session-guarantees), unless it restarts first.
+- The commit group has been restored with a gap, or overridden. After a gap, the application's next read from a node still fails once with [`history_forked`](../docs/developers/clients.md#session-guarantees), unless it restarts first.
 
 A download continues after a failover or a gap in the network, but starts again after a restart of the application.
 

@@ -79,6 +79,10 @@ public record CopyCursor(
     return Base64.getUrlEncoder().withoutPadding().encodeToString(output.toByteArray());
   }
 
+  CopyCursor withHistoryId(long newHistoryId) {
+    return new CopyCursor(newHistoryId, scopeId, completeCsn, passCsn, maxCsn, phase, watch);
+  }
+
   /** Returns the cursor that follows a later page of this pass, which was read at {@code csn}. */
   public CopyCursor advance(long csn, Phase nextPhase, WatchCursor nextWatch) {
     long scannedCsn = nextPhase == Phase.COMMITTED_SCAN ? 0 : passCsn;

@@ -7,7 +7,6 @@ import io.oxbow.engine.catalog.Restores;
 import io.oxbow.replication.state.Effect;
 import io.oxbow.replication.state.StateCursor;
 import io.oxbow.replication.state.StateView;
-import io.oxbow.replication.wire.Position;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,20 +29,29 @@ public final class CopyScan {
   /** Null if the request has no cursor, or one that is not of this history and prefix. */
   private final @Nullable CopyCursor cursor;
 
-  public CopyScan(CopyRequest request, Position position, Restores restores) {
+  public CopyScan(CopyRequest request, long historyId, long csn, Restores restores) {
     this.request = request;
-    historyId = position.getHistoryId();
-    csn = position.getCsn();
+    this.historyId = historyId;
+    this.csn = csn;
     RestoreRecord gap = restores.findLatestInexact();
     scopeId = request.prefix().computeStableHash() ^ (gap == null ? 0 : gap.getStartCsn());
     CopyCursor sent = request.cursor();
     cursor =
         sent != null
-                && sent.historyId() == historyId
+                && (sent.historyId() == historyId || precedesExactRestores(sent, restores))
                 && sent.scopeId() == scopeId
                 && restores.containsCsn(sent.maxCsn())
-            ? sent
+            ? sent.withHistoryId(historyId)
             : null;
+  }
+
+  /** An override can reuse a few CSNs, so a cursor from before one may name another commit. */
+  private static boolean precedesExactRestores(CopyCursor sent, Restores restores) {
+    return restores.findFirstAfter(sent.maxCsn()) != null
+        && restores.containsPosition(sent.historyId(), sent.maxCsn())
+        && restores.listRecords().stream()
+            .filter(restore -> restore.getStartCsn() > sent.maxCsn())
+            .allMatch(restore -> restore.isExact() && !restore.isOverride());
   }
 
   /** Refuses a copy that is ahead of the state. A restore only ever raises the CSN. */

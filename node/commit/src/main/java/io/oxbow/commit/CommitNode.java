@@ -381,7 +381,8 @@ public final class CommitNode implements NodeService {
   @Override
   public void copyRecords(
       RequestContext context, CopyRequest request, Responder<CopyPage> responder) {
-    new CommitCopyRead(this, viewReads, context, request, responder).start();
+    new CommitCopyRead(this, viewReads, log.getStatus().historyId(), context, request, responder)
+        .start();
   }
 
   @Override

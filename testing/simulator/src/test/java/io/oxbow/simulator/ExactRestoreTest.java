@@ -8,6 +8,7 @@ import static io.oxbow.simulator.SimulatedCluster.WITNESSES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oxbow.api.ErrorCode;
 import io.oxbow.api.LogFilter;
 import io.oxbow.commit.Backups;
 import io.oxbow.commit.restore.BackupDrill;
@@ -25,6 +26,9 @@ import io.oxbow.replication.wire.Position;
 import io.oxbow.runtime.Metrics;
 import io.oxbow.runtime.TransferControl;
 import io.oxbow.service.ChangePage;
+import io.oxbow.service.CopyCursor;
+import io.oxbow.service.CopyPage;
+import io.oxbow.service.CopyRequest;
 import io.oxbow.service.FleetChangePage;
 import io.oxbow.service.FleetChangeRequest;
 import io.oxbow.service.ForkCheck;
@@ -51,6 +55,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ExactRestoreTest {
   private static final String OTHER_NODE = OTHER_SITE + "-a";
@@ -127,6 +133,67 @@ final class ExactRestoreTest {
       fleet.killNodes(SimulatedCluster.COMMIT_NODES);
       steps.startMembers();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {NODE_A, "hq-2"})
+  void localCopyFetchesOnlyItsChangesAfterARestore(String node) {
+    startFleet(Map.of());
+    Path backup = steps.takeBackup();
+    steps.addStock(node, 1);
+    CopyCursor cursor = refreshCopy(node, null).getLast().cursor();
+
+    steps.destroyAndRestoreGroup(backup);
+
+    for (int round = 0; round < 2; round++) {
+      long csn = steps.addStock(node, 1).csn();
+      fleet.waitUntil(() -> fleet.getStatus(node).csn() >= csn);
+      List<CopyPage> pages = refreshCopy(node, cursor);
+      assertThat(pages).extracting(CopyPage::reset).doesNotContain(CopyPage.Reset.ALL);
+      assertThat(pages)
+          .flatExtracting(CopyPage::entries)
+          .extracting(entry -> entry.committed().version())
+          .endsWith(csn);
+      cursor = pages.getLast().cursor();
+    }
+  }
+
+  @Test
+  void cursorOfAFoundedGroupTakesNoLocalCopyBackwardsAtALaggingSite() {
+    startFleet(Map.of());
+    fleet.cutSite(SITE);
+    steps.addStock("hq-2", 1);
+    CopyRequest request =
+        new CopyRequest(
+            RecordKey.of("global", "stock/"), refreshCopy("hq-2", null).getLast().cursor(), 0);
+    List<SimulatedCluster.Answer<CopyPage>> answers = new ArrayList<>();
+
+    fleet.cluster.<CopyPage>sendRequest(
+        NODE_A,
+        5000,
+        (service, responder) -> service.copyRecords(RestoreOperator.CONTEXT, request, responder),
+        answers::add);
+
+    fleet.waitUntil(() -> !answers.isEmpty());
+    assertThat(answers.getFirst().refusal())
+        .hasFieldOrPropertyWithValue("code", ErrorCode.SESSION_AHEAD);
+  }
+
+  private List<CopyPage> refreshCopy(String node, CopyCursor start) {
+    List<CopyPage> pages = new ArrayList<>();
+    do {
+      CopyRequest request =
+          new CopyRequest(
+              RecordKey.of("global", "stock/"),
+              pages.isEmpty() ? start : pages.getLast().cursor(),
+              0);
+      pages.add(
+          fleet.<CopyPage>sendRequest(
+              node,
+              (service, responder) ->
+                  service.copyRecords(RestoreOperator.CONTEXT, request, responder)));
+    } while (!pages.getLast().cursor().watch().isCurrent());
+    return pages;
   }
 
   private List<Long> listChangedVersions(String member, long afterCsn, long throughCsn) {

@@ -17,8 +17,6 @@ import io.oxbow.service.Responders;
 import io.oxbow.service.WatchCursor;
 import io.oxbow.service.WatchRequest;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 
 /**
  * Serves one page of a device's local copy at a commit node. There is no tentative layer, and the
@@ -28,20 +26,31 @@ public final class CommitCopyRead {
   /** A site node's ids are random. */
   private static final long SOURCE_ID = 0;
 
+  private sealed interface StateResult {}
+
+  private record ScannedPage(CopyPage page) implements StateResult {}
+
+  /** The request's cursor in this member's history, which the change feed continues. */
+  private record FeedCursor(CopyCursor cursor) implements StateResult {}
+
   private final NodeService service;
   private final ViewReads reads;
+  private final long groupHistoryId;
   private final RequestContext context;
   private final CopyRequest request;
   private final Responder<CopyPage> responder;
 
+  /** The state of a founded group does not store {@code groupHistoryId}, which its sites use. */
   public CommitCopyRead(
       NodeService service,
       ViewReads reads,
+      long groupHistoryId,
       RequestContext context,
       CopyRequest request,
       Responder<CopyPage> responder) {
     this.service = service;
     this.reads = reads;
+    this.groupHistoryId = groupHistoryId;
     this.context = context;
     this.request = request;
     this.responder = responder;
@@ -52,19 +61,26 @@ public final class CommitCopyRead {
   }
 
   private void readState(boolean mayUseFeed) {
-    reads.<Optional<CopyPage>>read(
+    reads.<StateResult>read(
         context.token(),
         /* linearizable= */ true,
         0,
         Responders.create(
-            (page, token) ->
-                page.ifPresentOrElse(
-                    scanned -> responder.respond(scanned, token),
-                    () -> listChanges(Objects.requireNonNull(request.cursor()))),
+            (result, token) -> {
+              switch (result) {
+                case ScannedPage(CopyPage page) -> responder.respond(page, token);
+                case FeedCursor(CopyCursor cursor) -> listChanges(cursor);
+              }
+            },
             responder::refuse),
         (state, token, mayWait) -> {
           Catalog catalog = reads.getCatalog();
-          CopyScan scan = new CopyScan(request, state.getPosition(), catalog.getRestores());
+          CopyScan scan =
+              new CopyScan(
+                  request,
+                  catalog.getRestores().getHistoryId(groupHistoryId),
+                  state.getPosition().getCsn(),
+                  catalog.getRestores());
           Refusal refusal =
               CommittedReads.checkRecordRead(state, catalog, request.prefix().getPartition());
           refusal = refusal != null ? refusal : scan.checkCursor();
@@ -74,8 +90,8 @@ public final class CommitCopyRead {
           CopyCursor scanned = scan.findScannedCursor();
           return Answer.createResponse(
               mayUseFeed && scanned != null && scanned.watch().sourceId() == SOURCE_ID
-                  ? Optional.empty()
-                  : Optional.of(scan.readPage(state, SOURCE_ID, 0)),
+                  ? new FeedCursor(scanned)
+                  : new ScannedPage(scan.readPage(state, SOURCE_ID, 0)),
               token);
         });
   }

@@ -72,7 +72,11 @@ final class CopyPages {
 
   private CopyScan createScan(CopyRequest request) {
     CommittedPrefix prefix = published.getPrefix();
-    return new CopyScan(request, prefix.getPosition(), prefix.getCatalog().getRestores());
+    return new CopyScan(
+        request,
+        prefix.getPosition().getHistoryId(),
+        prefix.getPosition().getCsn(),
+        prefix.getCatalog().getRestores());
   }
 
   private CopyPage scanTentativeRows(

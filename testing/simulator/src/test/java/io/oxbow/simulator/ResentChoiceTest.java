@@ -13,6 +13,7 @@ import io.oxbow.service.ConflictPolicy;
 import io.oxbow.service.WriteStatus;
 import io.oxbow.service.WriteSubmission;
 import io.oxbow.service.WriteSubmission.Attempt;
+import io.oxbow.testkit.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -135,6 +136,27 @@ final class ResentChoiceTest extends SessionTestBase {
   @CsvSource({"UNKNOWN, DEFERRED, true", "FIRST, APPLIED, false"})
   void onlyAReportedChoiceWaivesALaterRecall(
       Attempt attempt, Outcome expectedReply, boolean isRejected) throws Exception {
+    WriteSubmission call = prepareCallOnRecalledPallet().withAttempt(attempt);
+    scanner.caller = Administrator.CALLER;
+
+    assertThat(scanner.logWrite(NODE_A, call).outcome()).isEqualTo(expectedReply);
+    assertThat(healAndGetVerdict(call).isRejected()).isEqualTo(isRejected);
+  }
+
+  @Test
+  void choiceThatAPeerFailedToConfirmWaivesNoRecall() throws Exception {
+    WriteSubmission call = prepareCallOnRecalledPallet();
+    cluster.getSimulation().getNetwork().isolate(List.of(NODE_C));
+
+    assertThat(scanner.logWrite(NODE_A, call).outcome()).isEqualTo(Outcome.DEFERRED);
+    WriteStatus verdict = healAndGetVerdict(call);
+
+    ExpectedFailure.expectFailure(
+        "withheld-choice-waives-recall", () -> assertThat(verdict.isRejected()).isTrue());
+  }
+
+  /** Cuts the site, and recalls the pallet that the returned call selects there. */
+  private WriteSubmission prepareCallOnRecalledPallet() throws Exception {
     Map<String, ?> definition =
         Values.toJavaMap(
             Values.fromJson(
@@ -157,19 +179,16 @@ final class ResentChoiceTest extends SessionTestBase {
     commitAtHeadquarters(
         "place_restriction",
         Map.of("name", "recall", "reason", "glass", "keys", List.of("pallet/P1")));
-    scanner.caller = Administrator.CALLER;
-    WriteSubmission call =
-        new WriteSubmission(
-                WriteRequest.createCall("take", 1, "take_pallet", Map.of("partition", PARTITION)))
-            .withAttempt(attempt);
+    return new WriteSubmission(
+        WriteRequest.createCall("take", 1, "take_pallet", Map.of("partition", PARTITION)));
+  }
 
-    assertThat(scanner.logWrite(NODE_A, call).outcome()).isEqualTo(expectedReply);
+  private WriteStatus healAndGetVerdict(WriteSubmission call) {
     cluster.getSimulation().getNetwork().healAll();
     cluster.getSimulation().runFor(20_000);
-
     WriteStatus verdict = scanner.logWrite(NODE_A, call);
     assertThat(verdict.isTentative()).isFalse();
-    assertThat(verdict.isRejected()).isEqualTo(isRejected);
+    return verdict;
   }
 
   private void sendWithLostReply(String node) {

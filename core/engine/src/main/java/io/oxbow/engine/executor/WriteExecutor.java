@@ -510,8 +510,8 @@ public final class WriteExecutor {
     }
     rows.checkNoHeadReturned();
     rows.enableJoins();
-    List<Integer> slots =
-        hasDerivedChoices ? candidates.listSelectingSlots(procedure, choice) : List.of();
+    List<PinnedVariable> completeVariables =
+        hasDerivedChoices ? candidates.listSelectingVariables(procedure, choice) : List.of();
     List<PinnedVariable> variables = List.of();
     for (boolean hidesOthers : new boolean[] {false, true}) {
       restartWithChoice(catalog, write, reader, predicted, hidesOthers);
@@ -520,12 +520,17 @@ public final class WriteExecutor {
       if (kept != null
           && predicted.isKeptBy(kept)
           && !predicted.hasTakenKey(repeated, execution, reader)) {
-        if (!hidesOthers
-            || ((!hasDerivedChoices || procedure.usesOnlySelectedRecords())
-                && candidates.differsOnlyByChoice(repeated, kept, execution))) {
+        boolean mayAlterOtherRead =
+            hasDerivedChoices
+                && transaction.getRangeReads().hasOverlappingReads()
+                && procedure.usesRecordsOfSeveralReads();
+        if (!mayAlterOtherRead
+            && (!hidesOthers
+                || ((!hasDerivedChoices || procedure.usesOnlySelectedRecords())
+                    && candidates.differsOnlyByChoice(repeated, kept, execution)))) {
           return repeated;
         }
-        variables = candidates.listSelectingVariables(procedure, kept, slots);
+        variables = candidates.listVariablesToPin(procedure, kept, completeVariables);
       }
       choice = kept == null || hidesOthers ? choice : kept;
     }

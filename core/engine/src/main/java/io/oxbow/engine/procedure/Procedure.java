@@ -91,7 +91,7 @@ public final class Procedure {
   private final Footprint footprint;
   private final @Nullable RangeTaint rangeTaint;
   private final @Nullable RangeUses rangeUses;
-  private final boolean usesOnlySelectedRecords;
+  private final @Nullable RangeSelections rangeSelections;
   private final byte @Nullable [] contestedProgram;
 
   private final byte[] encodedProgram;
@@ -142,10 +142,8 @@ public final class Procedure {
     rangeTaint = keepsRangeChoice ? new RangeTaint(program.getField("body").value()) : null;
     rangeUses =
         keepsRangeChoice ? new RangeUses(program.getField("body").value(), outputSlot) : null;
-    usesOnlySelectedRecords =
-        keepsRangeChoice
-            && RangeSelections.usesOnlySelectedRecords(
-                program.getField("body").value(), outputSlot);
+    rangeSelections =
+        keepsRangeChoice ? new RangeSelections(program.getField("body").value(), outputSlot) : null;
     Object contested = program.getField("contested").value();
     contestedProgram = contested == null ? null : Values.fromJava(contested);
   }
@@ -225,7 +223,12 @@ public final class Procedure {
 
   /** Returns whether such a call depends on no record of its ranges but the selected ones. */
   public boolean usesOnlySelectedRecords() {
-    return usesOnlySelectedRecords;
+    return rangeSelections != null && rangeSelections.usesOnlySelectedRecords();
+  }
+
+  /** Returns whether such a call uses more than the size of several different range reads. */
+  public boolean usesRecordsOfSeveralReads() {
+    return rangeSelections != null && rangeSelections.usesRecordsOfSeveralReads();
   }
 
   /** Returns whether a call can store a choice, of a range or by {@code choose}. */

@@ -10,14 +10,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides from a linked program whether a run that sees only the selected records is a correct one.
  * It is if every effect, condition and result uses each range read only through one subscript, such
- * as {@code rows[size(rows) - 1]}, or to test whether the range is empty.
+ * as {@code rows[size(rows) - 1]}, or to test whether the range is empty. Immutable once
+ * constructed.
  */
 final class RangeSelections {
   private static final Set<String> RANGE_READS = Set.of("scan", "lookup", "lookup_range");
   private static final Set<String> COMPARISONS = Set.of("==", "!=", ">");
 
-  /** {@code subscript} is null if the value depends on the whole list that {@code read} returns. */
-  private record Use(List<?> read, @Nullable List<?> subscript) {}
+  /**
+   * @param subscript null if the value depends on the whole list that {@code read} returns
+   * @param isCount whether it depends only on the size of that list
+   */
+  private record Use(List<?> read, @Nullable List<?> subscript, boolean isCount) {}
 
   private final int outputSlot;
   private final Map<Object, Set<Use>> usesBySlot = new HashMap<>();
@@ -30,16 +34,18 @@ final class RangeSelections {
 
   private final Set<Use> outputUses = new HashSet<>();
 
-  private RangeSelections(int outputSlot) {
+  RangeSelections(@Nullable Object body, int outputSlot) {
     this.outputSlot = outputSlot;
+    visitBlock(body);
   }
 
-  static boolean usesOnlySelectedRecords(@Nullable Object body, int outputSlot) {
-    RangeSelections analysis = new RangeSelections(outputSlot);
-    analysis.visitBlock(body);
-    Set<Use> uses = analysis.outputUses;
-    return uses.stream().allMatch(use -> use.subscript() != null)
-        && uses.stream().map(Use::read).distinct().count() == uses.size();
+  boolean usesOnlySelectedRecords() {
+    return outputUses.stream().allMatch(use -> use.subscript() != null)
+        && outputUses.stream().map(Use::read).distinct().count() == outputUses.size();
+  }
+
+  boolean usesRecordsOfSeveralReads() {
+    return outputUses.stream().filter(use -> !use.isCount()).map(Use::read).distinct().count() > 1;
   }
 
   private void visitBlock(@Nullable Object block) {
@@ -87,13 +93,17 @@ final class RangeSelections {
       return uses;
     }
     boolean isSelection = operation.getFirst().equals("index") && isRecordList(operation.get(1));
+    boolean isCount = operation.getFirst().equals("size") && isRangeRead(operation.get(1));
     for (Object operand : RangeUses.listOperands(operation)) {
       for (Use use : findUses(operand)) {
-        uses.add(isSelection && use.subscript() == null ? new Use(use.read(), operation) : use);
+        uses.add(
+            use.subscript() == null && (isSelection || isCount)
+                ? new Use(use.read(), isSelection ? operation : null, isCount)
+                : use);
       }
     }
     if (isRangeRead(operation)) {
-      uses.add(new Use(operation, null));
+      uses.add(new Use(operation, null, /* isCount= */ false));
     }
     return uses;
   }

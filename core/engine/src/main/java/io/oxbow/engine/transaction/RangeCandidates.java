@@ -104,7 +104,7 @@ public final class RangeCandidates {
    * record of {@code choice}, or a list of them: as the range read returned it, or its id, key or
    * value.
    */
-  public List<Integer> listSelectingSlots(Procedure procedure, RangeChoice choice) {
+  public List<PinnedVariable> listSelectingVariables(Procedure procedure, RangeChoice choice) {
     Set<ByteBuffer> forms = new HashSet<>();
     candidates.forEach(
         (key, candidate) -> {
@@ -119,21 +119,32 @@ public final class RangeCandidates {
           }
         });
     return procedure.listPinnableSlots().stream()
-        .filter(slot -> hasOnlyForms(frame.copyValue(frame.getSlot(slot)), forms, choice))
+        .map(slot -> new PinnedVariable(slot, frame.copyValue(frame.getSlot(slot))))
+        .filter(variable -> hasOnlyForms(variable.value(), forms, choice))
         .toList();
   }
 
   /**
-   * Returns the first selecting variables of the current execution that are among {@code
-   * completeSlots}, those of the execution on the true range.
+   * Returns the first selecting variables of the current execution that select as many records in
+   * {@code completeVariables}, those of the execution on the true range. A list of another length
+   * would falsify a count.
    */
-  public List<PinnedVariable> listSelectingVariables(
-      Procedure procedure, RangeChoice choice, List<Integer> completeSlots) {
-    return listSelectingSlots(procedure, choice).stream()
-        .filter(completeSlots::contains)
+  public List<PinnedVariable> listVariablesToPin(
+      Procedure procedure, RangeChoice choice, List<PinnedVariable> completeVariables) {
+    return listSelectingVariables(procedure, choice).stream()
+        .filter(
+            variable ->
+                completeVariables.stream()
+                    .anyMatch(
+                        complete ->
+                            complete.slot() == variable.slot()
+                                && countRecords(complete) == countRecords(variable)))
         .limit(MAX_PINNED_VARIABLE_COUNT)
-        .map(slot -> new PinnedVariable(slot, frame.copyValue(frame.getSlot(slot))))
         .toList();
+  }
+
+  private static int countRecords(PinnedVariable variable) {
+    return Values.toJava(variable.value()) instanceof List<?> elements ? elements.size() : 1;
   }
 
   private static boolean hasOnlyForms(byte[] value, Set<ByteBuffer> forms, RangeChoice choice) {

@@ -17,8 +17,10 @@ import io.oxbow.engine.value.Values;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
@@ -39,6 +41,9 @@ public final class RangeReads {
   private static final byte[] VALUE = Values.fromJava("value");
   private static final byte[] NO_BOUND = Values.fromJava(null);
 
+  /** The arguments of one range read. */
+  private record Range(RecordKey start, RecordKey end, long limit) {}
+
   private final Frame frame;
   private final RecordAccess records;
   private final WriteContext context;
@@ -48,6 +53,11 @@ public final class RangeReads {
 
   private boolean hidesOtherRecords;
   private @Nullable RangeChoice preferredChoice;
+
+  /** The first read that returned each record of {@link #preferredChoice}. */
+  private final Map<RecordKey, Range> rangesByPreferredKey = new HashMap<>();
+
+  private boolean hasOverlappingReads;
 
   /** Created on first use, since it has a {@link Transaction} of its own. */
   private @Nullable IndexMaintainer maintainer;
@@ -75,6 +85,16 @@ public final class RangeReads {
   public void preferChoice(RangeChoice choice, boolean hidesOthers) {
     preferredChoice = choice;
     hidesOtherRecords = hidesOthers;
+    rangesByPreferredKey.clear();
+    hasOverlappingReads = false;
+  }
+
+  /**
+   * Returns whether two different reads have listed one record first since {@link #preferChoice}.
+   * One of them may not be the read that selects it.
+   */
+  public boolean hasOverlappingReads() {
+    return hasOverlappingReads;
   }
 
   int scanRecords(RecordReader reader, int partition, int prefix, int limit) {
@@ -86,7 +106,11 @@ public final class RangeReads {
     // A prefix continues with UTF-8, which is below every hidden prefix.
     RecordKey end = start.appendByte(IndexEntries.KEY_PREFIX);
     return appendRecords(
-        partition, start, listKeys(reader, start, end, limit), limit, (_, _) -> true);
+        partition,
+        start,
+        listKeys(reader, start, end, limit),
+        new Range(start, end, frame.getInt(limit)),
+        (_, _) -> true);
   }
 
   int lookUpRecords(
@@ -117,7 +141,7 @@ public final class RangeReads {
         partition,
         RecordKey.of(frame.getString(partition), index.prefix()),
         keys,
-        limit,
+        new Range(start, end, frame.getInt(limit)),
         (key, record) -> hasEntry(index, start, end, key, frame.copyValue(record)));
   }
 
@@ -184,15 +208,18 @@ public final class RangeReads {
       int partition,
       RecordKey prefix,
       List<RecordKey> firstKeys,
-      int limit,
+      Range range,
       BiPredicate<RecordKey, Integer> isInRange) {
     SequencedSet<RecordKey> orderedKeys = listPreferredKeys(partition, prefix, isInRange);
+    for (RecordKey key : orderedKeys) {
+      hasOverlappingReads |= !rangesByPreferredKey.computeIfAbsent(key, _ -> range).equals(range);
+    }
     if (orderedKeys.isEmpty() || !hidesOtherRecords) {
       orderedKeys.addAll(firstKeys);
     }
-    List<RecordKey> keys = orderedKeys.stream().limit(frame.getInt(limit)).toList();
+    List<RecordKey> keys = orderedKeys.stream().limit(range.limit()).toList();
     int prefixLength = prefix.getKeyBytes().length;
-    if (!context.isObserving() && keys.size() == frame.getInt(limit)) {
+    if (!context.isObserving() && keys.size() == range.limit()) {
       candidates.markTruncated();
     }
     int listBase = frame.getStackSize();

@@ -273,6 +273,23 @@ An independent reader (a model) judged the [new limits](limits.md#the-review-of-
 | `ProgressCheck`, for [a poor uplink with short tombstones](#the-poor-uplinks-timeout-with-short-tombstones) | **The old one was wrong for that seed, but the new one is looser than it needs to be.** By reading: two seeds in three draw such tombstones, whether or not their site lags. Each staged byte earns at least the time that it took, also if it was staged before. So a site that downloads a needless snapshot, or one snapshot several times, passes if it ends within 780 s. A stall, and a transfer without end, still fail. A stricter form would give the time only to a node that lags when the uplink starts to flap, and for at most two copies of its records |
 | `OneWriteSessionTest.namedSessionsLeaveNoRecords...`, changed by that reader | The expected failure asked for [what no design can do](bug-session-records-never-expire.md). It now requires exactly two records for each session, so further growth fails it |
 
+### A review of the checks of second derivations, guards and the goods model
+
+An independent reader (a model) compared each with its earlier form, and planted no bugs.
+
+| Check | Finding |
+| --- | --- |
+| `HintValidationTest.anUnauditedWrongExecutionChangesNoRecord` | Stricter. The expected failure is an assertion, and the refutation is counted. The old verifier was the faulty member itself |
+| `MemberAgreementTest.aHintOnAWrongValueIsReportedAndChangesNoRecord`, `WorkerHandOffTest` | As strict on the records. The second no longer shows by a counter that its unconfirmed half was reached, but it requires that every hint is used |
+| `BlockPreparerTest.aBlockAndItsSuccessorsAwaitItsConfirmation`, `VerifiersTest` | As strict, for an intended change of policy |
+| `RepairTest.stopsOnlyTheDivergedMemberThatReceivesAnUpload` | Stricter. No site node may show the wrong stock or stop. The new stock was not attainable while the site reached only the faulty member |
+| `SimulationRun`, `HintFaults` and `SimulationTest`, which the table lacks | Stricter. A seed fails on a differing digest or a refuted right hint, and a third of the seeds falsify hints |
+| `PartlyContendedDrainTest`, the two tests of a delayed full replay | As strict. The new guards cover the workload's keys, so the whole tail still replays |
+| `ArchitectureTest.executionsUseOnly...` | Stricter |
+| `RandomHistory`, which the table lacks | Stricter. A rebase with unlisted changes may now read only the keys that changed |
+| `ImportLedgerTest.laterClaimsDeleteExpiredOnes` | The old one required the bug. The new one stores the index itself, so only `ImportClaimExpiryTest` checks the duration |
+| `PhysicalGoodsTest` | Each seed is stricter, and the shares of goods that must be checked are unchanged. **The suite runs a tenth of the seeds, and tries one revert for each SKU. Accepted:** each of the 22 recorded removals fails by seed 27. The reader did not repeat those runs |
+
 ## Release 0.7.0: the replaced recovery
 
 [Resubmission](resubmission.md) promises less than the former recovery where no witness survives. These tests were carried over with another expectation:

@@ -42,7 +42,7 @@ groups:
         expr: max(oxbow_commit_unprotected) == 1
         labels: {severity: page}
         annotations:
-          summary: Verdicts do not wait for the witnesses. Losing the commit nodes' disks now would lose writes.
+          summary: Verdicts do not wait for the witnesses, or those lack commits since the newest backup. Losing the commit nodes' disks now would lose writes.
       - alert: OxbowNoWitnesses
         expr: min(oxbow_node_topology_witnesses{site="hq"}) == 0
         for: 1h

@@ -140,7 +140,7 @@ final class Member implements RaftCore.Listener, CheckpointTransfers.Host {
   void reportBackups(WitnessReplication.Backups latest) {
     backups = latest;
     if (leadership != null) {
-      leadership.getWitnesses().setBackups(latest);
+      leadership.getWitnesses().recordListing(latest);
     }
   }
 

@@ -33,7 +33,10 @@ public record Protection(
     PROTECTED,
     /** Entries and read indexes wait, because two witnesses do not answer or sync. */
     WAITING,
-    /** An admin has suspended protection, or the witnesses are new. They have not caught up. */
+    /**
+     * The witnesses have not caught up since a suspension or their addition, or two of them lack
+     * entries that follow the newest backup.
+     */
     UNPROTECTED,
     /** The group has been replaced or has lost entries, and never executes another. */
     FENCED

@@ -58,6 +58,11 @@ final class WitnessGate {
     return latestDecision.getIsWaiting();
   }
 
+  /** Returns whether the latest leader has said that no backup reaches two witnesses' logs. */
+  boolean hasHole() {
+    return latestDecision.getHasHole();
+  }
+
   /** Returns the id of the latest override of the restart rule, or 0. */
   int getOverrideId() {
     return metadata.getContent().getRuleOverride().getId();
@@ -182,7 +187,7 @@ final class WitnessGate {
       state = Protection.State.WAITING;
     } else {
       state =
-          isUnprotected() || latestDecision.getIsSuspended()
+          isUnprotected() || latestDecision.getIsSuspended() || hasHole()
               ? Protection.State.UNPROTECTED
               : Protection.State.PROTECTED;
     }

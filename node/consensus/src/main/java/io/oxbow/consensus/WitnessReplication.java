@@ -70,6 +70,7 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
 
   private @Nullable WitnessShipper shipper;
   private Backups backups = Backups.NONE;
+  private boolean hasListedBackups;
   private long lagMillis;
   private boolean isWaiting;
   private int disconnectedTicks;
@@ -112,6 +113,12 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
 
   void setBackups(Backups backups) {
     this.backups = backups;
+  }
+
+  /** Takes the backups as listed in this term. Those of an earlier term may have been pruned. */
+  void recordListing(Backups listed) {
+    backups = listed;
+    hasListedBackups = true;
   }
 
   /** Runs once per heartbeat interval. */
@@ -177,6 +184,7 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
           .setIsFounded(witnessedIndex > 0)
           .setIsWaiting(isWaiting)
           .setIsSuspended(policy.isSuspended())
+          .setHasHole(hasHole(shipper))
           .setIsDisconnected(disconnectedTicks == MAX_DISCONNECTED_TICKS)
           .setIsSlow(slowTicks == MAX_SLOW_TICKS);
     }
@@ -195,9 +203,7 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
     }
     boolean needsBackup =
         witnesses.stream()
-            .anyMatch(
-                witness ->
-                    witness.firstIndex() > backups.newestIndex() + 1 || witness.isNearlyFull());
+            .anyMatch(witness -> lacksEntriesAfterBackup(witness) || witness.isNearlyFull());
     boolean hasBackup =
         policy.hasBackup() || witnesses.stream().anyMatch(WitnessProgress::hasBackup);
     return gate.describeProtection(
@@ -289,6 +295,18 @@ final class WitnessReplication implements EntrySource, WitnessShipper.Host {
             new Branch(
                 context.witnesses().getGeneration(), group.getHistoryId(), group.getBaseIndex()))
         : Lineage.decode(group.getLineage().toByteArray());
+  }
+
+  /** A new leader keeps its predecessor's report until it has listed the backups. */
+  private boolean hasHole(WitnessShipper current) {
+    return hasListedBackups
+        ? current.listProgress().stream().filter(this::lacksEntriesAfterBackup).count()
+            >= WitnessShipper.QUORUM_SIZE
+        : gate.hasHole();
+  }
+
+  private boolean lacksEntriesAfterBackup(WitnessProgress witness) {
+    return witness.firstIndex() > backups.newestIndex() + 1;
   }
 
   private boolean isCatchingUp() {

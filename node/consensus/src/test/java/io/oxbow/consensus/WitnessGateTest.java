@@ -416,6 +416,32 @@ class WitnessGateTest {
   }
 
   @Test
+  void groupIsUnprotectedUntilABackupReachesTheLogOfNewWitnesses() {
+    startGroup(SYNCHRONOUS);
+    TestMember leader = group.awaitLeader();
+    leader.log.reportBackups(1, 1);
+    group.commitEverywhere(300);
+    group.simulation.runFor(1_000);
+    WITNESSES.forEach(this::replaceDisk);
+    group.simulation.runFor(1_000);
+    var _ = leader.log.foundWitnesses();
+    group.commitEverywhere(1);
+    group.simulation.runFor(5_000);
+    assertThat(leader.log.getProtection().witnesses())
+        .allMatch(
+            witness -> witness.state() == WitnessProgress.State.ACTIVE && witness.firstIndex() > 2);
+    assertThat(group.getRunningMembers())
+        .allMatch(member -> member.log.getProtection().state() == State.UNPROTECTED);
+
+    group.getNode(group.getStatus(group.founders.getFirst()).leader()).kill();
+    group.commitEverywhere(1);
+    TestMember successor = group.awaitLeader();
+    assertThat(successor.log.getProtection().state()).isEqualTo(State.UNPROTECTED);
+    successor.log.reportBackups(1, successor.getAppliedIndex());
+    waitUntilState(State.PROTECTED);
+  }
+
+  @Test
   void claimStopsEveryMemberForGood() {
     startGroup(GateSettings.DEFAULTS);
     Environment restore = group.simulation.addNode("restore", "hq").start();

@@ -37,7 +37,7 @@ export function listProtectionProblems({ protection }) {
   } else if (state === "waiting") {
     problems.push({ tone: "bad", text: "No verdicts: the commit group waits for two witnesses. Bring them back, or run `oxbow admin suspend-protection`." });
   } else if (state === "unprotected") {
-    problems.push({ tone: "bad", text: "Unprotected: verdicts do not wait for the witnesses until two of them have caught up." });
+    problems.push({ tone: "bad", text: "Unprotected: a restore could lose verdicts until two witnesses have every commit since the newest backup." });
   } else if (state === "fenced") {
     problems.push({ tone: "bad", text: `This commit group is fenced, and gives no verdicts: ${protection.fence_reason}` });
   }

@@ -16,6 +16,11 @@ public interface Link {
   /** Returns the authenticated site of the node at the other end; "hq" for a commit node. */
   String getPeerSite();
 
+  /** Returns the id of the other end's certificate, from {@code onOpen} on; null without TLS. */
+  default @Nullable String getPeerCredentialId() {
+    return null;
+  }
+
   /** Returns whether the other end is at another site than this node. */
   boolean isRemote();
 

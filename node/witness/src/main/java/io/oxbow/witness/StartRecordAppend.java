@@ -6,11 +6,13 @@ import io.oxbow.runtime.EventLoop;
 import io.oxbow.witness.wire.Entry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Ships a log that consists of one start record, as a leader would. Owned by the client's loop. */
 final class StartRecordAppend implements WitnessClient.Operation, EntrySource, WitnessShipper.Host {
   private final EventLoop loop;
   private final List<String> names;
+  private final Predicate<String> isCredentialRevoked;
   private final Branch branch;
   private final Entry entry;
   private final boolean foundsWitnesses;
@@ -21,11 +23,13 @@ final class StartRecordAppend implements WitnessClient.Operation, EntrySource, W
       Environment environment,
       EventLoop loop,
       List<String> names,
+      Predicate<String> isCredentialRevoked,
       Lineage lineage,
       byte[] command,
       boolean foundsWitnesses) {
     this.loop = loop;
     this.names = names;
+    this.isCredentialRevoked = isCredentialRevoked;
     this.branch = lineage.getLast();
     this.entry = Entry.newBuilder().setCommand(ByteString.copyFrom(command)).build();
     this.foundsWitnesses = foundsWitnesses;
@@ -74,6 +78,11 @@ final class StartRecordAppend implements WitnessClient.Operation, EntrySource, W
   @Override
   public List<String> listWitnesses() {
     return names;
+  }
+
+  @Override
+  public boolean isCredentialRevoked(String credentialId) {
+    return isCredentialRevoked.test(credentialId);
   }
 
   @Override

@@ -9,17 +9,26 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Matches a client's requests to one witness with their replies. Owned by the client's loop. */
 final class WitnessCaller implements WitnessLink.Handler {
   private final String name;
   private final WitnessLink link;
+  private final Predicate<String> isCredentialRevoked;
   private final Runnable onOpen;
   private final Map<Long, Consumer<@Nullable Reply>> callbacksById = new LinkedHashMap<>();
+  private @Nullable String lastCredentialId;
 
-  WitnessCaller(Environment environment, EventLoop loop, String name, Runnable onOpen) {
+  WitnessCaller(
+      Environment environment,
+      EventLoop loop,
+      String name,
+      Predicate<String> isCredentialRevoked,
+      Runnable onOpen) {
     this.name = name;
+    this.isCredentialRevoked = isCredentialRevoked;
     this.link = new WitnessLink(environment, loop, name, this);
     this.onOpen = onOpen;
   }
@@ -32,9 +41,20 @@ final class WitnessCaller implements WitnessLink.Handler {
     return link;
   }
 
+  /** Returns whether the certificate that the witness last presented is revoked. */
+  boolean hasRevokedCredential() {
+    return lastCredentialId != null && isCredentialRevoked.test(lastCredentialId);
+  }
+
   /** The link must be open. {@code onReply} gets null if it closes first. */
   void call(Request.Builder request, Consumer<@Nullable Reply> onReply) {
     callbacksById.put(link.send(request), onReply);
+  }
+
+  @Override
+  public boolean acceptsCredential(String credentialId) {
+    lastCredentialId = credentialId;
+    return !hasRevokedCredential();
   }
 
   @Override

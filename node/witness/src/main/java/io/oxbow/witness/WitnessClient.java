@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,26 +36,44 @@ public final class WitnessClient {
   private final List<String> names;
   private final List<WitnessCaller> callers = new ArrayList<>();
   private final List<Operation> operations = new ArrayList<>();
-  private List<String> trustedNames;
+  private List<String> revokedNames = List.of();
+  private Predicate<String> isCredentialRevoked = _ -> false;
   private boolean closed;
 
   public WitnessClient(Environment environment, EventLoop loop, List<String> names) {
     this.environment = environment;
     this.loop = loop;
     this.names = List.copyOf(names);
-    trustedNames = this.names;
-    names.forEach(name -> callers.add(new WitnessCaller(environment, loop, name, this::advance)));
+    for (String name : names) {
+      callers.add(
+          new WitnessCaller(
+              environment, loop, name, id -> isCredentialRevoked.test(id), this::advance));
+    }
     runTick();
   }
 
-  /** From now on, the witnesses {@code revokedNames} get no request and count as unreachable. */
-  public void setRevoked(List<String> revokedNames) {
-    trustedNames = names.stream().filter(name -> !revokedNames.contains(name)).toList();
+  /**
+   * From now on, the witnesses {@code revokedNames} and those whose certificate's id satisfies
+   * {@code isCredentialRevoked} get no request, and count as unreachable.
+   */
+  public void setRevoked(List<String> revokedNames, Predicate<String> isCredentialRevoked) {
+    this.revokedNames = revokedNames;
+    this.isCredentialRevoked = isCredentialRevoked;
+  }
+
+  /**
+   * Returns the witnesses that are revoked by name, or that have presented a revoked certificate.
+   */
+  public List<String> listRevokedNames() {
+    return callers.stream()
+        .filter(caller -> revokedNames.contains(caller.getName()) || caller.hasRevokedCredential())
+        .map(WitnessCaller::getName)
+        .toList();
   }
 
   /** Completes once every witness has answered, or with the answers of {@code waitMillis}. */
   public CompletableFuture<WitnessSurvey> inspect(long waitMillis) {
-    return startPoll(trustedNames, null, waitMillis);
+    return startPoll(listTrustedNames(), null, waitMillis);
   }
 
   /**
@@ -66,7 +85,7 @@ public final class WitnessClient {
    */
   public CompletableFuture<WitnessSurvey> claim(int generation, long historyId, long waitMillis) {
     Promise claim = Promise.newBuilder().setGeneration(generation).setHistoryId(historyId).build();
-    Poll first = new Poll(trustedNames, claim, true, waitMillis);
+    Poll first = new Poll(listTrustedNames(), claim, true, waitMillis);
     startOperation(first);
     return first.result.thenCompose(
         _ -> startPoll(List.copyOf(first.statuses.keySet()), claim, waitMillis));
@@ -90,7 +109,14 @@ public final class WitnessClient {
   public CompletableFuture<Void> appendStartRecord(
       Lineage lineage, byte[] command, boolean foundsWitnesses) {
     StartRecordAppend append =
-        new StartRecordAppend(environment, loop, trustedNames, lineage, command, foundsWitnesses);
+        new StartRecordAppend(
+            environment,
+            loop,
+            listTrustedNames(),
+            isCredentialRevoked,
+            lineage,
+            command,
+            foundsWitnesses);
     startOperation(append);
     return append.getResult();
   }
@@ -106,6 +132,11 @@ public final class WitnessClient {
 
   static WitnessException createClosedError() {
     return new WitnessException("the witness client is closed");
+  }
+
+  private List<String> listTrustedNames() {
+    List<String> untrustedNames = listRevokedNames();
+    return names.stream().filter(name -> !untrustedNames.contains(name)).toList();
   }
 
   private CompletableFuture<WitnessSurvey> startPoll(

@@ -24,6 +24,11 @@ final class WitnessLink implements LinkListener {
 
   /** Receives the events of each connection. A {@link MalformedDataException} closes it. */
   interface Handler {
+    /** Returns whether a connection to the holder of certificate {@code credentialId} may open. */
+    default boolean acceptsCredential(String credentialId) {
+      return true;
+    }
+
     void onOpen();
 
     void onReply(Reply reply);
@@ -102,7 +107,9 @@ final class WitnessLink implements LinkListener {
     if (connection == null || !connection.link().equals(link)) {
       return;
     }
-    if (WitnessNode.SITE.equals(link.getPeerSite())) {
+    String credentialId = link.getPeerCredentialId();
+    if (WitnessNode.SITE.equals(link.getPeerSite())
+        && (credentialId == null || handler.acceptsCredential(credentialId))) {
       isOpen = true;
       connection.activity().resetSilence();
       handler.onOpen();

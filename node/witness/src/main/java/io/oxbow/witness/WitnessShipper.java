@@ -31,6 +31,11 @@ public final class WitnessShipper {
     /** Returns the names of the witnesses. It is called ten times a second. */
     List<String> listWitnesses();
 
+    /** A running member's network checks revocations itself. That of a restore has no catalog. */
+    default boolean isCredentialRevoked(String credentialId) {
+      return false;
+    }
+
     /** Returns whether a witness with a new disk may count without the other two. */
     boolean isFounding();
 
@@ -250,6 +255,11 @@ public final class WitnessShipper {
       }
       host.onUnknownEntry(stream.getName(), index);
       return false;
+    }
+
+    @Override
+    public boolean isCredentialRevoked(String credentialId) {
+      return host.isCredentialRevoked(credentialId);
     }
 
     @Override

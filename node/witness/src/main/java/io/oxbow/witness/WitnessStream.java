@@ -32,6 +32,8 @@ final class WitnessStream implements WitnessLink.Handler {
     /** Returns whether the last entry in {@code status}, which answers a join, is the source's. */
     boolean verifyLastEntry(WitnessStream stream, Status status);
 
+    boolean isCredentialRevoked(String credentialId);
+
     void onStatus(Status status);
 
     void onChange();
@@ -167,6 +169,11 @@ final class WitnessStream implements WitnessLink.Handler {
 
   void close() {
     link.close();
+  }
+
+  @Override
+  public boolean acceptsCredential(String credentialId) {
+    return !listener.isCredentialRevoked(credentialId);
   }
 
   @Override

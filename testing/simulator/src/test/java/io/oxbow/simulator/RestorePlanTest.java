@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.oxbow.commit.BackupDirectory;
 import io.oxbow.commit.BackupDirectory.StoredBackup;
 import io.oxbow.commit.CommitNode;
+import io.oxbow.commit.PendingRestore;
 import io.oxbow.commit.archive.ArchiveReplay;
 import io.oxbow.commit.restore.GroupRestore;
 import io.oxbow.commit.restore.RestoreReport;
@@ -337,6 +338,17 @@ final class RestorePlanTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void revokedWitnessDoesNotCount(boolean isRevokedInBackup) {
+    checkFirstWitnessDoesNotCount("principal", "node:witness-1", isRevokedInBackup);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void witnessWithRevokedCertificateDoesNotCount(boolean isRevokedInBackup) {
+    checkFirstWitnessDoesNotCount("credential_id", "certificate-of-witness-1", isRevokedInBackup);
+  }
+
+  private void checkFirstWitnessDoesNotCount(
+      String argumentName, String revokedName, boolean isRevokedInBackup) {
     startFleet();
     fleet.commitWrite(
         "hq-2",
@@ -344,7 +356,7 @@ final class RestorePlanTest {
             "revocation",
             1,
             "revoke",
-            Map.of("principal", "node:witness-1", "all_pending_writes", false)));
+            Map.of(argumentName, revokedName, "all_pending_writes", false)));
     Path named = isRevokedInBackup ? steps.takeBackup() : backup;
     steps.addStock("hq-2", 30);
     steps.destroyGroup();
@@ -359,6 +371,41 @@ final class RestorePlanTest {
     assertThat(fleet.cluster.findWitnessStatus("witness-1").promisedGeneration()).isZero();
     steps.startMembers();
     assertThat(readStock()).isEqualTo(130);
+  }
+
+  /** The first restore takes a receipt from a backup, from the archive, or from nowhere. */
+  @ParameterizedTest
+  @ValueSource(strings = {"backup", "archive", "none"})
+  void returningWitnessesShowOnlyWhatARestoreWithoutThemLeftOut(String source) throws IOException {
+    Path archive = configureArchive();
+    startFleet();
+    SimulatedCluster.SITES.forEach(fleet::cutSite);
+    steps.addStock("hq-2", 30);
+    Path named = source.equals("backup") ? steps.takeBackup() : backup;
+    if (!source.equals("backup")) {
+      fleet.simulation.runFor(3000);
+    }
+    steps.destroyGroup();
+    fleet.killNodes(WITNESSES);
+    RestoreSources sources =
+        new RestoreSources(named, null, null, source.equals("archive") ? archive.toString() : "");
+    var _ =
+        GroupRestore.restoreWithoutWitnesses(fleet.getDisk("hq-1"), sources, COMMIT_NODES, 1, 1);
+    PendingRestore.read(fleet.getDisk("hq-1")).startHistory(fleet.getDisk("hq-1"));
+    fleet.simulation.getNetwork().healAll();
+    WITNESSES.forEach(fleet.cluster::startNode);
+    steps.startMembers();
+    confirmGap();
+    steps.addStock("hq-2", 1);
+    steps.waitUntilProtected();
+
+    RestoreReport report = steps.destroyAndRestoreGroup(steps.takeBackup());
+
+    assertThat(readStock()).isEqualTo(source.equals("none") ? 101 : 131);
+    assertThat(report.sources().omittedCommits())
+        .filteredOn(clause -> clause.startsWith("a witness has entries"))
+        .hasSize(source.equals("none") ? 1 : 0)
+        .noneMatch(clause -> clause.contains("entries 1 to"));
   }
 
   @Test

@@ -57,6 +57,11 @@ final class SimulatedLink implements Link {
   }
 
   @Override
+  public String getPeerCredentialId() {
+    return "certificate-of-" + peerName;
+  }
+
+  @Override
   public boolean isRemote() {
     return !getPeerSite().equals(simulation.getNode(nodeName).getSite());
   }

@@ -32,7 +32,8 @@ public final class GapStart {
     this.disk = disk;
     end = StoredPosition.read(disk);
     client = new WitnessClient(environment, environment.getMainLoop(), fleet.witnesses());
-    client.setRevoked(fleet.listRevokedWitnesses(end.catalog()));
+    client.setRevoked(
+        fleet.listRevokedWitnesses(end.catalog()), end.catalog()::isCredentialRevoked);
   }
 
   /**

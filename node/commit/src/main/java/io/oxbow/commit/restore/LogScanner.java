@@ -9,6 +9,7 @@ import io.oxbow.witness.WitnessEntry;
 import io.oxbow.witness.WitnessReader;
 import io.oxbow.witness.WitnessSurvey;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +49,12 @@ record LogScanner(EventLoop loop, WitnessClient client) {
 
   /** Returns the last CSN that the entries since the last hole show the log to contain, or 0. */
   CompletableFuture<Long> findLastKnownCsn(WitnessSurvey log) {
-    return findLastKnownCsn(log, FIRST_WINDOW_ENTRIES);
+    return findLastAnchor(log).thenApply(Anchor::csn);
+  }
+
+  /** Returns the last anchor that the entries since the last hole name, or that of index 0. */
+  CompletableFuture<Anchor> findLastAnchor(WitnessSurvey log) {
+    return findLastAnchor(log, FIRST_WINDOW_ENTRIES);
   }
 
   /** Returns the lowest index after which the witnesses have every entry. */
@@ -75,26 +81,29 @@ record LogScanner(EventLoop loop, WitnessClient client) {
         : command.sections().stream().anyMatch(section -> section.kind() != Command.Kind.DIGEST);
   }
 
-  private CompletableFuture<Long> findLastKnownCsn(WitnessSurvey log, long entryCount) {
+  private CompletableFuture<Anchor> findLastAnchor(WitnessSurvey log, long entryCount) {
     long minIndex = findCompleteSuffix(log);
     long afterIndex = Math.max(minIndex, log.getLastIndex() - entryCount);
-    List<Long> csns = new ArrayList<>();
+    List<Anchor> anchors = new ArrayList<>();
     return findEntry(
             log,
             afterIndex,
             entry -> {
               StartRecord start = Command.decode(entry.command()).findStartRecord();
-              listAnchors(entry).forEach(anchor -> csns.add(anchor.csn()));
+              listAnchors(entry).forEach(anchors::add);
               if (start != null) {
-                csns.add(start.createRestoreRecord().getStartCsn());
+                anchors.add(new Anchor(entry.index(), start.createRestoreRecord().getStartCsn()));
               }
               return false;
             })
         .thenCompose(
             _ ->
-                csns.isEmpty() && afterIndex > minIndex
-                    ? findLastKnownCsn(log, 8 * entryCount)
-                    : CompletableFuture.completedFuture(csns.stream().reduce(0L, Math::max)));
+                anchors.isEmpty() && afterIndex > minIndex
+                    ? findLastAnchor(log, 8 * entryCount)
+                    : CompletableFuture.completedFuture(
+                        anchors.stream()
+                            .max(Comparator.comparingLong(Anchor::csn))
+                            .orElse(new Anchor(0, 0))));
   }
 
   private void continueSearch(

@@ -6,6 +6,8 @@ import io.oxbow.commit.BackupDirectory.StoredBackup;
 import io.oxbow.commit.log.Command;
 import io.oxbow.commit.state.StoredPosition;
 import io.oxbow.engine.catalog.Histories;
+import io.oxbow.engine.catalog.RestoreRecord;
+import io.oxbow.engine.catalog.Restores;
 import io.oxbow.engine.catalog.StartRecord;
 import io.oxbow.replication.ResubmissionCodec;
 import io.oxbow.storage.UnusableDirectoryException;
@@ -245,25 +247,61 @@ final class LogSelector {
     List<String> omissions = new ArrayList<>();
     CompletableFuture<Void> result = completedFuture(null);
     for (WitnessSurvey other : listLogsOutside(log)) {
-      long commonIndex = findCommonIndex(log, other);
-      String omission =
-          "a witness has entries %d to %d of generation %d"
-              .formatted(
-                  commonIndex + 1,
-                  other.getLastIndex(),
-                  Objects.requireNonNull(other.getLineage()).getLast().generation());
       result =
           result
-              .thenCompose(_ -> scanner.hasCommitAfter(other, commonIndex))
+              .thenCompose(_ -> findKeptIndex(log, other))
+              .thenCompose(keptIndex -> describeOmission(other, keptIndex))
               .thenAccept(
-                  hasCommit -> {
-                    if (hasCommit && !omissions.contains(omission)) {
-                      omissions.add(omission);
-                    }
-                  });
+                  omission ->
+                      omission
+                          .filter(clause -> !omissions.contains(clause))
+                          .ifPresent(omissions::add));
     }
     return result.thenApply(
         _ -> new Selection(log, setAside, listReplacedHistoryIds(log), omissions));
+  }
+
+  private CompletableFuture<Optional<String>> describeOmission(
+      WitnessSurvey other, long keptIndex) {
+    String omission =
+        "a witness has entries %d to %d of generation %d"
+            .formatted(
+                keptIndex + 1,
+                other.getLastIndex(),
+                Objects.requireNonNull(other.getLineage()).getLast().generation());
+    return scanner
+        .hasCommitAfter(other, keptIndex)
+        .thenApply(hasCommit -> hasCommit ? Optional.of(omission) : Optional.empty());
+  }
+
+  /**
+   * Returns an index through which the history of {@code log} has the commits of {@code other}. The
+   * lineage of a group that was restored without witnesses lacks the earlier branches, so only the
+   * catalog shows what that restore has kept.
+   */
+  private CompletableFuture<Long> findKeptIndex(WitnessSurvey log, WitnessSurvey other) {
+    Branch first = Objects.requireNonNull(log.getLineage()).branches().getFirst();
+    Branch ended = Objects.requireNonNull(other.getLineage()).getLast();
+    long startCsn = Histories.getStartCsn(ended.generation());
+    Restores restores = backup.catalog().getRestores();
+    RestoreRecord next = restores.findFirstAfter(startCsn);
+    if (next == null
+        || next.generation() > first.generation()
+        || !restores.containsPosition(ended.historyId(), startCsn)) {
+      return completedFuture(findCommonIndex(log, other));
+    }
+    // The base is the start record. The commits that came from the archive have no index.
+    long backupIndex = next.generation() == first.generation() ? first.baseIndex() - 1 : 0;
+    return scanner
+        .findLastAnchor(other)
+        .thenApply(
+            anchor ->
+                Math.max(
+                    backupIndex,
+                    restores.containsPosition(ended.historyId(), anchor.csn())
+                        ? anchor.index()
+                        : 0))
+        .thenApply(index -> Math.min(index, other.getLastIndex()));
   }
 
   /** Returns the witnesses' logs that are no prefix of {@code log}. */

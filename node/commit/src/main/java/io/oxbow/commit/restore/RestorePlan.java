@@ -8,6 +8,7 @@ import io.oxbow.commit.Backups;
 import io.oxbow.commit.CommitSettings;
 import io.oxbow.commit.restore.LogSelector.Selection;
 import io.oxbow.commit.state.StoredPosition;
+import io.oxbow.engine.catalog.Catalog;
 import io.oxbow.engine.catalog.Histories;
 import io.oxbow.engine.catalog.StartRecord;
 import io.oxbow.runtime.Environment;
@@ -96,18 +97,22 @@ final class RestorePlan {
   }
 
   CompletableFuture<Result> createPlan(boolean acceptsGap) {
-    return createPlan(acceptsGap, fleet.listRevokedWitnesses(namedBackup.catalog()));
+    return createPlan(
+        acceptsGap, fleet.listRevokedWitnesses(namedBackup.catalog()), namedBackup.catalog());
   }
 
   /** It starts again if the log revokes a witness that may have supplied it. */
-  private CompletableFuture<Result> createPlan(boolean acceptsGap, List<String> revokedNames) {
-    client.setRevoked(revokedNames);
-    return inspectSources(acceptsGap, revokedNames)
+  private CompletableFuture<Result> createPlan(
+      boolean acceptsGap, List<String> revokedNames, Catalog catalog) {
+    client.setRevoked(revokedNames, catalog::isCredentialRevoked);
+    return inspectSources(acceptsGap)
         .thenCompose(
             result -> {
-              List<String> revokedAtEnd = fleet.listRevokedWitnesses(result.end().catalog());
+              Catalog endCatalog = result.end().catalog();
+              client.setRevoked(
+                  fleet.listRevokedWitnesses(endCatalog), endCatalog::isCredentialRevoked);
+              List<String> revokedAtEnd = client.listRevokedNames();
               if (result.log().listSilentNames().containsAll(revokedAtEnd)) {
-                client.setRevoked(revokedAtEnd);
                 return completedFuture(result);
               }
               LOG.info("the log revokes {}, so the restore starts again", revokedAtEnd);
@@ -115,12 +120,13 @@ final class RestorePlan {
               followed = null;
               return createPlan(
                   acceptsGap,
-                  Stream.concat(revokedNames.stream(), revokedAtEnd.stream()).distinct().toList());
+                  Stream.concat(revokedNames.stream(), revokedAtEnd.stream()).distinct().toList(),
+                  endCatalog);
             });
   }
 
   /** The witnesses are read last, so they have all that a protected group has stored elsewhere. */
-  private CompletableFuture<Result> inspectSources(boolean acceptsGap, List<String> revokedNames) {
+  private CompletableFuture<Result> inspectSources(boolean acceptsGap) {
     StoredCommits stored = new StoredCommits(sources, namedBackup.historyId());
     return WitnessPolls.pollWitnesses(client::inspect)
         .thenCompose(
@@ -129,7 +135,7 @@ final class RestorePlan {
                     first,
                     client::inspect,
                     survey -> {
-                      checkSurvey(survey, acceptsGap, revokedNames);
+                      checkSurvey(survey, acceptsGap, client.listRevokedNames());
                       return followSurvey(survey, stored);
                     }));
   }

@@ -186,6 +186,7 @@ final class LinkHandler extends SimpleChannelInboundHandler<byte[]> {
                 RECHECK_INTERVAL_MILLIS,
                 RECHECK_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
+    opened.setPeerCredentialId(identity == null ? null : identity.credentialId());
     opened.open(context.channel(), version);
   }
 

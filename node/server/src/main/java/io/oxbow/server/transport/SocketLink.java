@@ -45,6 +45,7 @@ final class SocketLink implements Link {
   private final AtomicLong undeliveredBytes = new AtomicLong();
   private volatile @Nullable Channel socket;
   private volatile @Nullable String handshakeFailure;
+  private volatile @Nullable String peerCredentialId;
   private volatile int protocolVersion;
   private volatile long handshakeRoundTripMillis;
   private volatile boolean isOpen;
@@ -73,6 +74,15 @@ final class SocketLink implements Link {
   @Override
   public String getPeerSite() {
     return peerSite;
+  }
+
+  @Override
+  public @Nullable String getPeerCredentialId() {
+    return peerCredentialId;
+  }
+
+  void setPeerCredentialId(@Nullable String credentialId) {
+    peerCredentialId = credentialId;
   }
 
   @Override

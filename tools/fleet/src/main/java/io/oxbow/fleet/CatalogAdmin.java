@@ -5,12 +5,14 @@ import io.oxbow.api.ApiJson;
 import io.oxbow.api.BatchReply;
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.Protocol;
+import io.oxbow.api.RecordReply;
 import io.oxbow.api.WriteBody;
 import io.oxbow.api.WriteReply;
 import io.oxbow.client.OxbowClient;
 import io.oxbow.client.ProcedureCall;
 import io.oxbow.client.View;
 import io.oxbow.engine.catalog.Catalog;
+import io.oxbow.engine.catalog.FeatureVersion;
 import io.oxbow.engine.record.RecordKey;
 import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.Caller;
@@ -122,13 +124,22 @@ public final class CatalogAdmin {
     Catalog.Builder builder = Catalog.EMPTY.toBuilder();
     client
         .scanRecords(Catalog.SYSTEM_PARTITION, "", view)
-        .forEach(
-            record ->
-                builder.applyRecord(
-                    RecordKey.of(Catalog.SYSTEM_PARTITION, record.key()),
-                    record.version(),
-                    Values.fromJson(record.value().toString())));
+        .forEach(record -> applyRecord(builder, record));
     return builder.build();
+  }
+
+  private static void applyRecord(Catalog.Builder builder, RecordReply record) {
+    try {
+      builder.applyRecord(
+          RecordKey.of(Catalog.SYSTEM_PARTITION, record.key()),
+          record.version(),
+          Values.fromJson(record.value().toString()));
+    } catch (IllegalStateException e) {
+      // A fleet that a newer release has finalized is no defect of this program.
+      throw record.key().equals(FeatureVersion.KEY)
+          ? new ClusterException(String.valueOf(e.getMessage()), e)
+          : e;
+    }
   }
 
   /**

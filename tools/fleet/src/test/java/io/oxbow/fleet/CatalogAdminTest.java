@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.oxbow.api.ApiJson;
 import io.oxbow.api.WriteReply;
 import io.oxbow.client.ClientOptions;
 import io.oxbow.client.OxbowClient;
+import io.oxbow.client.View;
+import io.oxbow.engine.catalog.FeatureVersion;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -54,6 +57,42 @@ class CatalogAdminTest {
         .hasMessageContaining("was refused");
   }
 
+  @Test
+  void catalogOfANewerReleaseIsAnErrorForTheOperator() throws IOException {
+    byte[] page =
+        "{\"records\": [{\"key\": \"%s\", \"value\": {\"version\": %d}, \"version\": 1, \"tentative\": false, \"csn\": 1}], \"csn\": 1}"
+            .formatted(FeatureVersion.KEY, FeatureVersion.CURRENT + 1)
+            .getBytes(UTF_8);
+    HttpServer server = startServer("/v1/records", exchange -> sendBody(exchange, page));
+    try {
+      assertThatThrownBy(() -> new CatalogAdmin(createClient(server)).readCatalog(View.LATEST))
+          .isInstanceOf(ClusterException.class)
+          .hasMessageContaining("install the newer release");
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private static HttpServer startServer(String path, HttpHandler handler) throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(path, handler);
+    server.start();
+    return server;
+  }
+
+  private static OxbowClient createClient(HttpServer server) {
+    URI url = URI.create("http://localhost:" + server.getAddress().getPort());
+    return new OxbowClient(new ClientOptions(List.of(url), "token"));
+  }
+
+  private static void sendBody(HttpExchange exchange, byte[] body) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(200, body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+
   private static String formatError(String code) {
     return "\"error\": {\"status\": 503, \"code\": \"%s\", \"detail\": \"no leader\", \"retry_safe\": true}"
         .formatted(code);
@@ -62,31 +101,23 @@ class CatalogAdminTest {
   private WriteReply commitCall(Duration resendTimeout, String firstResult, String laterResult)
       throws IOException {
     HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext(
-        "/v1/writes",
-        exchange -> answerBatch(exchange, requests.isEmpty() ? firstResult : laterResult));
-    server.start();
+        startServer(
+            "/v1/writes",
+            exchange -> answerBatch(exchange, requests.isEmpty() ? firstResult : laterResult));
     try {
-      URI url = URI.create("http://localhost:" + server.getAddress().getPort());
-      return new CatalogAdmin(
-              new OxbowClient(new ClientOptions(List.of(url), "token")), resendTimeout)
-          .commitCall("noop", Map.of());
+      return new CatalogAdmin(createClient(server), resendTimeout).commitCall("noop", Map.of());
     } finally {
       server.stop(0);
     }
   }
 
   private void answerBatch(HttpExchange exchange, String result) throws IOException {
-    try (exchange) {
-      JsonNode request = ApiJson.MAPPER.readTree(exchange.getRequestBody());
-      requests.add(request);
-      byte[] body =
-          "{\"results\": [{\"session\": %s, \"sequence\": 1, %s}]}"
-              .formatted(request.at("/writes/0/session"), result)
-              .getBytes(UTF_8);
-      exchange.sendResponseHeaders(200, body.length);
-      exchange.getResponseBody().write(body);
-    }
+    JsonNode request = ApiJson.MAPPER.readTree(exchange.getRequestBody());
+    requests.add(request);
+    byte[] body =
+        "{\"results\": [{\"session\": %s, \"sequence\": 1, %s}]}"
+            .formatted(request.at("/writes/0/session"), result)
+            .getBytes(UTF_8);
+    sendBody(exchange, body);
   }
 }

@@ -35,7 +35,7 @@ public record AuthorityRotation(KeyDirectory keys) implements KeyRotation {
         : "has no certificate from the new CA";
   }
 
-  /** Clients have no certificates. */
+  /** No node knows which devices hold signed writes whose certificates need the old CA. */
   @Override
   public List<String> listClientBlockers(Catalog catalog) {
     return List.of();
@@ -50,7 +50,7 @@ public record AuthorityRotation(KeyDirectory keys) implements KeyRotation {
   @Override
   public String switchToNewKey() throws IOException {
     LocalDisk.moveDurably(getNextKeyFile(), keys.path().resolve("ca.key"));
-    return "The new CA signs from now on. Run `renew-certificates`, copy each node's file to its machine, then run `rotate-ca finish`.";
+    return "The new CA signs from now on. Run `renew-certificates`, and copy each node's file to its machine. Run `rotate-ca finish` once every device has been online since, because the scans that one signed earlier need the old CA.";
   }
 
   @Override

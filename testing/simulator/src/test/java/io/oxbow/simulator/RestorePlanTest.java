@@ -3,6 +3,7 @@ package io.oxbow.simulator;
 import static io.oxbow.simulator.RecoveryCluster.NODE_A;
 import static io.oxbow.simulator.SimulatedCluster.COMMIT_NODES;
 import static io.oxbow.simulator.SimulatedCluster.WITNESSES;
+import static io.oxbow.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -385,10 +386,40 @@ final class RestorePlanTest {
     if (!source.equals("backup")) {
       fleet.simulation.runFor(3000);
     }
+
+    RestoreReport report =
+        restoreWithoutAndThenWithWitnesses(
+            named, source.equals("archive") ? archive.toString() : "");
+
+    assertThat(readStock()).isEqualTo(source.equals("none") ? 101 : 131);
+    assertThat(report.sources().omittedCommits())
+        .filteredOn(clause -> clause.startsWith("a witness has entries"))
+        .hasSize(source.equals("none") ? 1 : 0)
+        .noneMatch(clause -> clause.contains("entries 1 to"));
+  }
+
+  @Test
+  void archivedCommitAfterTheLastDigestOfAWitnessIsNoOmission() throws IOException {
+    Path archive = configureArchive();
+    startFleet();
+    SimulatedCluster.SITES.forEach(fleet::cutSite);
+    steps.addStock("hq-2", 30);
+    fleet.killNodes(WITNESSES);
+    fleet.simulation.runFor(3000);
+
+    RestoreReport report = restoreWithoutAndThenWithWitnesses(backup, archive.toString());
+
+    assertThat(readStock()).isEqualTo(131);
+    expectFailure(
+        "returning-witness-shows-false-omission",
+        () -> assertThat(report.sources().omittedCommits()).isEmpty());
+  }
+
+  /** Adds one unit between the restores, and returns the report of the second. */
+  private RestoreReport restoreWithoutAndThenWithWitnesses(Path named, String archive) {
     steps.destroyGroup();
     fleet.killNodes(WITNESSES);
-    RestoreSources sources =
-        new RestoreSources(named, null, null, source.equals("archive") ? archive.toString() : "");
+    RestoreSources sources = new RestoreSources(named, null, null, archive);
     var _ =
         GroupRestore.restoreWithoutWitnesses(fleet.getDisk("hq-1"), sources, COMMIT_NODES, 1, 1);
     PendingRestore.read(fleet.getDisk("hq-1")).startHistory(fleet.getDisk("hq-1"));
@@ -398,14 +429,7 @@ final class RestorePlanTest {
     confirmGap();
     steps.addStock("hq-2", 1);
     steps.waitUntilProtected();
-
-    RestoreReport report = steps.destroyAndRestoreGroup(steps.takeBackup());
-
-    assertThat(readStock()).isEqualTo(source.equals("none") ? 101 : 131);
-    assertThat(report.sources().omittedCommits())
-        .filteredOn(clause -> clause.startsWith("a witness has entries"))
-        .hasSize(source.equals("none") ? 1 : 0)
-        .noneMatch(clause -> clause.contains("entries 1 to"));
+    return steps.destroyAndRestoreGroup(steps.takeBackup());
   }
 
   @Test

@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
  * <p>A command is <em>released</em> once another member has the same digest. A member that has
  * passed the command without a digest, as by a checkpoint, <em>abstains</em>. So that one quorum
  * always suffices, a command is also released if the abstaining members and this one are a
- * majority, unless two others have contradicted it. This member stops as damaged if a majority
- * shares another digest.
+ * majority, or if only members of release 0.7.0 are connected, unless two others have contradicted
+ * it. This member stops as damaged if a majority shares another digest.
  */
 final class ChangeAgreement {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeAgreement.class);
@@ -35,8 +35,9 @@ final class ChangeAgreement {
    * What this member knows of its group.
    *
    * @param oldMemberCount the connected members of release 0.7.0, which always abstain
+   * @param connectedCount the connected members of any release
    */
-  record Group(long historyId, List<String> voters, int oldMemberCount) {}
+  record Group(long historyId, List<String> voters, int oldMemberCount, int connectedCount) {}
 
   private record PeerDigests(long historyId, CommandDigests digests) {}
 
@@ -47,7 +48,7 @@ final class ChangeAgreement {
   private final Map<String, PeerDigests> peersByName = new TreeMap<>();
   private final Deque<WithheldCommand> withheld = new ArrayDeque<>();
   private final Map<Runnable, Long> csnsByAction = new LinkedHashMap<>();
-  private Group group = new Group(0, List.of(), 0);
+  private Group group = new Group(0, List.of(), 0, 0);
   private CommandDigests own;
 
   /** Whether other members have contradicted the first of {@link #withheld}. */
@@ -162,7 +163,12 @@ final class ChangeAgreement {
       abstainingCount += command.toCsn() <= peer.digests().getStartCsn() ? 1 : 0;
     }
     isDisputed |= differingCount >= MIN_DISPUTING_COUNT;
-    return !isDisputed && !group.voters().isEmpty() && abstainingCount >= group.voters().size() / 2;
+    // A follower executes commands although it reaches only the leader.
+    boolean hasOnlyOldPeers =
+        group.oldMemberCount() > 0 && group.oldMemberCount() == group.connectedCount();
+    return !isDisputed
+        && !group.voters().isEmpty()
+        && (hasOnlyOldPeers || abstainingCount >= group.voters().size() / 2);
   }
 
   private OptionalLong findPeerDigest(String memberName, long csn) {

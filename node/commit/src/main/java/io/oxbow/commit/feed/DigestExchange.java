@@ -54,11 +54,11 @@ final class DigestExchange {
       sentCsnsByLink.clear();
     }
     sentCsnsByLink.keySet().removeIf(link -> !link.isOpen());
+    List<MessageLink> links = listLinks(/* protocol= */ 0, Long.MAX_VALUE);
     long oldMemberCount =
-        listLinks(/* protocol= */ 0, Long.MAX_VALUE).stream()
-            .filter(link -> !link.hasProtocol(LinkProtocol.RELEASE_0_8))
-            .count();
-    agreement.setGroup(new ChangeAgreement.Group(historyId, status.voters(), (int) oldMemberCount));
+        links.stream().filter(link -> !link.hasProtocol(LinkProtocol.RELEASE_0_8)).count();
+    agreement.setGroup(
+        new ChangeAgreement.Group(historyId, status.voters(), (int) oldMemberCount, links.size()));
     sendDigests();
     agreement.releaseCommands();
   }

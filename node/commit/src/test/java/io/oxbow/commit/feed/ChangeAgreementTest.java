@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The member hq-1 has executed one command, which ends at CSN 10. */
 final class ChangeAgreementTest {
@@ -24,7 +26,7 @@ final class ChangeAgreementTest {
 
   @BeforeEach
   void executeCommand() {
-    agreement.setGroup(new ChangeAgreement.Group(HISTORY_ID, VOTERS, 0));
+    agreement.setGroup(new ChangeAgreement.Group(HISTORY_ID, VOTERS, 0, 4));
     agreement.addOwnDigest(10, OWN_DIGEST);
     agreement.runWhenReleased(10, () -> isReleased = true);
     agreement.releaseCommands();
@@ -82,10 +84,21 @@ final class ChangeAgreementTest {
 
   @Test
   void membersOfRelease07Abstain() {
-    agreement.setGroup(new ChangeAgreement.Group(HISTORY_ID, VOTERS, 2));
+    agreement.setGroup(new ChangeAgreement.Group(HISTORY_ID, VOTERS, 2, 4));
     agreement.releaseCommands();
 
     assertThat(isReleased).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, false", "1, 2, false", "1, 1, true"})
+  void aMemberThatReachesOnlyRelease07ReleasesACommand(
+      int oldMemberCount, int connectedCount, boolean isReleaseExpected) {
+    agreement.setGroup(
+        new ChangeAgreement.Group(HISTORY_ID, VOTERS, oldMemberCount, connectedCount));
+    agreement.releaseCommands();
+
+    assertThat(isReleased).isEqualTo(isReleaseExpected);
   }
 
   @Test

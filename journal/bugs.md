@@ -33,7 +33,7 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 | A peer site on a thin uplink | [copies, statuses and false moves](bug-peer-site-starves-uplink.md) | While a slow uplink is busy, peer sites see only each other's committed writes |
 | Thin uplinks | [copies for a peer site](bug-copies-fill-thin-uplink.md) | The two recorded seeds pass in 120 and 155 s, against a limit of 180 |
 | Imports and admin writes | [simultaneous imports](bug-simultaneous-imports-share-calls.md), [reruns](bug-import-resend-observes-again.md), [calls after a gap](bug-gap-hides-imported-calls.md), [elections](bug-admin-write-fails-during-election.md) | Up to three more commits for each import. A rerun waits for the site of its first run, and an import of calls for the nodes that a gap report misses |
-| One member's faults | [wrong results in hints](bug-wrong-hinted-result-is-installed.md), [wrong frames](bug-diverged-member-feeds-sites.md) | Two members execute each backlog write, which took 20% more CPU time and an 18% longer heal on one machine. A frame waits for a second member's execution |
+| One member's faults | [wrong results in hints](bug-wrong-hinted-result-is-installed.md), [wrong frames](bug-diverged-member-feeds-sites.md), [frames withheld in an upgrade](bug-upgraded-member-withholds-frames.md) | Two members execute each backlog write, which took 20% more CPU time and an 18% longer heal on one machine. A frame waits for a second member's execution |
 | Damage | [the end of a log](bug-damage-passes-for-old-disk.md), [a torn truncation](bug-torn-truncation-passes-for-damage.md), [the pace of digests](bug-divergence-is-found-late.md) | 20 more bytes in each synced write, and no sync. A site node with over 10 GiB causes more digest reads at the members |
 | Traffic that stalled the fleet | [duplicates and range reads](bug-duplicates-are-not-charged.md), [costly blocks](bug-costly-block-is-logged-repeatedly.md), [reads that wait for a flush](bug-log-read-has-no-deadline.md) | Command version 5. Such backlogs share the costly lane, and drain without hints |
 | A site's latency | [lists of verdicts](bug-verdict-list-blocks-the-loop.md), [sessions in a long drain](bug-session-refresh-blocks-the-loop.md), [a node with a slow path](bug-slow-node-keeps-uplink.md), [a slower uplink's snapshot](bug-slower-uplink-replaces-snapshot.md) | A large reply takes two thread switches. A slow uplink carries twice as many trials |

@@ -51,6 +51,18 @@ public final class ExportedSegments {
     }
   }
 
+  /**
+   * Returns whether a damage marker's {@code reason} names a segment that was exported to any
+   * directory, under a file name that starts with {@code namePrefix}.
+   */
+  public static boolean isDamageOf(String reason, String namePrefix) {
+    if (!reason.startsWith(Segment.DAMAGE_MESSAGE_PREFIX)) {
+      return false;
+    }
+    String path = reason.substring(Segment.DAMAGE_MESSAGE_PREFIX.length()).split(" ", 2)[0];
+    return path.endsWith(SUFFIX) && path.startsWith(namePrefix, path.lastIndexOf('/') + 1);
+  }
+
   static String getPath(String pathPrefix, long startPosition) {
     return pathPrefix + "-" + HexFormat.of().toHexDigits(startPosition) + SUFFIX;
   }

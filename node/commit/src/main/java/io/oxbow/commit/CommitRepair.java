@@ -68,7 +68,10 @@ final class CommitRepair {
       // Without the feed log, a site that is behind the store gets a snapshot.
       disk.delete(FeedLog.DIRECTORY);
       FeedLog.deleteRetainedChanges(disk);
-      if (!DamageMarker.isLogDamage(reason, FeedLog.DIRECTORY)) {
+      if (FeedLog.isLogDamage(reason)) {
+        // They may link the damaged segment, and a resumed transfer would stop the member again.
+        RaftGroup.deleteOutgoingCheckpoints(disk);
+      } else {
         setStoreAside(disk, reason);
       }
     }

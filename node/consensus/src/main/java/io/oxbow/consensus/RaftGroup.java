@@ -69,6 +69,14 @@ public final class RaftGroup {
     return DamageMarker.isLogDamage(reason, DiskLayout.LOG_DIRECTORY);
   }
 
+  /** Durably deletes the checkpoints that a stopped member has created for its peers. */
+  public static void deleteOutgoingCheckpoints(Disk disk) {
+    if (disk.exists(DiskLayout.OUTGOING_CHECKPOINT_DIRECTORY)) {
+      disk.delete(DiskLayout.OUTGOING_CHECKPOINT_DIRECTORY);
+      disk.syncDirectory(DiskLayout.DIRECTORY);
+    }
+  }
+
   /**
    * Starts a member. The listener may be called as soon as {@code listenerLoop} is free.
    *

@@ -7,7 +7,9 @@ import io.oxbow.commit.state.CommitState;
 import io.oxbow.replication.snapshot.ChangeIndex;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
+import io.oxbow.storage.DamageMarker;
 import io.oxbow.storage.Disk;
+import io.oxbow.storage.ExportedSegments;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -40,7 +42,8 @@ public final class FeedLog implements AutoCloseable {
 
   private static final String DISCARDED_DIRECTORY = CHANGES_DIRECTORY + ".discarded";
 
-  private static final String CHECKPOINT_PREFIX = "/feed-";
+  private static final String EXPORTED_NAME_PREFIX = "feed-";
+  private static final String CHECKPOINT_PREFIX = "/" + EXPORTED_NAME_PREFIX;
 
   /** Has the segments of an installed checkpoint, until they replace the log. */
   private static final String INCOMING_DIRECTORY = DIRECTORY + ".incoming";
@@ -277,6 +280,14 @@ public final class FeedLog implements AutoCloseable {
     return last == null
         ? 0
         : findLastCsn(batch -> last.timeMillis() - batch.timeMillis() > ageMillis);
+  }
+
+  /**
+   * Returns whether a damage marker's {@code reason} names the log, or a checkpoint's link to it.
+   */
+  public static boolean isLogDamage(String reason) {
+    return DamageMarker.isLogDamage(reason, DIRECTORY)
+        || ExportedSegments.isDamageOf(reason, EXPORTED_NAME_PREFIX);
   }
 
   /** Deletes the retained changes of a closed log. A crash leaves all of them or none. */

@@ -4,6 +4,7 @@ import io.oxbow.engine.catalog.Histories;
 import io.oxbow.runtime.ByteReader;
 import io.oxbow.runtime.ByteWriter;
 import io.oxbow.runtime.TransferControl;
+import io.oxbow.storage.BulkCopy;
 import io.oxbow.storage.DamagedDataException;
 import io.oxbow.storage.Disk;
 import io.oxbow.storage.LocalDisk;
@@ -22,6 +23,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -128,6 +130,11 @@ public final class BackupDirectory {
       TransferControl control,
       Runnable beforePublication)
       throws IOException {
+    checkFreeSpace(
+        Objects.requireNonNull(backup.path().getParent()),
+        source.listFiles(checkpointDirectory).stream()
+            .mapToLong(name -> BulkCopy.readSizeBytes(source, checkpointDirectory + "/" + name))
+            .sum());
     Path incomplete = getIncompletePath(backup.path());
     try {
       var _ = Backups.writeBackup(source, checkpointDirectory, incomplete, null, control);

@@ -364,14 +364,9 @@ final class BackupSchedule {
     return csn;
   }
 
-  private void prepareDirectory(Path directory) {
-    CommitState state = components.state();
-    long stateBytes =
-        state.useStore(
-            store -> store.getKeyValueStore().getSizeBytes() + state.getWriteLog().getSizeBytes());
+  private static void prepareDirectory(Path directory) {
     try {
       BackupDirectory.deleteIncompleteBackups(directory);
-      BackupDirectory.checkFreeSpace(directory, stateBytes);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

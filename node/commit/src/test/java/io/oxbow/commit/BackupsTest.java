@@ -14,6 +14,7 @@ import io.oxbow.storage.StoreBatch;
 import io.oxbow.storage.StoreOptions;
 import io.oxbow.storage.UnusableDirectoryException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -117,6 +118,27 @@ final class BackupsTest {
           beforePublication);
     }
     return path;
+  }
+
+  /** The segment is sparse. The checkpoint has no store, so no copy can start. */
+  @Test
+  void directoryMustHaveRoomForTheFeedLog(@TempDir Path directory) throws IOException {
+    Path backups = Files.createDirectory(directory.resolve("backups"));
+    Path checkpoint = Files.createDirectories(directory.resolve("data/checkpoint"));
+    BackupDirectory.StoredBackup backup =
+        new BackupDirectory.StoredBackup(BackupDirectory.createPath(backups, 1, 1), 1, 1, 1, 1, 1);
+    try (RandomAccessFile segment =
+        new RandomAccessFile(checkpoint.resolve("feed-chunks-0.segment").toFile(), "rw")) {
+      segment.setLength(Files.getFileStore(backups).getTotalSpace());
+    }
+
+    try (Disk source = LocalDisk.open(directory.resolve("data"))) {
+      assertThatThrownBy(
+              () ->
+                  BackupDirectory.addBackup(
+                      source, "checkpoint", backup, TransferControl.NONE, () -> {}))
+          .hasMessageContaining("free bytes");
+    }
   }
 
   @Test

@@ -96,7 +96,9 @@ class BulkImportInputTest {
         .isEqualTo(rowCount + 2);
   }
 
-  /** {@code ROWS} stands for as many lines as a table has. */
+  /**
+   * {@code ROWS} stands for as many lines as a table has. Each title also runs in normalized form.
+   */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -109,6 +111,22 @@ class BulkImportInputTest {
         "Sorted by,SKU,\nROWSsku,name,bay\nBOLT,Bolt,1\n"
       })
   void headerBelowALongTitleIsNeverImportedAsData(String content) throws IOException {
+    assertSecondHeaderIsRefused(content);
+    assertSecondHeaderIsRefused(content.replace("Sorted by,SKU", "sorted_by,sku"));
+  }
+
+  /** Only the spelling of the first line shows that it may be a title. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Sorted by,SKU\nSite,Leeds\nsku,name\n",
+        "Sorted by,SKU\nROWSsku,name\nBOLT,Bolt\n"
+      })
+  void titleWithTheFormOfATableIsNotImported(String content) throws IOException {
+    assertSecondHeaderIsRefused(content);
+  }
+
+  private void assertSecondHeaderIsRefused(String content) throws IOException {
     Path input = writeFile("global.csv", content.replace("ROWS", formatRows(12)));
     String expectedMessage = "this row and line 1 both have the column names sku";
 

@@ -16,6 +16,11 @@ record CsvHeader(char delimiter, long lineNumber, List<String> cells, List<Strin
     return columnNames.contains(ExportedVersion.FIELD_NAME);
   }
 
+  /** Returns whether every cell is spelled as its column name, which a title's prose is not. */
+  boolean isNormalized() {
+    return cells.equals(columnNames);
+  }
+
   /** Turns {@code " Pallet ID"} into {@code pallet_id}. */
   static String normalizeName(String name) {
     return SpreadsheetText.trimCell(name).toLowerCase(Locale.ROOT).replaceAll("[\\h\\v-]+", "_");

@@ -118,7 +118,7 @@ final class CsvSource implements RecordSource {
   /**
    * A value can equal one column's name, as the owner {@code ID} does. Within {@link
    * #MAX_HEADER_LINE_NUMBER} lines, such a row could also be the header below a title, unless it
-   * continues a table or ends the file.
+   * continues a table or ends the file below a normalized header.
    *
    * @param adjacentRowCount the number of data rows directly above {@code row}
    * @param laterRows skipped through its first row that is not blank, if the result is false
@@ -139,6 +139,7 @@ final class CsvSource implements RecordSource {
     }
     return row.lineNumber() > MAX_HEADER_LINE_NUMBER
         || (adjacentRowCount > 0
+            && header.isNormalized()
             && header.namesEveryValue(row)
             && (adjacentRowCount >= MIN_TABLE_ROW_COUNT || !skipToNextValue(laterRows)));
   }

@@ -15,6 +15,7 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 | Witnesses | [commits without them](bug-commits-without-witnesses.md), [outdated files](bug-outdated-topology-drops-witnesses.md), [a restore's wait for sites](bug-restore-misses-site-positions.md), [a witness that fails during a restore](bug-damaged-witness-fails-restore.md) | No verdict and no `latest` read while two are down, until an admin suspends the protection |
 | Restores | [repeated restores](bug-repeated-restore-loses-commits.md), [the drill](bug-drill-passes-where-restore-refuses.md), [the schedule](bug-schedule-destroys-good-backups.md), [branches](bug-restore-confuses-override-branches.md) | An empty backup or archive directory needs an admin's file |
 | Gaps | [replaced disks](bug-gap-loses-write-of-replaced-disks.md), [revocations](bug-gap-omits-unseen-revocation.md) (also [after a second restore](bug-second-restore-unblocks-revocation.md)), [deletions](bug-gap-omits-deleted-lifting.md), [causes](bug-gap-drops-cause-of-rejection.md), [details](bug-gap-loses-rejection-details.md), [amended verdicts](bug-amended-verdict-truncates-run.md), [an override's generation](bug-unseen-override-generation-is-reused.md) (also [beside a backup](bug-override-waits-for-backup.md)) | A new site disk copies up to 2 GiB from its peers. After an override, no write until two witnesses or the backup directory answer |
+| The feed log in backups | [a damaged one](bug-damaged-feed-costs-store.md), [the check of free space](bug-backup-space-check-omits-feed.md) | A transfer from a member with a damaged feed log starts again. A refused backup creates a checkpoint first |
 | Orders and cursors after a restore | [expired verdicts](bug-gap-reorders-expired-writes.md), [feed cursors](bug-restore-expires-feed-cursor.md), [an ended gap](bug-ended-gap-refuses-imports.md), [a damaged witness](bug-damaged-witness-stays-full.md), [links to witnesses](bug-witness-link-faults.md), [an override without a backup directory](bug-unseen-override-generation-is-reused.md) | A site node logs CSNs, in up to 128 MiB. A backup holds the retained log. After such an override, no commit until most sites connect |
 | Slow paths to the witnesses | [the leader stayed](bug-leader-keeps-slow-witness-path.md) | A drain that congests the leader's path can cause an election every five minutes |
 | Conflicts | [a refused scan](bug-refused-scan-commits-later.md), [a mistyped one](bug-refused-call-stops-reads.md), [a lagging node](bug-conflict-binds-after-read.md), [a resend's choice](bug-resend-names-another-choice.md), [its observations](bug-resend-observes-again.md) | Write format 6. A client that sends no `attempt` can get `deferred` at a cut site |
@@ -22,7 +23,7 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 | Procedures | [a revert's race](bug-revert-misses-concurrent-writes.md), [deferred picks](bug-deferred-write-takes-later-holding.md), [computed keys](bug-inferred-choice-is-missed.md), [rankings](bug-ranking-call-is-rejected.md), kept choices that [overwrote a record](bug-kept-choice-overwrites-record.md), [mixed two](bug-pinned-variable-mixes-records.md) or [miscounted](bug-kept-choice-stores-wrong-count.md), [returns](bug-return-replaces-corrected-receipt.md), [early receipts](bug-shipment-within-partition.md), [expiry at a new owner](bug-expiry-needs-right-of-site.md), [index names](bug-computed-index-name-is-unchecked.md), [unlisted partitions](bug-import-denies-unlisted-partition.md), [hot records](bug-explanation-omits-sites-of-hot-record.md), [dock days](bug-full-dock-day-import.md), [titles in transit](bug-audit-misses-titles-in-transit.md), [imported receipts](bug-import-drops-needed-receipt.md) | Reverts take a final pass, and keep one more record for each that they change. An expiry waits for a new owner's seal. The speed is not measured |
 | Devices | [older nodes](bug-older-node-costs-write.md), [tokens](bug-unverified-token-acts-as-worker.md), [restarts](bug-restart-loses-monotonic-reads.md), [clocks](bug-clock-correction-ages-write.md), [failed scans](bug-device-hides-failed-scans.md), [signed scans](bug-signed-scans-stranded-or-overtaken.md) | One sync in each read that changes the token. An outbox reserves three to four times its size |
 | Revoked tokens and nodes | [a revoked token's scans](bug-revoked-token-scans-commit.md), [a stolen disk's key](bug-stolen-node-passes-revocation.md), [a lost first reply](bug-delivered-rejection-not-listed.md), [erased copies](bug-browser-erase-leaves-records.md) | A credential id with each write in an outbox. A node's revocation voids the outstanding proofs of accept times. A browser's copy is encrypted |
-| The remainders of tokens and imports | [a revoked node's pending writes](bug-stolen-node-passes-revocation.md), [many outboxes](bug-many-outboxes-exceed-token-limit.md), [a row with a column's name](bug-data-row-is-refused-as-header.md) | Revoking a member lists its replica set's backlog. A resend does not cover the marks beyond 6 KiB. A title of eleven unbroken lines, or one above an empty table, can pass for rows |
+| The remainders of tokens and imports | [a revoked node's pending writes](bug-stolen-node-passes-revocation.md), [many outboxes](bug-many-outboxes-exceed-token-limit.md), [a row with a column's name](bug-data-row-is-refused-as-header.md) | Revoking a member lists its replica set's backlog. A resend does not cover the marks beyond 6 KiB. A title that is spelled like column names can pass for rows, if it has eleven unbroken lines or an empty table |
 | Choices and import claims | [values of hidden records](bug-kept-choice-uses-hidden-records.md) and [of other reads](bug-kept-choice-alters-other-reads.md), [a withheld choice and a recall](bug-withheld-choice-waives-recall.md), [a wrong clock](bug-clock-expires-import-claims.md) | More calls that rank a range need `choose`. A claim of a pallet that is accepted without `attempt` while a peer is down stays `deferred` until its verdict |
 | A resend's conflict | [committed through another site](bug-conflict-of-resend-commits.md) | After a change of token and an unanswered attempt, a cut site reports no conflict and no choice |
 | A hedged conflict | [reported as `deferred`, and not listed](bug-client-deferred-conflict-is-not-listed.md) | One more round trip for a conflict or a choice after an unanswered attempt |

@@ -290,6 +290,20 @@ An independent reader (a model) compared each with its earlier form, and planted
 | `ImportLedgerTest.laterClaimsDeleteExpiredOnes` | The old one required the bug. The new one stores the index itself, so only `ImportClaimExpiryTest` checks the duration |
 | `PhysicalGoodsTest` | Each seed is stricter, and the shares of goods that must be checked are unchanged. **The suite runs a tenth of the seeds, and tries one revert for each SKU. Accepted:** each of the 22 recorded removals fails by seed 27. The reader did not repeat those runs |
 
+### A review of the checks of orders, cursors, long tokens and hedges
+
+An independent reader (a model) compared each with its earlier form, by reading.
+
+| Check | Finding |
+| --- | --- |
+| `RestorePlanTest.generationOfAnOverrideThatLeftNoEvidenceIsNotUsedAgain` | The old test was wrong: `Topology` refuses witnesses without a `backup_directory`. `UnwitnessedOverrideTest` requires the pause and the higher generation. On real processes, a write waited while the only site was cut, and committed after the heal |
+| `ExpiredOrderTest`, `ExactRestoreTest`, `GroupLosses`, `SimulationTest`'s counters | Stricter. The seeds that now keep the default protection make the same draws, but no longer suspend it |
+| `RestartRuleOverrideTest`, `ImportAfterGapTest` | As strict. The first follows an intended wait. The second waits for a record that the product writes by itself, and gains an import at a site |
+| `LongSessionTokenTest` | Its replacement is stricter, except for marks without a stamp, which `merge` still cannot shorten. It also requires that every write stays covered |
+| `RevocationTimeTest`, `ArchitectureTest` | The first is stricter. The second allows one more method, whose record `CatalogImpact` treats as a change for all writes |
+| The clients' tests of a hedged conflict or choice | They follow an intended change. Their scripted node now supplies the `deferred`, so only `conflictThatIsDeferredAfterAHedgeIsListed` shows that a real node withholds. It covers a conflict, and no choice |
+| `BulkImportInputTest.headerBelowALongTitleIsNeverImportedAsData` | **It omitted the two titles that the fix imported wrongly.** [The product now refuses them](bug-data-row-is-refused-as-header.md), and `titleWithTheFormOfATableIsNotImported` requires that. The test's own files also run with a title that is spelled like column names, so that they still reach the other conditions |
+
 ## Release 0.7.0: the replaced recovery
 
 [Resubmission](resubmission.md) promises less than the former recovery where no witness survives. These tests were carried over with another expectation:

@@ -60,7 +60,7 @@ Most arguments have one form: two runs that a node cannot tell apart need differ
 | Until `finalize`, an import at a site needs `--overwrite`, and a call chooses again at its commit | Nodes of 0.6.0 must execute the write alike, and know neither the check nor a stored choice | The import is refused. The call's verdict is listed if its result differs |
 | An object that a pallet's field `quarantine` had before 0.7.0 quarantines it | Records have no reserved fields, and release 0.7.0 has stored real quarantines under that name. Ignoring some of them could release a quarantined pallet | The claim is rejected with `pallet_quarantined` |
 | A node that is damaged again during four salvages or three rebuilds does not start | Each set-aside copy may be the only one of some write, and the disk is bounded. Going on would have to delete one | The error says to replace the disk, and the copies stay |
-| A CSV row among the first ten, or after a blank row, that has the only named column's name is [refused](bug-data-row-is-refused-as-header.md) | `owner,id` above `ID,NUT` is a header and a row, and `Sorted by,SKU` above `sku,name` is a title and a header. A title's further lines, such as `Site,Leeds`, have the form of rows too. The files differ only in what the words mean, so any rule imports one of them wrongly | Nothing is loaded, and the error names the option that decides it |
+| A CSV row among the first ten, after a blank row, or near a header that is spelled like a title, that has the only named column's name is [refused](bug-data-row-is-refused-as-header.md) | `owner,id` above `ID,NUT` is a header and a row, and `Sorted by,SKU` above `sku,name` is a title and a header. A title's further lines, such as `Site,Leeds`, have the form of rows too. The files differ only in what the words mean, so any rule imports one of them wrongly | Nothing is loaded, and the error names the option that decides it |
 
 ## The only fix is a feature
 

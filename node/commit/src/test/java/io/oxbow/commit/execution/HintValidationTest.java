@@ -212,15 +212,18 @@ final class HintValidationTest {
     assertAuditKeepsOwnResult(block);
   }
 
-  @Test
-  void anUnauditedWrongExecutionChangesNoRecord() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUnauditedWrongExecutionChangesNoRecord(boolean hasVerifier) {
     preparer.publishState(lastIndex, 0, TestBlocks.createCatalog(List.of()));
     Command.Section block = site.buildReceipts(range(0, 20));
     Hint hint = prepareBlock(block);
     receiver.hints.addHint(new HeldHint(hint, "hq-1", /* isAudited= */ false));
     TestMember verifier = createMember();
-    verifier.confirmHint(hint, receiver);
-    runTasks();
+    if (hasVerifier) {
+      verifier.confirmHint(hint, receiver);
+      runTasks();
+    }
     Command command = new Command(0, 64 << 20, List.of(block));
     TestMember reference = createMember();
     reference.applyWithoutSpeculation(++lastIndex, command);
@@ -230,7 +233,8 @@ final class HintValidationTest {
 
     assertThat(receiver.state.getApplied().index()).isEqualTo(lastIndex);
     assertThat(receiver.listRecords()).isEqualTo(reference.listRecords());
-    assertThat(verifier.takeCount("commit_refuted_hints")).isOne();
+    assertThat(verifier.takeCount("commit_refuted_hints")).isEqualTo(hasVerifier ? 1 : 0);
+    assertThat(receiver.takeCount("commit_unconfirmed_hints")).isOne();
   }
 
   @Test

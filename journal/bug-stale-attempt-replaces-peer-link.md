@@ -8,3 +8,4 @@
 - **A second duplicate.** With that fix, `dataStaysOnOneLinkAtATimeIfAllAreSlow` sent 2.06 times its backlog, and 1.90 times before. In both runs a link that had just been closed as slow reopened and got a further window, since its other end had not learned of the move and still selected it.
   A selection now counts only if that peer reports the latest move.
 - **Test.** The first test, which passes with the fix at the commit where it failed. Later commits shifted the run again, and 14 other times of the heal did not hit the race.
+  `AbandonedAttemptTest` now opens such a link itself. Without the fix, both of its cases in the dialing direction fail.

@@ -8,6 +8,7 @@ import io.oxbow.engine.value.Values;
 import io.oxbow.engine.write.WriteRequest;
 import io.oxbow.replication.state.CommittedStore;
 import io.oxbow.replication.state.Effect;
+import io.oxbow.runtime.Channel;
 import io.oxbow.service.NodeService;
 import io.oxbow.service.ReadView;
 import io.oxbow.service.RecordResult;
@@ -247,8 +248,9 @@ class RepairTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"500, false", "500, true", "1, true"})
-  void stopsOnlyTheDivergedMemberThatReceivesAnUpload(int writeCount, boolean isCold) {
+  @CsvSource({"500, false, 0", "500, true, 0", "1, true, 0", "1, true, 1000"})
+  void stopsOnlyTheDivergedMemberThatReceivesAnUpload(
+      int writeCount, boolean isCold, long digestDelayMillis) {
     SimulatedNode member = simulation.getNode("hq-2");
     recordFailures(member);
     simulation.runFor(2L * CommitSettings.DEFAULTS.pipeline().durableMillis());
@@ -273,6 +275,10 @@ class RepairTest {
     simulation.runFor(1000);
 
     long startCsn = cluster.findService("hq-1").getStatus().csn();
+    // With prompt digests, the member stops before it has a frame to withhold.
+    if (digestDelayMillis > 0) {
+      delayChangeDigests(digestDelayMillis);
+    }
     siteNames.forEach(name -> simulation.getNetwork().heal(name, "hq-2"));
     simulation.runUntil(
         () -> cluster.findService("hq-1").getStatus().csn() >= startCsn + writeCount, 30_000);
@@ -317,6 +323,20 @@ class RepairTest {
     simulation.runUntil(() -> !failures.isEmpty(), ROTATION_MILLIS);
 
     assertThat(failures).singleElement().asString().contains("partition " + partition);
+  }
+
+  private void delayChangeDigests(long delayMillis) {
+    simulation
+        .getNetwork()
+        .interceptMessages(
+            Channel.FEED,
+            (message, send) -> {
+              if (TailMergeTest.parseEnvelope(message).hasChangeDigests()) {
+                simulation.schedule(delayMillis, () -> send.accept(message));
+              } else {
+                send.accept(message);
+              }
+            });
   }
 
   /** Restarts each stopped node, as a service manager does. */

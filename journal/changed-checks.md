@@ -664,3 +664,5 @@ A model that had not written 15f45c90 reviewed it, and ran both tests with their
 So that site needed all its records twice, about 700 KB each time in chunks of 256 bytes. A trace of the chunks showed no pause while the uplink was up, and no range sent twice within a snapshot. The uplink carries about 1 MB in the check's 180 s, so no node could have passed.
 
 `ProgressCheck` now adds the thinnest uplink's time for the snapshot bytes that the node has staged beyond the large write, up to 600 s. It does so only in seeds whose tombstones expire within the 180 s. A transfer that stalls earns no time. The seed passes with that.
+
+After a reader had found that too loose, the time was limited to a node that lags a member when the uplink starts to flap, and to its next two snapshots. Bytes that one of those stages twice still earn time.

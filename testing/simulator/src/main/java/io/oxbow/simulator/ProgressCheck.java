@@ -100,7 +100,9 @@ final class ProgressCheck {
     new PoorUplink(run, actions, site).startFlapping();
     WriteRequest request = createLargeWrite();
     long[] verdictCsn = {Long.MAX_VALUE};
-    long initialSnapshotBytes = getSnapshotBytes(node);
+    long initialSnapshotBytes = getCount(node, "snapshot_received_bytes");
+    // One snapshot for the lag, and one for what has been truncated meanwhile.
+    long maxSnapshotCount = isLagging(node) ? getCount(node, "site_installed_snapshots") + 2 : 0;
     long timeoutMillis = POOR_UPLINK_TIMEOUT_MILLIS;
     for (long millis = 0; millis < timeoutMillis; millis += LARGE_WRITE_POLL_MILLIS) {
       NodeService service = cluster.findService(node);
@@ -121,16 +123,25 @@ final class ProgressCheck {
             });
       }
       cluster.getSimulation().runFor(LARGE_WRITE_POLL_MILLIS);
-      timeoutMillis =
-          POOR_UPLINK_TIMEOUT_MILLIS
-              + computeFullSnapshotMillis(getSnapshotBytes(node) - initialSnapshotBytes);
+      if (getCount(node, "site_installed_snapshots") < maxSnapshotCount) {
+        long stagedBytes = getCount(node, "snapshot_received_bytes") - initialSnapshotBytes;
+        timeoutMillis = POOR_UPLINK_TIMEOUT_MILLIS + computeFullSnapshotMillis(stagedBytes);
+      }
     }
     return "%s did not get the frame of a large write in %d ms under %s"
         .formatted(node, timeoutMillis, faults);
   }
 
-  private long getSnapshotBytes(String node) {
-    return cluster.getSimulation().getNode(node).getMetrics().getCount("snapshot_received_bytes");
+  private long getCount(String node, String counterName) {
+    return cluster.getSimulation().getNode(node).getMetrics().getCount(counterName);
+  }
+
+  private boolean isLagging(String node) {
+    NodeService service = cluster.findService(node);
+    long csn = service == null ? 0 : service.getStatus().csn();
+    return cluster.getMemberNames().stream()
+        .map(cluster::findService)
+        .anyMatch(member -> member != null && member.getStatus().csn() > csn);
   }
 
   /**

@@ -93,6 +93,22 @@ final class MemberFailureTest {
     assertThat(listBlockingMembers(RecoveryCluster.NODE_C, /* isLinkOpen= */ false)).isEmpty();
   }
 
+  /** A second leader within 30 s costs the election timeout of 1 s, but no query timeout of 3 s. */
+  @Test
+  void latestReadAvoidsLeadersThatArePausedInQuickSuccession() {
+    for (int pauseIndex = 0; pauseIndex < COMMIT_NODES.size(); pauseIndex++) {
+      assertThat(isLatestReadServed(RecoveryCluster.NODE_A)).isTrue();
+      SimulatedNode leader = simulation.getNode(getLeader());
+      leader.pause();
+      assertThat(isLatestReadServed(RecoveryCluster.NODE_A, /* maxMillis= */ 1_500))
+          .as("pause %d", pauseIndex)
+          .isTrue();
+      simulation.runFor(2_000);
+      leader.resume();
+      simulation.runFor(4_000);
+    }
+  }
+
   private List<String> listBlockingMembers(String node, boolean isLinkOpen) {
     List<String> blockingMembers = new ArrayList<>();
     for (String member : COMMIT_NODES) {
@@ -117,6 +133,10 @@ final class MemberFailureTest {
 
   /** Returns whether a {@code latest} read succeeds within {@code MAX_VERDICT_MILLIS}. */
   private boolean isLatestReadServed(String node) {
+    return isLatestReadServed(node, MAX_VERDICT_MILLIS);
+  }
+
+  private boolean isLatestReadServed(String node, long maxMillis) {
     RecordKey key = RecordKey.of("global", "stock/bolt");
     List<SimulatedCluster.Answer<RecordResult>> answers = new ArrayList<>();
     long startMillis = simulation.getNowMillis();
@@ -128,7 +148,7 @@ final class MemberFailureTest {
         answers::add);
     simulation.runUntil(() -> !answers.isEmpty(), RecoveryCluster.TIMEOUT_MILLIS);
     return answers.getFirst().value() != null
-        && simulation.getNowMillis() - startMillis < MAX_VERDICT_MILLIS;
+        && simulation.getNowMillis() - startMillis < maxMillis;
   }
 
   /** Returns the longest verdict from the failure of {@code member} until after its return. */

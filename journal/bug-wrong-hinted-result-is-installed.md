@@ -24,6 +24,9 @@ A late confirmation now costs five executions, where it cost some reads. So ever
 | 160 ms plus eight times the median delay, up to 3 s, and a second verifier after 35% of that | In seed 3, a site drained nine blocks every 2 s. A second verifier's delay included the wait for the first, so lost hints raised the timeout, which raised that delay |
 | The same, with each delay counted from its own request. A hint without a reply lowers the median, and no block waits while most get none | Kept. `VerifiersTest` has both cases |
 
+The third attempt also failed the simulator's seed 84, at e8ca5f68, where a backlog drained at 13 writes a second. An independent tester (a model) traced it: in 88 of the last 89 s, a block of that site was waiting for a confirmation, for up to 3 s.
+With the same history until the drain and a timeout of 1 ms from then on, the seed passed. It also passes with the fourth attempt, which changes its history.
+
 Blocks that await confirmations also count towards the preparer's queue. Without that, late backlogs overtook early ones in `AdmissionTest`.
 
 ## Cost

@@ -51,7 +51,6 @@ No storm of real sites has been measured across machines with these fixes, and n
 
 ### Leads
 
-- At e8ca5f68, the simulator's seed 84 **fails** its check of progress. A connected site's backlog of 1,311 writes drains at about 13 writes a second in the backlog lane, and needs over 90 s. With a longer limit the seed passes. The upload has no delay, so the admission is suspected. The cause was not found, and no test shows it.
 - `torture --restores 10 --sites 3 --seed 137310318117537` did not finish on three saturated cores. Twice a site node on an old disk, with over 10,000 tentative writes, was not ready within 120 s, after two or three exact restores. On twelve cores of its own, at f1f6d023 with one changed constant, it made all ten restores, and **failed**: recalls at two sites had no verdict after 180 s, and a depot had 222 units fewer than expected (`AtMostOnce`). It was stopped after 11 minutes, before the history was checked. [The members had diverged](bug-prefetched-absence-hides-run.md) and lost their quorum, so the depot's 265 unpicked holds could not all expire. That probably explains the units, but was not checked. The recalls had failed before that. With that fix, at 65bb6fb0 on 32 idle cores, the seed made all ten restores without a divergence. Every recall got its verdict, and the history of 156,571 writes passed. Its one violation was [the check of a poor uplink](bug-peer-site-starves-uplink.md). Why the recalls had no verdict on twelve cores is unknown.
 - A disjoint tail of 4,000,000 writes takes [26 to 29 times the CPU time](counter-runs.md#still-open-a-disjoint-tail-of-4000000) of 400,000, and its view is up to 17 s stale. No test shows it.
 - Two costly backlogs [delay other sites' verdicts by up to 0.62 s](bug-duplicates-are-not-charged.md#measurements), where the target is 0.5 s. That delay has no test: neither was profiled, so no count is known that could stand for wall time.

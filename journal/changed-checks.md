@@ -304,6 +304,18 @@ An independent reader (a model) compared each with its earlier form, by reading.
 | The clients' tests of a hedged conflict or choice | They follow an intended change. Their scripted node now supplies the `deferred`, so only `conflictThatIsDeferredAfterAHedgeIsListed` shows that a real node withholds. It covers a conflict, and no choice |
 | `BulkImportInputTest.headerBelowALongTitleIsNeverImportedAsData` | **It omitted the two titles that the fix imported wrongly.** [The product now refuses them](bug-data-row-is-refused-as-header.md), and `titleWithTheFormOfATableIsNotImported` requires that. The test's own files also run with a title that is spelled like column names, so that they still reach the other conditions |
 
+### A review of the checks of merges, query links and new guards
+
+An independent reader (a model) compared each with its earlier form.
+
+| Check | Finding |
+| --- | --- |
+| `ViewOracle`'s logged copy of an unexecuted write | **Looser, and the old form was wrong.** It allowed the first copy and reported the second. The exemption needs an unexecuted copy in the same view, and a successor that runs still reports the absence |
+| `MemberFailureTest.latestReadAvoidsAPausedMember` | **The old timing was wrong for a limit of 1 s, but the new one dropped a case.** On real processes, the read took 0.67 s at the first leader's pause, and 1.1 s at a second one 23 s later. No test bounded that second read. `latestReadAvoidsLeadersThatArePausedInQuickSuccession` now allows it 1.5 s, half of the query's timeout |
+| `TailMergeTest` | Stricter: it exempts no early request. Its cases of forwarding now need blocks without views, which is artificial, but they keep their assertions. Real nodes still forward during a merge |
+| `PartlyContendedDrainTest`'s guards | As strict. The guard on `loan/` no longer causes the full replay that the two tests are about, and the new guards do. The expected failure moved to those guards, so the open bug is still shown |
+| `ArchitectureTest`'s calls of `Catalog`, `RandomHistory`'s filter | The first is stricter: two methods are allowed for one caller each. The second only follows a signature |
+
 ## Release 0.7.0: the replaced recovery
 
 [Resubmission](resubmission.md) promises less than the former recovery where no witness survives. These tests were carried over with another expectation:

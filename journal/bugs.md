@@ -17,6 +17,8 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 | Gaps | [replaced disks](bug-gap-loses-write-of-replaced-disks.md), [revocations](bug-gap-omits-unseen-revocation.md) (also [after a second restore](bug-second-restore-unblocks-revocation.md)), [deletions](bug-gap-omits-deleted-lifting.md), [causes](bug-gap-drops-cause-of-rejection.md), [details](bug-gap-loses-rejection-details.md), [amended verdicts](bug-amended-verdict-truncates-run.md), [an override's generation](bug-unseen-override-generation-is-reused.md) (also [beside a backup](bug-override-waits-for-backup.md)) | A new site disk copies up to 2 GiB from its peers. After an override, no write until two witnesses or the backup directory answer |
 | The feed log in backups | [a damaged one](bug-damaged-feed-costs-store.md), [the check of free space](bug-backup-space-check-omits-feed.md) | A transfer from a member with a damaged feed log starts again. A refused backup creates a checkpoint first |
 | Orders and cursors after a restore | [expired verdicts](bug-gap-reorders-expired-writes.md), [feed cursors](bug-restore-expires-feed-cursor.md), [an ended gap](bug-ended-gap-refuses-imports.md), [a damaged witness](bug-damaged-witness-stays-full.md), [links to witnesses](bug-witness-link-faults.md), [an override without a backup directory](bug-unseen-override-generation-is-reused.md) | A site node logs CSNs, in up to 128 MiB. A backup holds the retained log. After such an override, no commit until most sites connect |
+| Witnesses after a loss or a revocation | [`protected` with a hole](bug-protected-state-hides-hole.md), [a revoked certificate in a restore](bug-restore-trusts-revoked-witness.md#a-revoked-certificate), [most false omissions](bug-returning-witness-shows-false-omission.md) | One optional field in the gate. `OxbowUnprotected` fires until the early backup |
+| An older command | [a stack trace after `finalize`](bug-older-command-prints-stack-trace.md) | None. The command of 0.7.0 still prints it |
 | Slow paths to the witnesses | [the leader stayed](bug-leader-keeps-slow-witness-path.md) | A drain that congests the leader's path can cause an election every five minutes |
 | Conflicts | [a refused scan](bug-refused-scan-commits-later.md), [a mistyped one](bug-refused-call-stops-reads.md), [a lagging node](bug-conflict-binds-after-read.md), [a resend's choice](bug-resend-names-another-choice.md), [its observations](bug-resend-observes-again.md) | Write format 6. A client that sends no `attempt` can get `deferred` at a cut site |
 | Freight | [recalls](bug-recalled-pallet-leaves-unlisted.md), [their audit](bug-recall-audit-is-incomplete.md), [titles](bug-pallet-has-two-titles.md), [reverts](bug-revert-ignores-later-writes.md), [attributes](bug-late-attributes-overwrite.md) | Program format 7, one more record for each pallet, and ids that are unique in the fleet. The speed is not measured |

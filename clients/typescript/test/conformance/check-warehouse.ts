@@ -154,6 +154,8 @@ async function runScenario(options: ScenarioOptions, outboxStore?: Oxbow.OutboxS
   const verdicts = (await Promise.all(writes.map((write) => write.verdict))).map(summarizeReply);
   await watchUntil((holders) => holders[0] === "ben");
   abortion.abort();
+  // The other site may lack the shipment's commit, and would then answer with a binding conflict.
+  await other.getRecord("global", `pallet/${name}-1`, "latest");
   const received = await commitCalls(ben, otherSite.reserveOldestPallet({ sku, holder: "ben" }));
   const pallet = await other.getRecord<Oxbow.Attributed>("site-002", `pallet/${name}-3`);
   const { changes } = await client.getChanges("global", { after: startCsn });

@@ -9,6 +9,6 @@
 - **Not covered.**
   - A member that has passed a command without its digest abstains, as after a restart or a checkpoint. So does one of release 0.7.0. Two abstentions release an undisputed command, since one quorum must suffice. A member also trusts what it had flushed before its own start.
   - A member still answers reads from its own records, and makes snapshots of them. So a wrong record that no write uses can reach a client or a site, until [the digests of ranges](bug-divergence-is-found-late.md) find it.
-- **Tests.** `RepairTest.stopsOnlyTheDivergedMemberThatReceivesAnUpload` had the expected failure. It now requires that no site node stores the wrong value or stops. `ChangeAgreementTest` has the rules. Every simulator seed fails if two members' digests differ.
+- **Tests.** `RepairTest.stopsOnlyTheDivergedMemberThatReceivesAnUpload` had the expected failure. It now requires that no site node stores the wrong value or stops. Only its case with delayed digests needs the withholding. `ChangeAgreementTest` has the rules. Every simulator seed fails if two members' digests differ.
 - **Cost.** A verdict reaches a site when the second member has executed it, and its digest has arrived. If every other member is behind, the feed waits for the fastest of them. If a bug makes all five differ, no site gets frames.
   Each epoch sends four more messages, which protocol 8 gains. [The measurements](bug-wrong-hinted-result-is-installed.md#cost) have the CPU time, about 0.3 µs a verdict in `commit-feed`.

@@ -57,6 +57,7 @@ No storm of real sites has been measured across machines with these fixes, and n
 - A disjoint tail of 4,000,000 writes takes [26 to 29 times the CPU time](counter-runs.md#still-open-a-disjoint-tail-of-4000000) of 400,000, and its view is up to 17 s stale. No test shows it.
 - Two costly backlogs [delay other sites' verdicts by up to 0.62 s](bug-duplicates-are-not-charged.md#measurements), where the target is 0.5 s. That delay has no test: neither was profiled, so no count is known that could stand for wall time.
 - On saturated cores, two upgraded members of a mixed group each stayed unready for 90 s. A member of 0.8.0 ignores the hints of 0.7.0.
+- A crash within a checkpoint and a member without io_uring have no test. Three halts of a process left a staged checkpoint, which the next start deleted. `TableReadsTest` and `HintTest` pass in a build without io_uring.
 - Most of these fixes have directed tests, but no trigger in the random seeds or in `torture`.
 
 ## Earlier finds of the simulator and of reviews

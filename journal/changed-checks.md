@@ -316,6 +316,39 @@ An independent reader (a model) compared each with its earlier form.
 | `PartlyContendedDrainTest`'s guards | As strict. The guard on `loan/` no longer causes the full replay that the two tests are about, and the new guards do. The expected failure moved to those guards, so the open bug is still shown |
 | `ArchitectureTest`'s calls of `Catalog`, `RandomHistory`'s filter | The first is stricter: two methods are allowed for one caller each. The second only follows a signature |
 
+### A review with planted bugs
+
+An independent reader (a model) removed each fix from the product, and ran its tests. Nobody else has read the cases that it added.
+
+| Removed | Finding |
+| --- | --- |
+| The withholding of frames | **`RepairTest.stopsOnlyTheDivergedMemberThatReceivesAnUpload` passed,** since the member stopped before it had a frame to send. A fourth case delays the change digests by 1 s. It fails without the withholding, and passes with it |
+| The refusal of a hint whose confirmation is lost | `anUnauditedWrongExecutionChangesNoRecord` had only a refuted hint. It now also runs without a verifier, and that case fails |
+| The refusal of a refuted hint | That test and `MemberAgreementTest` fail |
+| The reading of records that a verifier has not confirmed | All eight cases of `aHintOnAWrongValueIsReportedAndChangesNoRecord` fail. `WorkerHandOffTest` passes, since its hints are right |
+| The handover of a leader with slow paths to the witnesses | Three cases of `WitnessGateTest` fail. One had been an expected failure, and is otherwise unchanged |
+| The deferral of a conflict that another token submitted | The new case of `ResentChoiceTest` fails. That fix changed no existing check |
+
+### A review of the exemptions and deleted tests of release 0.7.0
+
+An independent reader (a model) judged those below that had no reader. The exemptions of `ViewOracle`, `WriteApi` and `ProgressCheck`, the further seeds of `SimulationTest`, and `RestartRuleOverrideTest` had one. `WriteApi` and `SimulationTest` are still as loose as that reader found them.
+
+| Check | Which was wrong |
+| --- | --- |
+| The deleted tests of `--undo`, `authorize-history`, held sites, position notes and the upload horizon | Neither. Their commands and mechanisms are gone. A late site's order is [a limit](limits.md) that two readers have accepted. The reader judged these by their groups, and not one by one |
+| The deleted tests of copied retained writes | **The product.** Replaced disks are [fixed](bug-gap-loses-write-of-replaced-disks.md). The reader ported the test of a lone node whose peers return, and it fails: that is [an open bug](bug-gap-loses-write-that-peers-missed.md). A removed node's writes are lost too if the restore uses a backup from before the removal, but the manual's steps include a later one |
+| `ExpiredOrderTest`, where it required a listing in place of an order | **The product,** which is [fixed](bug-gap-reorders-expired-writes.md). The tests require the order again |
+| `RecoveryOrderTest`, likewise | **The product.** Release 0.6.0 kept the order of a write whose holder lacks its verdict, and that between two gaps. Both are [still only listed](resubmission.md#limits) |
+| `RestoreLedger`, which omits a lost verdict that no site held, and the order within a late node's writes | The old check. No surviving disk has such a verdict, and a late node's order is that limit. The write must still take effect once. `RestoreScenario` requires the order if the admin waits for every node |
+| `RestoreScenario`, which requires no order in seeds whose verdicts expire | **The product,** and its fix is incomplete. With the strict form, five such seeds passed, and seed 33 found [an open bug](bug-gap-reorders-write-with-listed-copy.md). So the exemption stays |
+| `VerdictAudit`, which also reads a replaced group | The old check. A replaced group rightly commits until its witnesses are claimed. The audit could then take a verdict that the restored history lacks, but `GroupLosses` now requires each CSN that a replaced member has executed |
+| `ReusedIdTest`, `DuplicateWriteTest`, `RevocationTimeTest` | The old tests. Each required different answers to two requests that a node cannot tell apart, as the bugs' files show. A plain HTTP client that omits `content_hash`, `resend_age_ms` or `observations` still gets the former answer |
+| `ScheduledCallTest.pickAtAnIsolatedNodeWithAnOldDiskIsRejectedAndListed` | The old test. The node has the same disk and messages in a run in which it must accept the pick |
+| The deleted planted bug `omit-writes-in-flight-from-report` | It is replaced by `omit-writes-in-flight-from-resubmission`. `LostWriteTest` catches that, but **ten restore seeds from 1 to 37 miss it** |
+| Three planted bugs whose text no longer matched | They apply again. Seed 2 catches `miss-a-replay` and `no-invalidation-of-contended-keys`. Seeds 2 and 4 miss `recall-replays-no-write`, and no others ran |
+| The test of [the abandoned attempt](bug-stale-attempt-replaces-peer-link.md) | The test, which depended on its schedule. `AbandonedAttemptTest` fails without the fix |
+| The seeds' other blind spots | They remain. No seed has a recall with a gap, `revoke --since` or two releases, and `ViewOracle` takes the fallback marks from the view |
+
 ## Release 0.7.0: the replaced recovery
 
 [Resubmission](resubmission.md) promises less than the former recovery where no witness survives. These tests were carried over with another expectation:

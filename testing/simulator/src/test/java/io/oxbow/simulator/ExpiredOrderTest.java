@@ -6,6 +6,7 @@ import static io.oxbow.simulator.RecoveryCluster.NODE_C;
 import static io.oxbow.simulator.RecoveryCluster.OTHER_SITE;
 import static io.oxbow.simulator.RecoveryCluster.SITE;
 import static io.oxbow.simulator.RecoveryCluster.createReceipt;
+import static io.oxbow.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
@@ -46,6 +47,35 @@ final class ExpiredOrderTest extends RecoveryTestBase {
     expireVerdicts(node, reservation);
 
     assertReservationIsRecovered();
+  }
+
+  /** Node b's copy arrives after the successor, and is listed if its prediction differs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writeWithALateCopyKeepsItsPosition(boolean isCopyListed) {
+    network.isolate(List.of(NODE_B));
+    fleet.commitWrite(NODE_A, RECEIPT);
+    WriteRequest reservation = createReservation("b", 1, isCopyListed ? 600 : 100);
+    fleet.submitWrite(NODE_B, reservation, 0);
+    fleet.commitWrite(NODE_A, reservation);
+    WriteRequest successor = createReceipt("b", 2, 1);
+    fleet.commitWrite(NODE_A, successor);
+    network.healAll();
+    long stock = runbook.waitForCommonStock();
+    expireVerdicts(NODE_A, successor);
+    assertThat(listExceptions(NODE_A)).hasSize(isCopyListed ? 1 : 0);
+
+    recoverGroup(600);
+
+    assertThat(runbook.waitForCommonStock()).isEqualTo(stock);
+    List<String> causes = listCauseCodes(NODE_A).stream().flatMap(List::stream).toList();
+    if (isCopyListed) {
+      expectFailure(
+          "gap-reorders-write-with-listed-copy",
+          () -> assertThat(causes).doesNotContain("late_write"));
+    } else {
+      assertThat(causes).isEmpty();
+    }
   }
 
   @Test

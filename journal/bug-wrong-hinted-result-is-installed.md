@@ -50,7 +50,7 @@ oxbow bench commit --workload reservations --sites 10 --writes 600000 --keys 300
 | Live verdict p99 in the drain, ms | 478, 384, 502 | 732, 736, 399 |
 
 **A verdict costs each member about 2.5 µs more, or 20%, and the heal took 18% longer.** Two earlier pairs, with other timeouts, were worse: 10.3 against 15.0 µs, and 17 against 32 µs for `--workload standard` with two live sites. The second was not repeated.
-The storm on five machines cost less. One run of 0c18c2f1 healed in 102 s, [as before](storm-0.8.md) but on other machines, at 10.2 µs a verdict, of which 1.4 to 2.2 were verification. Both measurements precede the last change of the wait.
+The storm on five machines [takes 97 to 102 s with this fix, and took 80 s without it](storm-0.8.md#with-the-second-execution). The first run's 102 s had equalled an earlier figure from slower machines, which wrongly suggested that the fix was free.
 
 In one profile of the verifier, 45% of the samples were in the executions, 20% in the encoder, 14% in the reads and 10% in decoding the block. So a checker that encodes nothing would save at most 0.5 µs, and would repeat every rule of the format.
 

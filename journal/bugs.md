@@ -11,7 +11,7 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 | Inputs that stopped nodes | [catalog changes](bug-catalog-changes-exhaust-members.md), [expiry](bug-exception-expiry-exhausts-members.md), [range bounds](bug-long-range-bound-stops-site.md), [similar keys](bug-similar-keys-stop-json-parsers.md), [large reads](bug-large-reads-exhaust-site-node.md), [a checkpoint without room](bug-incremental-checkpoint-fills-disk.md) | Up to 0.1 µs for each parsed write. An incremental checkpoint needs three times its size free |
 | Stale answers | [a cut member](bug-stale-member-reports-fleet-state.md), [a recall's CSN](bug-latest-read-omits-recall.md) | A read index for each such request, which fails while the group cannot commit |
 | Final refusals | [forwarded writes](bug-forwarded-write-refused-but-committed.md), [linked writes](bug-linked-write-passes-refused-predecessor.md) | More `outcome_unknown`. Command version 5 |
-| Wrong records | [hints](bug-wrong-value-spreads-through-hints.md), [repairs](bug-repair-copies-diverged-peer.md) | The members read each cold record twice. At first that about doubled the heal time of the storm on five machines. **It is [still 14% longer](storm-0.8.md)** than with 0.7.0, in one run against three |
+| Wrong records | [hints](bug-wrong-value-spreads-through-hints.md), [repairs](bug-repair-copies-diverged-peer.md) | The members read each cold record twice. At first that about doubled the heal time of the storm on five machines. With [the second execution](bug-wrong-hinted-result-is-installed.md), **it is [two thirds longer](storm-0.8.md#with-the-second-execution)** than with 0.7.0 |
 | Witnesses | [commits without them](bug-commits-without-witnesses.md), [outdated files](bug-outdated-topology-drops-witnesses.md), [a restore's wait for sites](bug-restore-misses-site-positions.md), [a witness that fails during a restore](bug-damaged-witness-fails-restore.md) | No verdict and no `latest` read while two are down, until an admin suspends the protection |
 | Restores | [repeated restores](bug-repeated-restore-loses-commits.md), [the drill](bug-drill-passes-where-restore-refuses.md), [the schedule](bug-schedule-destroys-good-backups.md), [branches](bug-restore-confuses-override-branches.md) | An empty backup or archive directory needs an admin's file |
 | Gaps | [replaced disks](bug-gap-loses-write-of-replaced-disks.md), [revocations](bug-gap-omits-unseen-revocation.md) (also [after a second restore](bug-second-restore-unblocks-revocation.md)), [deletions](bug-gap-omits-deleted-lifting.md), [causes](bug-gap-drops-cause-of-rejection.md), [details](bug-gap-loses-rejection-details.md), [amended verdicts](bug-amended-verdict-truncates-run.md), [an override's generation](bug-unseen-override-generation-is-reused.md) (also [beside a backup](bug-override-waits-for-backup.md)) | A new site disk copies up to 2 GiB from its peers. After an override, no write until two witnesses or the backup directory answer |
@@ -47,9 +47,9 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 
 `bench upgrade --sites 3 --rate 30 --late-writes 3000` from 0.7.0 checked 42,148 writes without a violation, before the testers' last fixes.
 
-A new tester then attacked each group of fixes. They found about thirty more bugs, most of them caused by a fix, and fixed or listed each. Their own fixes have had no such attack, nor have the changes to failover, a site's latency and the members' speed.
+A new tester then attacked each group of fixes. They found about thirty more bugs, most of them caused by a fix, and fixed or listed each. Further testers then attacked the changes for speed and the later fixes, and checked a record of clients' requests against the promises. The fixes of their own last finds have had no attack.
 
-No storm of real sites has been measured across machines with these fixes, and no upgrade from 0.6.0 under load. The targets for a killed, paused or slow member and for a site's latency were measured only on one machine.
+[The whole fleet](fleet-warehouse.md#release-080) ran before the second execution of hints. A slow leader was measured only on one machine.
 
 ### Leads
 
@@ -58,6 +58,9 @@ No storm of real sites has been measured across machines with these fixes, and n
 - Two costly backlogs [delay other sites' verdicts by up to 0.62 s](bug-duplicates-are-not-charged.md#measurements), where the target is 0.5 s. That delay has no test: neither was profiled, so no count is known that could stand for wall time.
 - On saturated cores, two upgraded members of a mixed group each stayed unready for 90 s. A member of 0.8.0 ignores the hints of 0.7.0.
 - A crash within a checkpoint and a member without io_uring have no test. Three halts of a process left a staged checkpoint, which the next start deleted. `TableReadsTest` and `HintTest` pass in a build without io_uring.
+- A paused follower delayed live verdicts by [1.8 s on five machines](storm-0.8.md#with-the-second-execution), where the target is 1.5 s. The cause was not traced, and no test shows it.
+- By reading, a fleet without any usable backup still reports `protected`.
+- On overloaded cores, duplicates with results of 60 KB in batches at headquarters stalled verdicts for 7 s, and writes of 1,000 records under 20 indexes delayed another site's by 3.5 s. Peer sites had not drained 22,000 costly calls after four minutes. None was repeated on idle cores.
 - Most of these fixes have directed tests, but no trigger in the random seeds or in `torture`.
 
 ## Earlier finds of the simulator and of reviews

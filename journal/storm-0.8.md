@@ -61,6 +61,27 @@ On the later machines, with an outage of 120 s. Every verdict and record was che
 | 5 | 0.7.0 | 92.2 | 790, 314; the driver itself paused for 0.9 s | 6.9 to 10.0 | 0 to 27% |
 | 6 | Run 4's design with seven preparers, which was not kept | 145.5 | 300, 117 | 12.9 to 13.0 | 1 to 8% in its first 44 s |
 
-**Release 0.8.0 heals this storm about 14% more slowly than 0.7.0**, where the target was 68 s.
+On these machines, that design healed about 14% more slowly than 0.7.0, where the target was 68 s.
 
 [where-the-time-goes.md](where-the-time-goes.md#release-080) has the last run's tables, and what stands in the way.
+
+## With the second execution
+
+The question: what does [executing each block at its verifier](bug-wrong-hinted-result-is-installed.md) cost, and does a paused member keep its target across machines? These are other machines, taken as they came. Their hosts took at most 10%, and they were much faster for 0.7.0.
+
+| Run | Build | Heal, s | Live p99, ms | A member's µs a verdict | Its disk reads a second | Answers |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0c18c2f1, on a store that it had loaded | 102.3 | 264 | 10.2 to 10.5 | 30,000 to 50,000 | Checked |
+| 2 | 0.7.0 | 56.8 | 268 | 6.0 to 6.5 | 11,000 to 35,000 | Not checked |
+| 3 | a8403583, with a profiler for 20 s | 97.1 | 240 | 9.6 to 10.2 | 26,000 to 56,000 | Not checked |
+| 4 | 0.7.0 | 57.6 | 224 | 6.4 to 6.7 | 6,000 to 34,000 | Checked |
+| 5 | 707c383b | 101.0 | 259 | 9.5 to 10.9 | 21,000 to 47,000 | Checked |
+| 6 | 0.7.0 | 65.6 | 259 | 6.4 to 7.3 | 7,000 to 29,000 | Checked |
+| 7 | 65bb6fb0: the second read, without the second execution | 80.4 | 357 | 7.9 to 8.7 | 30,000 to 48,000 | Checked |
+| 8 | 707c383b, with a follower and then the leader paused for 15 s | 123.5 | 586 | 10.9 to 12.2 | | Checked |
+
+After runs 2 and 3, the driver's heap outgrew its machine during the check; `-Xmx25g` ended that. The three builds of runs 1, 3 and 5 have one design, and differ in other fixes and in the timeout of a confirmation.
+
+**Release 0.8.0 heals this storm two thirds more slowly than 0.7.0, which met the target here.** The second read adds about 20 s, and the second execution another 20 s. Both are kept, since without them one member's wrong record or result reaches all five.
+
+In run 8, the paused follower caused three seconds with a live p99 of 1,164, 1,156 and 1,831 ms, and the paused leader one with 1,111 ms.

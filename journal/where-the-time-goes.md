@@ -190,3 +190,29 @@ A live verdict took 130 ms, and the slowest 1% took 395 ms or more. Before the s
 - The p99 is 298 ms above that before the storm, where the target is 70. A typical second has 195 ms, and about ten seconds had 400 to 1,080 ms. Their cause was not traced.
 
 The next step is to confirm a site's stored heads once, by a digest of their range at two members, in place of each key. That would remove the second read, the wait and the chains. It was not built.
+
+## Release 0.8.0, with the second execution
+
+Run 5 of [that series](storm-0.8.md#with-the-second-execution), at 707c383b, with every answer checked. It healed in **101 s, or 3.0 times the limit**. Release 0.7.0 took 57 to 66 s on the same machines.
+
+| Phase, in seconds from the reconnection | Half of the sites | 90% | The last | Long tail |
+| --- | --- | --- | --- | --- |
+| First verdict | 1.7 | 2.5 | 3.0 | 0.5 |
+| Half of the verdicts | 56.7 | 88.3 | 96.4 | 8.1 |
+| Healed | 70.0 | 97.8 | 101.0 | 3.2 |
+
+A live verdict took 124 ms, and the slowest 1% took 259 ms or more. Before the storm they took 75 and 100 ms.
+
+| Share of the cores' time, in 96 s of the storm | hq-1 | hq-2 | hq-3 | hq-4 | hq-5, the leader |
+| --- | --- | --- | --- | --- | --- |
+| Computing | 63% | 59% | 59% | 51% | 61% |
+| In the kernel: sending, receiving, and issuing disk requests | 19% | 18% | 18% | 15% | 18% |
+| Idle, with a thread waiting for the disk | 5% | 9% | 7% | 4% | 6% |
+| Idle otherwise | 10% | 11% | 14% | 17% | 12% |
+| Taken by the host | 0% | 0% | 0% | 10% | 1% |
+| Sent, in MB/s | 64 | 65 | 76 | 16 | 128 |
+
+The leader had no confirmed block for 96% of the time. The last sites were served last, by design.
+
+**What stands in the way.** The members are as busy as with 0.7.0, and do more. Verification takes 1.3 to 2.0 µs of each verdict. The live load takes about two cores at any rate, so a lower rate also raises its share.
+In one member's profile, verifying hints was 13% of the samples: 7 for executing and encoding, and 4 for reading. No single function stood out. The range digests above would remove only the reads.

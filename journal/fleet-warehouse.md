@@ -139,5 +139,6 @@ The group had decided everything after about 118 s. It gave 370,000 verdicts a s
 The last two sites each waited for one node, on a machine that was 4% idle. The longest time without a new CSN was 9 s at the median cut node, 14 s at the 90th percentile, and 44 s at the worst; at a connected node it was 4 s.
 That is one rebase. The worst node's loop got 30% of a core, and replayed nothing for the first 20 s. It was probably testing its 410,000 writes against the recall, as 16 dumps show elsewhere.
 Acknowledgements took up to 13 s at its site, although that node never held one for over 2.2 s.
+[The scan for a recall](bug-recall-scan-stalls-site.md) and [a loop of forwarded writes](bug-forwarded-write-loops-on-scope.md) were fixed afterwards. The run has not been repeated with those fixes.
 
 A healing node replayed a median of 74,700 writes, where it had replayed 350,000. Those that clients use rebase every two seconds, and replayed up to 313,500.

@@ -10,3 +10,4 @@ An independent tester (a model) of the clients' history found both cases, on rea
 - **Tests.** `conflictThatANodeConfirmsForAResendBindsEveryLaterResend` in the Java client's `DefaultConflictTest`, its twin in `default-conflicts.test.ts`, and `ResentChoiceTest.cutSiteConfirmsNothingForAWriteThatAnotherTokenSubmitted`.
 - **Cost.** One more sync of the outbox for such a conflict. After a change of token and an unanswered attempt or a restart, a cut site reports no conflict and no choice until the verdict.
 - **Limit.** A node cannot see a change of token if the token that submitted the write resends it, after another token's attempt at another site went unanswered. That copy is unknown, as the guarantees say.
+- **Still open.** Another tester (a model) reproduced that limit on real processes, with both libraries. They know of the attempt, and could send `submitted_with` in every later one. `resendNamesItsSubmitterAfterAnAttemptWithAnotherToken` is expected to fail.

@@ -17,3 +17,4 @@
 - **Fix.** The rejection or merge of a write that was never acknowledged waits for the answer to its resend, unless that write is itself blocked.
 - **Cost.** Such a verdict is reported up to one backoff later.
 - **Tests.** The Java client's `DefaultConflictTest.unansweredWriteAsksForAListingAlthoughTheStreamHasItsVerdict`, and `older-node.test.ts`.
+- **Still open.** A blocked write takes its verdict from the stream, although a node might now accept the resend that lists it. The verdict cannot simply wait, because a node may refuse that resend for ever. No fix was tried. `blockedWriteAsksForAListingAlthoughTheStreamHasItsVerdict` is expected to fail.

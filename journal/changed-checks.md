@@ -105,6 +105,7 @@ An independent reader (a model) compared each with its earlier form, by reading.
 | `check-example.ts`, `check-offline-example.ts` | As strict. A node still refuses one scan, and the results name the same quantities |
 | `SiteContext.recordRefusal` | **Looser,** as its first reader found: it would also miss a node of this release that refuses `submitted_with`. `ShiftScenarios` would not |
 | `DefaultConflictTest`, `ShiftScenarios` and `check-fleet-view.ts`, which the table lacks | Stricter. Expected failures became assertions, and cases were added |
+| `DefaultConflictTest.hedgedConflictAndChoiceAreLeftToTheNodeToWithhold`, `UnansweredAttemptTest` and their TypeScript twins, which the table lacks | As strict. An independent reader (a model) compared them. They still require `deferred` after an unanswered attempt, and now also the resend. The mock gives that `deferred`, so the node's part rests on the simulator's tests |
 | `RevocationTimeTest`, which the table lacks | As strict. Its set-up moved into helpers, and cases were added |
 
 ### A review of the checks of write acceptance

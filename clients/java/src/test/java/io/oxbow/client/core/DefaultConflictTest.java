@@ -1,14 +1,18 @@
 package io.oxbow.client.core;
 
 import static io.oxbow.client.core.ScriptedSite.createProblem;
+import static io.oxbow.testkit.ExpectedFailure.expectFailure;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oxbow.api.ErrorCode;
 import io.oxbow.api.WriteReply.Outcome;
 import io.oxbow.client.ProcedureCall;
 import java.io.IOException;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -87,6 +91,50 @@ class DefaultConflictTest {
   }
 
   @Test
+  void blockedWriteAsksForAListingAlthoughTheStreamHasItsVerdict() throws IOException {
+    device.learnValidationScopes();
+    site.replyDroppingNodes.addAll(List.of(0, 1, 2));
+    device.submitWrite("claim");
+    site.validationScope = "site-002:1";
+    site.fieldRefusals = write -> createProblem(ErrorCode.FORBIDDEN, "args.partition");
+    site.replyDroppingNodes.clear();
+    site.runMillis(15_000);
+    assertThat(device.core.listPendingWrites().get(0).blockingProblem()).isNotNull();
+
+    site.validationScope = "site-001:1";
+    site.fieldRefusals = write -> null;
+    site.receivedWrites.clear();
+    site.commitLog();
+    site.runMillis(15_000);
+
+    assertThat(device.verdicts).hasSize(1);
+    expectFailure(
+        "delivered-rejection-not-listed",
+        () -> assertThat(listSentFields()).containsExactly("null list"));
+  }
+
+  @Test
+  void resendNamesItsSubmitterAfterAnAttemptWithAnotherToken() throws IOException {
+    sendUnansweredAttemptWithAnotherToken();
+    site.runMillis(3000);
+    assertThat(site.receivedWrites).hasSize(1);
+    expectFailure(
+        "conflict-of-resend-commits",
+        () -> assertThat(site.receivedWrites.get(0).submitterId()).isEqualTo("first"));
+  }
+
+  @Test
+  void conflictThatCannotBeStoredIsDeferred() throws IOException {
+    openOutboxThatFails(() -> !site.receivedWrites.isEmpty());
+    device.submitWrite("claim");
+    site.runMillis(15_000);
+    assertThat(device.acknowledgedOutcomes).hasSize(1);
+    expectFailure(
+        "unstored-conflict-is-reported",
+        () -> assertThat(device.acknowledgedOutcomes).containsExactly(Outcome.DEFERRED));
+  }
+
+  @Test
   void submittedConflictBindsNothing() throws IOException {
     device.core.submitWrites(
         List.of(ProcedureCall.of("claim", Map.of()).withSubmissionOnConflict().toBody("", 0, 0)));
@@ -136,6 +184,62 @@ class DefaultConflictTest {
     assertThat(listSentFields())
         .containsExactly("first list", "null list", "null null", "null null");
     assertThat(device.acknowledgedOutcomes).containsExactly(Outcome.CONFLICT, Outcome.CONFLICT);
+  }
+
+  /** Ends with the submitting token as the current one, and no entry in {@code receivedWrites}. */
+  private void sendUnansweredAttemptWithAnotherToken() throws IOException {
+    device.bearerToken = createToken("first");
+    device.submitWrite("verify_token");
+    site.commitLog();
+    site.isReachable = false;
+    device.submitWrite("claim");
+    device.bearerToken = createToken("second");
+    site.replyDroppingNodes.addAll(List.of(0, 1, 2));
+    site.isReachable = true;
+    site.runMillis(15_000);
+    assertThat(site.log).hasSize(2);
+    site.isReachable = false;
+    device.bearerToken = createToken("first");
+    site.runMillis(15_000);
+    site.replyDroppingNodes.clear();
+    site.receivedWrites.clear();
+    site.isReachable = true;
+  }
+
+  private static String createToken(String credentialId) {
+    String claims = "{\"sub\":\"ana\",\"jti\":\"%s\"}".formatted(credentialId);
+    return "e30." + Base64.getUrlEncoder().encodeToString(claims.getBytes(UTF_8)) + ".signature";
+  }
+
+  private void openOutboxThatFails(BooleanSupplier isDiskFull) throws IOException {
+    MemoryOutbox records = device.outbox;
+    OutboxStorage storage =
+        new OutboxStorage() {
+          @Override
+          public List<OutboxRecord> readRecords() {
+            return records.readRecords();
+          }
+
+          @Override
+          public void appendRecord(OutboxRecord record) throws IOException {
+            checkSpace();
+            records.appendRecord(record);
+          }
+
+          @Override
+          public void replaceRecords(List<OutboxRecord> replacement) throws IOException {
+            checkSpace();
+            records.replaceRecords(replacement);
+          }
+
+          private void checkSpace() throws IOException {
+            if (isDiskFull.getAsBoolean()) {
+              throw new IOException("No space left on device");
+            }
+          }
+        };
+    device.core.close();
+    device.core = SessionCore.open("scanner", storage, device.pool, () -> 1, device);
   }
 
   private List<String> listSentFields() {

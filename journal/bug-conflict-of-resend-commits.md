@@ -9,5 +9,12 @@ An independent tester (a model) of the clients' history found both cases, on rea
 
 - **Tests.** `conflictThatANodeConfirmsForAResendBindsEveryLaterResend` in the Java client's `DefaultConflictTest`, its twin in `default-conflicts.test.ts`, and `ResentChoiceTest.cutSiteConfirmsNothingForAWriteThatAnotherTokenSubmitted`.
 - **Cost.** One more sync of the outbox for such a conflict. After a change of token and an unanswered attempt or a restart, a cut site reports no conflict and no choice until the verdict.
-- **Limit.** A node cannot see a change of token if the token that submitted the write resends it, after another token's attempt at another site went unanswered. That copy is unknown, as the guarantees say.
-- **Still open.** Another tester (a model) reproduced that limit on real processes, with both libraries. They know of the attempt, and could send `submitted_with` in every later one. `resendNamesItsSubmitterAfterAnAttemptWithAnotherToken` is expected to fail.
+
+## The first token resends
+
+- **Found by** the author of that fix, by reading. Another tester (a model) wrote the tests.
+- **Cause.** If the token that submitted the write resent it after another token's unanswered attempt at another site, the resend had no `submitted_with`. A cut site then confirmed a conflict.
+- **Fix.** Once another token has sent a write, both libraries send `submitted_with` in every later attempt.
+- **Tests.** `DefaultConflictTest.resendNamesItsSubmitterAfterAnAttemptWithAnotherToken`, and its twin in `default-conflicts.test.ts`.
+- **Cost.** A cut site reports no conflict and no choice for such a resend.
+- **Limit.** A restart forgets that attempt. But a resumed write has no acknowledgement, and on real processes its application was told no conflict.

@@ -27,6 +27,7 @@ Independent testers (models) found about fifty kinds of bug in release 0.7.0. Ea
 | Revoked tokens and nodes | [a revoked token's scans](bug-revoked-token-scans-commit.md), [a stolen disk's key](bug-stolen-node-passes-revocation.md), [a lost first reply](bug-delivered-rejection-not-listed.md), [erased copies](bug-browser-erase-leaves-records.md) | A credential id with each write in an outbox. A node's revocation voids the outstanding proofs of accept times. A browser's copy is encrypted |
 | The remainders of tokens and imports | [a revoked node's pending writes](bug-stolen-node-passes-revocation.md), [many outboxes](bug-many-outboxes-exceed-token-limit.md), [a row with a column's name](bug-data-row-is-refused-as-header.md) | Revoking a member lists its replica set's backlog. A resend does not cover the marks beyond 6 KiB. A title that is spelled like column names can pass for rows, if it has eleven unbroken lines or an empty table |
 | Choices and import claims | [values of hidden records](bug-kept-choice-uses-hidden-records.md) and [of other reads](bug-kept-choice-alters-other-reads.md), [a withheld choice and a recall](bug-withheld-choice-waives-recall.md), [a wrong clock](bug-clock-expires-import-claims.md) | More calls that rank a range need `choose`. A claim of a pallet that is accepted without `attempt` while a peer is down stays `deferred` until its verdict |
+| A conflict on a full device disk | [was reported although it was not stored](bug-unstored-conflict-is-reported.md) | One more request, and `deferred` in place of the conflict |
 | A resend's conflict | [committed through another site](bug-conflict-of-resend-commits.md) | After a change of token and an unanswered attempt, a cut site reports no conflict and no choice |
 | A hedged conflict | [reported as `deferred`, and not listed](bug-client-deferred-conflict-is-not-listed.md) | One more round trip for a conflict or a choice after an unanswered attempt |
 | Tools | [the mirror's cursor](bug-mirror-cursor-outlives-table.md), [freezing](bug-mirror-prevents-freezing.md), [its exits](bug-mirror-stops-in-ordinary-databases.md), [bulk loads](bug-bulk-import-reads-differently.md), [repeated calls](bug-import-ledger-is-local.md), [upgrade checks](bug-upgrade-checks-miss-old-nodes.md), [built-in names](bug-built-in-hides-stored-procedure.md) | Three commits for each 1,000 imported calls, and a record of each call for 7 days |

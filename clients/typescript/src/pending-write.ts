@@ -62,6 +62,10 @@ export class PendingWrite {
   submittedAtMillis: number | undefined;
   /** The credential id of the token that submitted it, likewise. */
   submitterId: string | undefined;
+  /** Whether this opening has sent it with another token than the one that submitted it. */
+  wasSentWithAnotherToken = false;
+  /** Whether the outbox has failed to store a binding conflict of it. */
+  hasConflictStorageFailed = false;
   /** The value of `performance.now()` at its submission, unless it is resumed. */
   monotonicSubmissionMillis: number | undefined;
   prediction: WriteReply | undefined;

@@ -176,16 +176,20 @@ export class WriteWindow {
    * knows that no other copy exists, and that the worker no longer awaits the answer.
    */
   formatAttempt(write: PendingWrite, text: string, isFirst: boolean, isDelayed: boolean): string {
-    const isListed =
-      (isDelayed || this.#wasDelayed(write)) &&
-      write.body.on_predicted_conflict === undefined &&
-      !write.wasEverAcknowledged() &&
-      !this.#omittedFields.has("on_predicted_conflict");
+    const isListed = (isDelayed || this.#wasDelayed(write)) && this.#isListable(write);
     const fields = {
       attempt: isFirst && this.#firstAttempts.has(write) ? "first" : undefined,
       on_predicted_conflict: isListed ? "list" : undefined,
     };
     return joinObjects(formatJson(fields), text);
+  }
+
+  #isListable(write: PendingWrite): boolean {
+    return (
+      write.body.on_predicted_conflict === undefined &&
+      !write.wasEverAcknowledged() &&
+      !this.#omittedFields.has("on_predicted_conflict")
+    );
   }
 
   #wasDelayed(write: PendingWrite): boolean {
@@ -253,13 +257,12 @@ export class WriteWindow {
       this.resendFrom(batch[0]!.sequence);
       return undefined;
     }
-    await this.#keepAcknowledgements(batch, results);
-    if (conflicts.length > 0) {
-      // After a failure, the application is told that the writes are deferred.
-      await this.queue
-        .addBindingConflicts(conflicts)
-        .catch((error) => this.callbacks.reportError(error));
+    if (conflicts.length > 0 && !(await this.#storeBindingConflicts(conflicts))) {
+      this.markWritesDelayed();
+      this.resendFrom(batch[0]!.sequence);
+      return undefined;
     }
+    await this.#keepAcknowledgements(batch, results);
     let failure: [PendingWrite, Problem] | undefined;
     for (const [index, result] of results.entries()) {
       const write = batch[index]!;
@@ -412,6 +415,21 @@ export class WriteWindow {
     );
   }
 
+  /**
+   * Returns false if `writes` must be resent to ask for a listing, because their conflicts are not
+   * stored, and so are withheld from the application.
+   */
+  async #storeBindingConflicts(writes: PendingWrite[]): Promise<boolean> {
+    try {
+      await this.queue.addBindingConflicts(writes);
+      return true;
+    } catch (error) {
+      this.callbacks.reportError(error);
+      writes.forEach((write) => (write.hasConflictStorageFailed = true));
+      return writes.every((write) => !this.#isListable(write) || this.#wasDelayed(write));
+    }
+  }
+
   /** Precedes the acknowledgements, since the application may act on them and stop. */
   async #keepAcknowledgements(batch: PendingWrite[], results: BatchResult[]): Promise<void> {
     const changed: PendingWrite[] = [];
@@ -419,7 +437,10 @@ export class WriteWindow {
       const write = batch[index]!;
       if (!("error" in result) && result.observations && !write.observations) {
         write.observations = result.observations;
-        write.firstPrediction = findPrediction(write.body, result);
+        write.firstPrediction = findPrediction(
+          write.body,
+          this.#withholdUnboundConflict(write, result),
+        );
         changed.push(write);
       }
     }
@@ -438,7 +459,10 @@ export class WriteWindow {
     const text = write.sentAsNoop
       ? formatJson({ session, sequence, procedure: "noop", args: {} })
       : write.text;
-    return formatWrite(this.queue, this.chain!, write, senderId, this.#omittedFields, text);
+    // Without `submitted_with`, a node takes the sender's sites for the only ones with a copy.
+    write.wasSentWithAnotherToken ||= write.submitterId !== senderId;
+    const onlySenderId = write.wasSentWithAnotherToken ? undefined : senderId;
+    return formatWrite(this.queue, this.chain!, write, onlySenderId, this.#omittedFields, text);
   }
 
   /**
@@ -526,7 +550,7 @@ export class WriteWindow {
   /** The application takes such a write's conflict as final, but another copy may still commit. */
   #withholdUnboundConflict(write: PendingWrite, reply: WriteReply): WriteReply {
     const isUnbound =
-      write.body.on_predicted_conflict === "reject" &&
+      (write.body.on_predicted_conflict === "reject" || write.hasConflictStorageFailed) &&
       isPredictedConflict(reply) &&
       !this.queue.hasBindingConflict(write);
     return isUnbound ? deferPrediction(reply) : reply;

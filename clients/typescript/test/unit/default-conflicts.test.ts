@@ -56,6 +56,48 @@ test("a conflict that a node confirms for a resend binds every later resend", as
   assert.equal(listSentFields(site).at(-1), "after_conflict undefined");
 });
 
+test("a conflict that cannot be stored is listed and deferred", async (context) => {
+  const site = new MockSite(context);
+  const store = new MemoryStore();
+  site.answerBatch = (writes) => {
+    store.full = true;
+    return answerWrites(writes, createConflict);
+  };
+  const { session } = await site.openSession({ store });
+  const write = await session.submitWrite(CALL);
+  const { outcome } = await write.acknowledgement;
+  store.full = false;
+  assert.equal(outcome, "deferred");
+  assert.deepEqual(listSentFields(site), ["first undefined", "undefined list"]);
+});
+
+test("a resend names its submitter after an attempt with another token", async (context) => {
+  const site = new MockSite(context);
+  const useToken = (jti: string) => {
+    const claims = Buffer.from(JSON.stringify({ sub: "ana", jti })).toString("base64url");
+    site.token = `e30.${claims}.signature`;
+  };
+  useToken("first");
+  const { session } = await site.openSession();
+  const verifyingWrite = await session.submitWrite(CALL);
+  await verifyingWrite.verdict;
+  // The client formats a batch for the token of the previous request.
+  const nextTokens = ["second", "first", "first"];
+  const submitters: unknown[] = [];
+  site.answerBatch = (writes) => {
+    submitters.push(writes[0]!.submitted_with);
+    const nextToken = nextTokens.shift();
+    if (nextToken === undefined) {
+      return answerWrites(writes);
+    }
+    useToken(nextToken);
+    return answerWrites(writes, () => ({ error: createProblem(504, "outcome_unknown") }));
+  };
+  const write = await session.submitWrite(CALL);
+  await write.verdict;
+  assert.deepEqual(submitters, [undefined, "first", "first", "first"]);
+});
+
 test("a write that waited asks for a listing", async (context) => {
   const site = new MockSite(context);
   site.answerBatch = (writes) =>

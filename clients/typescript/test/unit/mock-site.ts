@@ -20,6 +20,7 @@ export type SentWrite = WriteBody & {
   on_refusal?: string;
   read_token?: string;
   resend_age_ms?: number;
+  submitted_with?: string;
   first?: true;
   previous?: WriteId;
   skip?: WriteId[];

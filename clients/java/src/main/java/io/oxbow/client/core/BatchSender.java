@@ -318,11 +318,14 @@ final class BatchSender {
     omittedFields = Set.copyOf(pool.unsupportedFields);
     for (ChainedWrite write : batch.writes()) {
       boolean isListable = write.conflictPolicy == null && !write.wasEverAcknowledged();
+      String senderId = queue.findCredentialId(credential);
+      // Without submitted_with, a node takes the sender's sites for the only ones with a copy.
+      write.wasSentWithAnotherToken |= !Objects.equals(write.stored.submitterId(), senderId);
       OutgoingWrite outgoing =
           toOutgoing(
               write,
               isListable ? Listing.IF_DELAYED : Listing.NEVER,
-              queue.findCredentialId(credential));
+              write.wasSentWithAnotherToken ? null : senderId);
       writes.add(
           (chain.wasDelayed(write) ? outgoing.toDelayed() : outgoing).omitFields(omittedFields));
     }
@@ -402,7 +405,11 @@ final class BatchSender {
       resendAsLaterAttempt(batch, results);
       return;
     }
-    Set<Long> boundSequences = findBindingConflicts(batch, results);
+    if (!storeBindingConflicts(batch, results)) {
+      chain.markWritesDelayed();
+      resendAsLaterAttempt(batch, results);
+      return;
+    }
     keepAcknowledgements(batch, results);
     int firstErrorIndex = -1;
     for (int index = 0; index < batch.writes().size(); index++) {
@@ -415,11 +422,7 @@ final class BatchSender {
         continue;
       }
       if (problem == null) {
-        WriteReply reply = Objects.requireNonNull(results.get(index).write());
-        if (boundSequences.contains(write.sequence)) {
-          queue.storeBindingConflict(write);
-        }
-        chain.applyAcknowledgement(write, reply);
+        chain.applyAcknowledgement(write, Objects.requireNonNull(results.get(index).write()));
       } else if (problem.hasCode(ErrorCode.EXPIRED)) {
         chain.applyExpiry(write, problem);
       } else if (problem.hasCode(ErrorCode.OUTCOME_UNKNOWN)) {
@@ -441,6 +444,24 @@ final class BatchSender {
     if (chain.findUnresolvedWrite(write.sequence) != null) {
       handleProblem(write, Objects.requireNonNull(results.get(firstErrorIndex).error()), result);
     }
+  }
+
+  /**
+   * Returns false if {@code batch} must be resent to ask for a listing, because a conflict is not
+   * stored, and so is withheld from the application.
+   */
+  private boolean storeBindingConflicts(Batch batch, List<BatchReply.Result> results) {
+    Set<Long> boundSequences = findBindingConflicts(batch, results);
+    boolean needsListing = false;
+    for (OutgoingWrite sent : sentWrites) {
+      ChainedWrite write = chain.findUnresolvedWrite(sent.write().sequence());
+      if (write != null && boundSequences.contains(write.sequence)) {
+        queue.storeBindingConflict(write);
+        write.hasConflictStorageFailed = !write.stored.hasBindingConflict();
+        needsListing |= write.hasConflictStorageFailed && sent.listing() == Listing.IF_DELAYED;
+      }
+    }
+    return !needsListing;
   }
 
   /**

@@ -35,6 +35,12 @@ final class ChainedWrite {
   /** The refusal because of which the write is sent with {@code "on_refusal": "submit"}. */
   @Nullable Problem submittedRefusal;
 
+  /** Whether this opening has sent it with another token than the one that submitted it. */
+  boolean wasSentWithAnotherToken;
+
+  /** Whether the outbox has failed to store a binding conflict of it. */
+  boolean hasConflictStorageFailed;
+
   int refusalCount;
   @Nullable WriteReply prediction;
   @Nullable WriteReply verdict;

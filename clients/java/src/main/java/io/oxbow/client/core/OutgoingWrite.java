@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param submitsOnRefusal whether a node that refuses the call passes it to the commit group
  * @param resendAgeMillis see {@link ChainedWrite#findResendAgeMillis}
  * @param listing whether it asks the commit group to list a conflict, which its worker is not told
- * @param submitterId that of the write, unless the same token sends it
+ * @param submitterId that of the write, unless that token has sent every attempt
  */
 public record OutgoingWrite(
     StoredWrite write,

@@ -20,7 +20,8 @@ final class Predictions {
   static @Nullable Prediction findPrediction(ChainedWrite write, WriteReply reply) {
     // A binding conflict is either withheld, or certain to be the verdict.
     return reply.outcome() == Outcome.DEFERRED
-            || (write.rejectsOnConflict && reply.outcome() == Outcome.CONFLICT)
+            || ((write.rejectsOnConflict || write.hasConflictStorageFailed)
+                && reply.outcome() == Outcome.CONFLICT)
         ? null
         : new Prediction(reply.outcome(), reply.result());
   }

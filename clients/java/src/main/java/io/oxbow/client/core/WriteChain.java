@@ -185,7 +185,8 @@ final class WriteChain {
 
   /** The application takes such a write's conflict as final, but another copy may still commit. */
   private static WriteReply withholdUnboundConflict(ChainedWrite write, WriteReply reply) {
-    return write.rejectsOnConflict && !write.stored.hasBindingConflict()
+    return (write.rejectsOnConflict || write.hasConflictStorageFailed)
+            && !write.stored.hasBindingConflict()
         ? BindingConflicts.deferConflict(reply)
         : reply;
   }

@@ -117,21 +117,29 @@ class DefaultConflictTest {
   void resendNamesItsSubmitterAfterAnAttemptWithAnotherToken() throws IOException {
     sendUnansweredAttemptWithAnotherToken();
     site.runMillis(3000);
-    assertThat(site.receivedWrites).hasSize(1);
-    expectFailure(
-        "conflict-of-resend-commits",
-        () -> assertThat(site.receivedWrites.get(0).submitterId()).isEqualTo("first"));
+    assertThat(site.receivedWrites).extracting(OutgoingWrite::submitterId).containsExactly("first");
   }
 
   @Test
-  void conflictThatCannotBeStoredIsDeferred() throws IOException {
+  void conflictThatCannotBeStoredIsListedAndDeferred() throws IOException {
     openOutboxThatFails(() -> !site.receivedWrites.isEmpty());
     device.submitWrite("claim");
     site.runMillis(15_000);
-    assertThat(device.acknowledgedOutcomes).hasSize(1);
-    expectFailure(
-        "unstored-conflict-is-reported",
-        () -> assertThat(device.acknowledgedOutcomes).containsExactly(Outcome.DEFERRED));
+    assertThat(device.acknowledgedOutcomes).containsExactly(Outcome.DEFERRED);
+    assertThat(listSentFields()).containsExactly("first null", "null list");
+    assertThat(device.events).isEmpty();
+    assertThat(device.core.listPendingWrites().get(0).write().prediction()).isNull();
+  }
+
+  @Test
+  void conflictThatIsStoredAtTheSecondAttemptIsReported() throws IOException {
+    openOutboxThatFails(() -> site.receivedWrites.size() == 1);
+    device.submitWrite("claim");
+    site.runMillis(100);
+    assertThat(device.acknowledgedOutcomes).containsExactly(Outcome.CONFLICT);
+    device.restartWith(device.outbox);
+    site.runMillis(100);
+    assertThat(listSentFields()).containsExactly("first null", "null list", "after_conflict null");
   }
 
   @Test

@@ -60,6 +60,7 @@ A new tester then attacked each group of fixes. They found about thirty more bug
 - On saturated cores, two upgraded members of a mixed group each stayed unready for 90 s. A member of 0.8.0 ignores the hints of 0.7.0.
 - A crash within a checkpoint and a member without io_uring have no test. Three halts of a process left a staged checkpoint, which the next start deleted. `TableReadsTest` and `HintTest` pass in a build without io_uring.
 - A paused follower delayed live verdicts by [1.8 s on five machines](storm-0.8.md#with-the-second-execution), where the target is 1.5 s. The cause was not traced, and no test shows it.
+- At c23000dc, `torture --sites 3 --restores 10` passes its recorded seed, but **fails** with the seeds 910001 and 910002, on 16 cores each. In both, the recalls at two sites had no verdict after 180 s. The cause is unknown, and no test shows it.
 - By reading, a fleet without any usable backup still reports `protected`.
 - On overloaded cores, duplicates with results of 60 KB in batches at headquarters stalled verdicts for 7 s, and writes of 1,000 records under 20 indexes delayed another site's by 3.5 s. Peer sites had not drained 22,000 costly calls after four minutes. None was repeated on idle cores.
 - Most of these fixes have directed tests, but no trigger in the random seeds or in `torture`.
